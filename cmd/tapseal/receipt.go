@@ -121,7 +121,7 @@ func (c receiptVerifyCmd) readHistory(verifier *openai.Verifier) (rows []receipt
 		var receipt *audit.Receipt
 		err := json.Unmarshal(lines.Bytes(), &entry)
 		if err == nil {
-			receipt, err = verifier.CheckBodies(entry.Request, entry.Response, entry.Receipt)
+			receipt, err = verifier.CheckBodies(entry.Request, entry.Body(), entry.Receipt)
 		}
 		if err != nil {
 			rows = append(rows, receiptRow{Line: line, Status: "invalid", Detail: err.Error()})

@@ -25,15 +25,21 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-const completion = `{"object":"chat.completion","choices":[{"message":{"role":"assistant","content":"hello"},"finish_reason":"stop"}]}`
+// completion is a tap's response, with the salt that [bench.receipt] uses.
+const completion = `{"id":"chatcmpl-c9379f6727f5ce0dc589d028","object":"chat.completion","created":0,"model":"nano","choices":[{"index":0,` +
+	`"message":{"role":"assistant","content":"hello","refusal":null},"logprobs":null,"finish_reason":"stop"}],"usage":{"prompt_tokens":0,"completion_tokens":0,"total_tokens":0}}`
 
 // receipt returns what the named tap would give for the request and the text.
 func (b bench) receipt(tap string, request []byte, text string) string {
+	return b.saltedReceipt(tap, audit.Salt{1}, request, text)
+}
+
+func (b bench) saltedReceipt(tap string, salt audit.Salt, request []byte, text string) string {
 	q, _, err := openai.ParseRequest(request, int(b.Accord.Policy.MaxTokens))
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}
-	return string(openaitest.Receipt(b.Cluster, tap, &q, &link.Piece{Text: []byte(text), Finish: audit.Stop}))
+	return string(openaitest.Receipt(b.Cluster, tap, salt, &q, &link.Piece{Text: []byte(text), Finish: audit.Stop}))
 }
 
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
@@ -71,6 +77,7 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"only a tool call":            {unreceipted, answer(200, `{"choices":[{"message":{"tool_calls":[{"function":{"name":"f"}}]}}]}`, nil)},
 		"only reasoning":              {unreceipted, answer(200, `{"choices":[{"message":{"reasoning_content":"hm"}}]}`, nil)},
 		"a field beyond the receipt":  {unreceipted, answer(200, strings.Replace(completion, `"role"`, `"reasoning":"hm","role"`, 1), func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
+		"another id":                  {unreceipted, answer(200, strings.Replace(completion, "chatcmpl-c9379f", "chatcmpl-5ec2e7", 1), func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
 		"output dressed as a 503":     {unreceipted, answer(503, completion, nil)},
 		"output beside an odd choice": {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello"}},1]}`, nil)},
 		"output with a decoy field":   {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello","Content":""}}]}`, nil)},

@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,19 +23,19 @@ import (
 // A scriptedTap answers every request with "hello", and with the receipt that it is given.
 type scriptedTap struct {
 	models  []*audit.Model
-	receipt *string
+	receipt *func(audit.Salt) string
 }
 
 func (s scriptedTap) Models() []*audit.Model { return s.models }
 
 func (s scriptedTap) Start(call *openai.Call) (func(audit.FinishReason), error) {
-	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte(*s.receipt))
+	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte((*s.receipt)(call.Salt)))
 	return func(audit.FinishReason) {}, nil
 }
 
 // The responses come from the tap's own HTTP server. An honest tap may be killed after any byte of one (P7).
 func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
-	b, receipt := newBench(t), new(string)
+	b, receipt := newBench(t), new(func(audit.Salt) string)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -41,18 +43,29 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&b.Accord.Models[0]}, receipt}, openai.Options{})
 	for _, form := range []probeForm{{}, {stream: true}, {responses: true}, {stream: true, responses: true}} {
 		template := pickTemplate(nil, form, b.Accord, []string{b.Accord.Models[0].Name})
-		ask := func(given string) probeResult {
-			*receipt = given
+		ask := func(tap, text string) probeResult {
+			*receipt = func(salt audit.Salt) string {
+				if tap == "" {
+					return ""
+				}
+				return b.saltedReceipt(tap, salt, template.Body, text)
+			}
 			return send(t.Context(), http.DefaultClient, "http://"+listener.Addr().String(), template)
 		}
-		for _, bad := range []string{"", b.receipt("tap-0", template.Body, "hullo"), b.receipt("tap-1", template.Body, "hello")} {
-			if got, _ := ask(bad).examine(b.Accord, "tap-0"); got != unreceipted {
+		for _, bad := range [][2]string{{}, {"tap-0", "hullo"}, {"tap-1", "hello"}} {
+			if got, _ := ask(bad[0], bad[1]).examine(b.Accord, "tap-0"); got != unreceipted {
 				t.Errorf("%+v: an answer with the receipt %q counts as %q", form, bad, got)
 			}
 		}
-		whole := ask(b.receipt("tap-0", template.Body, "hello"))
+		whole := ask("tap-0", "hello")
 		if got, _ := whole.examine(b.Accord, "tap-0"); got != receipted || strings.Contains(string(whole.response), "data: ") != form.stream {
 			t.Errorf("%+v: %s counts as %q", form, whole.response, got)
+		}
+		rewritten := whole
+		id := regexp.MustCompile(`[0-9a-f]{24}`).Find(whole.response)
+		rewritten.response = bytes.ReplaceAll(whole.response, id, bytes.Repeat([]byte("0"), len(id)))
+		if got, _ := rewritten.examine(b.Accord, "tap-0"); got != unreceipted {
+			t.Errorf("%+v: an answer whose id a proxy has changed counts as %q", form, got)
 		}
 		for n := range whole.response {
 			cut := whole

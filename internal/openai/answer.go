@@ -15,7 +15,7 @@ import (
 var errNotAnswer = errors.New("the response is not an answer as a tap writes it")
 
 // An Answer is all that a response shows of what the operator sent. The rest of a response, such as its ids,
-// comes from the tap. Reading fails at any field that no tap writes, since no receipt would cover it.
+// comes from the tap, and [Verifier.CheckBodies] checks that too. Reading fails at any field that no tap writes.
 type Answer struct {
 	Text      []byte             // events, as a [link.Encoder] writes them; for an answer with only content, just that
 	Finish    audit.FinishReason // Stop or Length; Open until the response has shown one of those
@@ -25,9 +25,14 @@ type Answer struct {
 	Receipt   string // the latest receipt in a stream's comment lines; an unstreamed answer's is in a header
 	Done      bool   // the body reached its proper end
 
-	model  string // the name that the response gives, or "" if it has given none
-	events link.Encoder
-	calls  int // how many tool calls Text has
+	model    string // the name that the response gives, or "" if it has given none
+	events   link.Encoder
+	calls    int // how many tool calls Text has
+	receipts []streamReceipt
+
+	// Only for the Responses API.
+	header  responseHeader
+	failure *Error // what ended the stream, if it was an error
 
 	// Nearly every chunk of a chat stream differs from the previous one only in its content. chunkPrefix holds
 	// the bytes before the content in the last chunk that was fully parsed, if that chunk only added content. A
@@ -35,8 +40,21 @@ type Answer struct {
 	chunkPrefix []byte
 }
 
+// A streamReceipt is a receipt in a stream's comments.
+type streamReceipt struct {
+	line    string
+	covered int // how much of the answer's text came before it
+}
+
+func (a *Answer) addReceipt(line []byte) {
+	a.Receipt = string(line)
+	a.receipts = append(a.receipts, streamReceipt{a.Receipt, len(a.Text)})
+}
+
 // Reset empties the Answer for another response, and keeps its buffers.
-func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], chunkPrefix: a.chunkPrefix[:0]} }
+func (a *Answer) Reset() {
+	*a = Answer{Text: a.Text[:0], receipts: a.receipts[:0], chunkPrefix: a.chunkPrefix[:0]}
+}
 
 // ReadAnswer reads the body of a response in either dialect: a whole one, or a stream up to the end of any release.
 func ReadAnswer(body []byte) (*Answer, error) {
@@ -66,7 +84,7 @@ func (a *Answer) ReadLine(line []byte) error {
 		return errNotAnswer
 	}
 	if receipt, ok := bytes.CutPrefix(line, []byte(ReceiptComment)); ok && !a.Done {
-		a.Receipt = string(receipt)
+		a.addReceipt(receipt)
 	}
 	if len(line) == 0 || line[0] == ':' {
 		return nil

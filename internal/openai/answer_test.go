@@ -19,8 +19,11 @@ var dialects = []dialect{chat{}, responses{}, responses{sendsReferences: true}}
 
 // newCall returns a call that no connection reads.
 func newCall(d dialect, stream bool) *Call {
-	q := &request{Request: link.Request{Model: "nano", Stream: stream}, includeUsage: true}
-	return &Call{stream: stream, wake: func() {}, encoder: d.newEncoder(q)}
+	return &Call{stream: stream, wake: func() {}, encoder: d.newEncoder(newRequest(stream), audit.Salt{1})}
+}
+
+func newRequest(stream bool) *request {
+	return &request{Request: link.Request{Model: "nano", Stream: stream}, includeUsage: true}
 }
 
 // respond returns the body of the response to an answer's pieces.
@@ -55,7 +58,8 @@ var scripts = []string{
 	"", "0plain", "0a|4b|4\"|4\\|4\n|4é|4c|4", "1think|5 more|0 so|2f|3{|7}|6g|0after|1again|4\"é\"\n\x00\\u", "0a|6f|7{|7}|4b|4c|5d|5e|4", "2f", "1only", "2f|3{}|2f|3{}",
 }
 
-// FuzzEventsSurviveAResponse holds that a client rebuilds exactly the bytes that the tap committed.
+// FuzzEventsSurviveAResponse holds that a client rebuilds exactly the bytes that the tap committed, and that a probe
+// never takes a tap's own response for a rewritten one (P7).
 func FuzzEventsSurviveAResponse(f *testing.F) {
 	for i, script := range scripts {
 		f.Add(script, i%3 == 2, uint32(i))
@@ -73,15 +77,19 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 		}
 		collated := joined
 		collated.Text = link.Collate(joined.Text)
-		check := func(body []byte, want link.Piece) {
+		check := func(d dialect, stream bool, want link.Piece, pieces ...link.Piece) {
+			body := respond(d, stream, pieces...)
 			a, err := ReadAnswer(body)
 			if err != nil || !bytes.Equal(a.Text, want.Text) || a.Finish != want.Finish || a.Usage != want.Usage || !a.Done {
 				t.Fatalf("%q came back as %+v, %v, from %s", want.Text, a, err, body)
 			}
+			if !d.isTapsOwn(body, a, newRequest(stream), &audit.Receipt{Salt: audit.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
+				t.Fatalf("the tap's own response is refused: %s", body)
+			}
 		}
 		for _, d := range dialects {
-			check(respond(d, true, pieces...), joined)
-			check(respond(d, false, collated), collated)
+			check(d, true, joined, pieces...)
+			check(d, false, collated, collated)
 		}
 	})
 }
@@ -103,6 +111,9 @@ func FuzzReadAnswer(f *testing.F) {
 		a, err := ReadAnswer(body)
 		if err != nil {
 			return
+		}
+		for _, stream := range []bool{false, true} { // neither may panic
+			chat{}.isTapsOwn(body, a, newRequest(stream), &audit.Receipt{Finish: audit.Aborted})
 		}
 		validator := link.NewValidator(&link.Request{MaxTokens: MaxTokens, Stream: true}, 0)
 		if err := validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: a.Text, Finish: audit.Stop}); err != nil || a.Done && !a.Finish.Complete() {

@@ -43,6 +43,7 @@ type Backend interface {
 // and they do nothing once the call has ended.
 type Call struct {
 	Request       link.Request // owned by the backend: the server does not use it after Start
+	Salt          audit.Salt   // of the text's hash; the response's ids follow from it, so its receipts must have it
 	Authorization string       // the request's Authorization header
 	EveryRelease  bool         // the answer is streamed, and the client wants a receipt with every call of Release
 

@@ -25,6 +25,39 @@ func (a *Answer) ReadCompletion(body []byte) error {
 	return nil
 }
 
+// isTapsOwn encodes the answer again, with the text in the same chunks, and compares the bytes. A stream may stop early.
+func (d chat) isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+	e := d.newEncoder(q, r.Salt)
+	if !q.Stream {
+		return a.Finish.Complete() && bytes.Equal(body, e.whole(nil, link.Piece{Text: a.Text, Finish: a.Finish, Usage: a.Usage}))
+	}
+	var (
+		own      []byte
+		again    Answer
+		cutShort = r.Finish != audit.Open && !r.Finish.Complete()
+	)
+	for line := range bytes.Lines(body) {
+		before := again
+		if again.ReadLine(line) != nil {
+			return false
+		}
+		text := again.Text[len(before.Text):]
+		switch {
+		case len(again.receipts) > len(before.receipts):
+			own = appendReceipt(own, []byte(again.Receipt))
+		case again.Done && !before.Done:
+			own = e.done(own)
+		case again.ErrorCode != before.ErrorCode && streamError(again.ErrorCode) != nil:
+			own = e.failure(own, streamError(again.ErrorCode))
+		case len(text) > 0 || again.Finish != before.Finish:
+			own = e.part(own, link.Piece{Text: text, Finish: again.Finish, Usage: r.Usage})
+		case cutShort && len(again.Text) == len(a.Text) && bytes.HasPrefix(line, []byte("data: ")):
+			own, cutShort = e.part(own, link.Piece{}), false // the one chunk that may be empty; see Call.Release
+		}
+	}
+	return len(body) > 0 && bytes.HasPrefix(own, body)
+}
+
 // readChunk reads the data of a stream's next server-sent event.
 func (a *Answer) readChunk(data []byte) error {
 	if string(data) == "[DONE]" && a.Finish != audit.Open {

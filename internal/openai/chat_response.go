@@ -1,8 +1,8 @@
 package openai
 
 import (
+	"fmt"
 	"strconv"
-	"time"
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
@@ -11,10 +11,12 @@ import (
 
 // This file writes the response to a chat completion. A stream has one chunk of JSON for each event of the
 // answer, because the members of a single chunk have no order, and a client must be able to rebuild the events.
+// Checkers hold a response to every byte of this (see isTapsOwn), so any change here changes the format.
 
 // A chatEncoder writes the body of one response.
 type chatEncoder struct {
 	head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
+	id           responseID
 	includeUsage bool
 	begun        bool // a chunk of the stream has been written
 	calls        int  // how many tool calls have been written
@@ -23,15 +25,15 @@ type chatEncoder struct {
 	room         [144]byte // holds head, unless the model's name is long
 }
 
-func (chat) newEncoder(q *request) encoder {
-	e := &chatEncoder{includeUsage: q.includeUsage}
+func (chat) newEncoder(q *request, salt audit.Salt) encoder {
+	e := &chatEncoder{id: idOf(salt), includeUsage: q.includeUsage}
 	b, object := e.room[:0], "chat.completion"
 	if q.Stream {
 		b, object = append(b, "data: "...), "chat.completion.chunk"
 	}
-	b = appendID(append(b, `{"id":`...), "chatcmpl-")
-	b = append(append(b, `,"object":"`...), object...)
-	b = strconv.AppendInt(append(b, `","created":`...), time.Now().Unix(), 10)
+	b = append(append(b, `{"id":"chatcmpl-`...), e.id[:]...)
+	b = append(append(b, `","object":"`...), object...)
+	b = strconv.AppendInt(append(b, `","created":`...), createdAt(salt), 10)
 	b = AppendString(append(b, `,"model":`...), q.Model)
 	e.head = append(b, `,"choices":[`...)
 	return e
@@ -74,16 +76,17 @@ func (e *chatEncoder) whole(b []byte, p link.Piece) []byte {
 	}
 	if len(calls) > 0 {
 		b = appendList(append(b, `,"tool_calls":`...), calls, func(call [2][]byte, b []byte) []byte {
-			return appendNewCall(append(b, '{'), call[0], call[1])
+			return e.appendNewCall(append(b, '{'), call[0], call[1])
 		})
 	}
 	b = AppendString(append(b, `,"refusal":null},"logprobs":null,"finish_reason":`...), chatFinish(p.Finish, len(calls)))
 	return appendChatUsage(append(b, "}]"...), p.Usage)
 }
 
-// appendNewCall appends the last members of a tool call, with a fresh id, and closes its object.
-func appendNewCall(b, name, arguments []byte) []byte {
-	b = appendID(append(b, `"id":`...), "call_")
+// appendNewCall appends the last members of a tool call, with the next id, and closes its object.
+func (e *chatEncoder) appendNewCall(b, name, arguments []byte) []byte {
+	b = fmt.Appendf(b, `"id":"call_%s%04x"`, e.id[:], e.calls)
+	e.calls++
 	b = AppendString(append(b, `,"type":"function","function":{"name":`...), name)
 	return append(AppendString(append(b, `,"arguments":`...), arguments), "}}"...)
 }
@@ -152,8 +155,7 @@ func (e *chatEncoder) appendDelta(b []byte, event link.Event) []byte {
 		return AppendString(append(b, `"reasoning_content":`...), event.Text)
 	case link.ToolCall:
 		b = strconv.AppendInt(append(b, `"tool_calls":[{"index":`...), int64(e.calls), 10)
-		e.calls++
-		return append(appendNewCall(append(b, ','), event.Text, nil), ']')
+		return append(e.appendNewCall(append(b, ','), event.Text, nil), ']')
 	}
 	b = strconv.AppendInt(append(b, `"tool_calls":[{"index":`...), int64(e.calls-1), 10)
 	return append(AppendString(append(b, `,"function":{"arguments":`...), event.Text), "}}]"...)

@@ -68,6 +68,16 @@ func errorFor(reason audit.FinishReason) *Error {
 	return ErrUnavailable
 }
 
+// streamError returns the error with the given code, if a tap can end a stream with it, or else nil.
+func streamError(code string) *Error {
+	for _, e := range []*Error{ErrUnavailable, errSlow, errOverAge, engineErrors[audit.Rejected]} {
+		if e.Code == code {
+			return e
+		}
+	}
+	return nil
+}
+
 // clientError returns the error to show to a client. Anything but an [*Error] becomes [ErrUnavailable], so
 // that its text does not leak.
 func clientError(err error) *Error {

@@ -1,6 +1,8 @@
 package openai
 
 import (
+	"bytes"
+	"errors"
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
@@ -30,17 +32,46 @@ func NewVerifier(a *audit.Accord) *Verifier {
 }
 
 // CheckBodies checks that one of the accord's taps gave the receipt for the given request and response
-// bodies. It does not check that the frame is really in the tap's log: only the replicas can say that.
+// bodies, and that every byte of the response is as the tap wrote it. Only how a stream's text was divided among
+// its events is not covered. It does not check that the frame is really in the tap's log: only the replicas can say that.
 func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
-	q, _, err := ParseRequest(request, int(v.accord.Policy.MaxTokens))
+	d := dialectOf(request)
+	q, err := parseRequest(d, request, int(v.accord.Policy.MaxTokens))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := dialectOf(request).readAnswer(response)
+	answer, err := d.readAnswer(response)
 	if err != nil {
 		return nil, err
 	}
-	return v.Check(&q, answer, receipt)
+	r, err := v.Check(&q.Request, answer, receipt)
+	if err != nil {
+		return nil, err
+	}
+	if !d.isTapsOwn(response, answer, q, r) {
+		return nil, errors.New("the receipt covers the answer, but the response's ids, time or layout are not the tap's: save the body unchanged, and look for a proxy that rewrites it")
+	}
+	if err := v.checkComments(&q.Request, answer, r, receipt); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// checkComments checks the receipts in a stream's comments, which would otherwise be room for any data. last has
+// been checked already, and lastLine is its encoding.
+func (v *Verifier) checkComments(q *link.Request, a *Answer, last *audit.Receipt, lastLine string) error {
+	covered := 0
+	for i, comment := range a.receipts {
+		if i == len(a.receipts)-1 && comment.line == lastLine && comment.covered == len(a.Text) {
+			break
+		}
+		r, err := v.Check(q, &Answer{Text: a.Text[:comment.covered]}, comment.line)
+		if err != nil || r.Salt != last.Salt || r.Finish != audit.Open || comment.covered == covered {
+			return errors.New("the stream has a comment that is not the tap's receipt for the text before it")
+		}
+		covered = comment.covered
+	}
+	return nil
 }
 
 // Check checks a receipt against a request, and all that was received up to that receipt: the text, and
@@ -93,4 +124,22 @@ type HistoryEntry struct {
 	Request  []byte `json:"request"`
 	Response []byte `json:"response"` // without its receipt comments, or anything after the last of them
 	Receipt  string `json:"receipt"`
+}
+
+// Body returns the response with the line ends that a tap writes. Clients differ in which blank lines they keep when
+// they take out the receipt comments, and in whether they end what they save with a newline.
+func (e *HistoryEntry) Body() (body []byte) {
+	whole := bytes.TrimSpace(e.Response)
+	if bytes.HasPrefix(whole, []byte("{")) {
+		return whole
+	}
+	for line := range bytes.Lines(whole) {
+		line = bytes.TrimRight(line, "\r\n")
+		if bytes.HasPrefix(line, []byte("event: ")) {
+			body = append(append(body, line...), '\n')
+		} else if len(line) > 0 {
+			body = append(append(body, line...), "\n\n"...)
+		}
+	}
+	return body
 }

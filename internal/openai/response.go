@@ -1,9 +1,11 @@
 package openai
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"math/rand/v2"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -25,13 +27,34 @@ const (
 	ReceiptComment = ": tapseal-receipt "
 )
 
-// appendID appends a fresh identifier with the given prefix, as a JSON string. An engine's own identifiers
-// never reach a client, since no replay could check them.
-func appendID(b []byte, prefix string) []byte {
-	var id [12]byte
-	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
-	binary.LittleEndian.PutUint32(id[8:], rand.Uint32())
-	return append(hex.AppendEncode(append(append(b, '"'), prefix...), id[:]), '"')
+// A response's ids and its time of creation follow from the salt that is in its receipt, so nobody on the way to the
+// client can put anything else there. An engine's own ids never reach a client, since no replay could check them.
+
+// saltTime is where in a salt the time begins.
+const saltTime = len(audit.Salt{}) - 4
+
+// newSalt returns a call's salt: random bytes, and then the time in seconds since 1970.
+func newSalt(now time.Time) (salt audit.Salt) {
+	rand.Read(salt[:saltTime])
+	binary.BigEndian.PutUint32(salt[saltTime:], uint32(now.Unix()))
+	return salt
+}
+
+// createdAt returns the time in a salt.
+func createdAt(salt audit.Salt) int64 { return int64(binary.BigEndian.Uint32(salt[saltTime:])) }
+
+// A responseID is the hex digits from which the ids in a response are made.
+type responseID [24]byte
+
+// idOf returns the id of the response with the given salt. It is a hash, because people log and share ids, and
+// whoever knows a salt can confirm a guess of the text.
+func idOf(salt audit.Salt) (id responseID) {
+	const tag = "id\n"
+	var b [len(tag) + len(salt)]byte
+	copy(b[copy(b[:], tag):], salt[:])
+	sum := sha256.Sum256(b[:])
+	hex.Encode(id[:], sum[:len(id)/2])
+	return id
 }
 
 func appendReceipt(b, receipt []byte) []byte {

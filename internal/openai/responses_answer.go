@@ -48,14 +48,12 @@ type wireEvent struct {
 // A responsesReader gathers an answer, and what is needed to encode it again.
 type responsesReader struct {
 	Answer
-	header  responseHeader
-	cuts    []int  // where in Text each event ended
-	failure *Error // what ended the stream, if it was an error
+	cuts    []int // where in Text each event ended
 	invalid bool
 }
 
 var (
-	responseID  = regexp.MustCompile(`^resp_[0-9a-f]{24}$`)
+	responseIDs = regexp.MustCompile(`^resp_[0-9a-f]{24}$`)
 	textFormats = []string{"text", "json_object", "json_schema"}
 )
 
@@ -81,6 +79,19 @@ func (responses) readAnswer(body []byte) (*Answer, error) {
 	return nil, errNotAnswer
 }
 
+// isTapsOwn compares what readAnswer took from the response itself. A saved request does not show whether its
+// client wanted memos.
+func (responses) isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+	if a.failure != nil {
+		own := streamError(a.ErrorCode)
+		if own == nil || !bytes.Equal(own.appendJSON(nil), a.failure.appendJSON(nil)) {
+			return false
+		}
+	}
+	stream := !bytes.HasPrefix(body, []byte("{"))
+	return stream == q.Stream && a.header == responses{sendsReferences: a.header.memos}.header(q, r.Salt)
+}
+
 func (r *responsesReader) readWhole(body []byte) {
 	var w wireResponse
 	r.expect(json.Unmarshal(body, &w) == nil)
@@ -103,7 +114,7 @@ func (r *responsesReader) readStream(body []byte) (bare []byte) {
 	for block := range bytes.SplitAfterSeq(body, []byte("\n\n")) {
 		receipt, isReceipt := bytes.CutPrefix(bytes.TrimSuffix(block, []byte("\n\n")), []byte(ReceiptComment))
 		if isReceipt && isPrintable(receipt) && !r.Done {
-			r.Receipt = string(receipt)
+			r.addReceipt(receipt)
 		} else if len(block) > 0 {
 			_, data, _ := bytes.Cut(block, []byte("\ndata: "))
 			r.readEvent(data)
@@ -139,7 +150,7 @@ func (r *responsesReader) readEvent(data []byte) {
 var statusOfType = map[string]int{"rate_limit_error": http.StatusTooManyRequests, "server_error": http.StatusServiceUnavailable}
 
 func (r *responsesReader) readHeader(w *wireResponse) {
-	r.expect(responseID.MatchString(w.ID) && slices.Contains(textFormats, w.Text.Format.Type) && w.Model != "")
+	r.expect(responseIDs.MatchString(w.ID) && slices.Contains(textFormats, w.Text.Format.Type) && w.Model != "")
 	r.model = w.Model
 	r.header = responseHeader{id: strings.TrimPrefix(w.ID, "resp_"), createdAt: w.CreatedAt, model: w.Model, format: w.Text.Format.Type}
 }

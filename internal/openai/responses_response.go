@@ -1,11 +1,9 @@
 package openai
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
@@ -63,9 +61,14 @@ var itemKinds = map[link.Kind]struct {
 	link.Arguments: {"fc", "response.function_call_arguments", "arguments", "", "", ""},
 }
 
-func (d responses) newEncoder(q *request) encoder {
+func (d responses) newEncoder(q *request, salt audit.Salt) encoder {
+	return &responsesEncoder{responseHeader: d.header(q, salt), stream: q.Stream}
+}
+
+func (d responses) header(q *request, salt audit.Salt) responseHeader {
+	id := idOf(salt)
 	h := responseHeader{
-		id: string(bytes.Trim(appendID(nil, ""), `"`)), createdAt: time.Now().Unix(), model: q.Model,
+		id: string(id[:]), createdAt: createdAt(salt), model: q.Model,
 		format: "text", memos: d.sendsReferences && !q.noStore,
 	}
 	if q.prompt.jsonSchema != nil {
@@ -73,7 +76,7 @@ func (d responses) newEncoder(q *request) encoder {
 	} else if q.prompt.jsonObject {
 		h.format = "json_object"
 	}
-	return &responsesEncoder{responseHeader: h, stream: q.Stream}
+	return h
 }
 
 func (e *responsesEncoder) whole(b []byte, p link.Piece) []byte {

@@ -218,13 +218,15 @@ func (s *server) start(d dialect, body []byte, authorization, receipts string, w
 	if len(request.Prompt) > s.MaxBody {
 		return nil, errPromptSize
 	}
+	salt := newSalt(time.Now())
 	call := &Call{
+		Salt:          salt,
 		Request:       request.Request,
 		Authorization: authorization,
 		EveryRelease:  request.Stream && receipts != "",
 		stream:        request.Stream,
 		wake:          wake,
-		encoder:       d.newEncoder(request),
+		encoder:       d.newEncoder(request, salt),
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {

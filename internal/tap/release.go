@@ -60,7 +60,7 @@ func (r *receipts) of(s *session, m *commit, i int) []byte {
 	}
 	p := &m.pieces[i]
 	r.Leaf, r.Path = p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
-	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
+	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].call.Salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
 	r.line = r.Append(r.line[:0])
 	return r.line
 }

@@ -62,7 +62,6 @@ type exchange struct {
 	call     *openai.Call
 	number   uint64 // unique in the lane, counting from 1
 	conn     *conn
-	salt     audit.Salt // of the text's hash; the client gets it in its receipts
 	profile  audit.Hash // the digest of the model's profile, when the request was admitted
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time

@@ -7,7 +7,7 @@
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
 // The tap's wall clock gives each request its date, which is committed for chat templates that read one. It
-// also fills in an answer's "created" field and Date header, which are not hashed.
+// also fills in an answer's "created" field, which is the end of its salt, and the Date header, which is not hashed.
 //
 // To follow a request, read these files in order:
 //
@@ -185,13 +185,12 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	if model == nil {
 		return nil, t.turnAway(audit.ByTap, errUnattested)
 	}
-	request := &link.Exchange{Request: call.Request, Date: link.DateOf(now), Authorization: call.Authorization}
+	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(now), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
-	rand.Read(request.TextSalt[:])
 	rand.Read(request.MetaSalt[:])
 	_, profile := a.Model(model.Name)
 	x := &exchange{
-		call: call, salt: request.TextSalt, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		call: call, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if err := s.admit(x, request); err != nil {

@@ -5,8 +5,6 @@ package bare
 
 import (
 	"context"
-	"encoding/binary"
-	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -30,9 +28,8 @@ type backend struct {
 func (b *backend) Models() []*audit.Model { return b.models }
 
 func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
-	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, Authorization: call.Authorization}
-	call.Request.Prompt = nil                                // so that an open stream does not keep the prompt in memory
-	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // nothing is hashed here, but the model's default seed comes from this salt
+	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Authorization: call.Authorization}
+	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })
 	return func(audit.FinishReason) { cancel() }, nil
 }

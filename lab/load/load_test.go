@@ -57,7 +57,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				r.sign = func() {
 					whole := answer.Prefix(answer.Extent())
 					whole.Extend(&r.Piece)
-					r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, &whole)
+					r.receipt = openaitest.Receipt(c, "tap-0", call.Salt, &call.Request, &whole)
 				}
 				r.sign()
 				spoil(&r)

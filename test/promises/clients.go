@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -233,7 +234,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 		r.violate("receipts", "%v got a receipt of lane %v, and: %v", x, receipt.Lane, err)
 		return
 	}
-	if err := x.got.Agrees(receipt.Ending); err != nil {
+	if err := errors.Join(x.got.Agrees(receipt.Ending), x.got.HasSalt(receipt.Salt)); err != nil {
 		r.violate("receipts", "%v: %v", x, err)
 	}
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.

@@ -42,8 +42,8 @@ func Serve(t testing.TB, b Backend, o openai.Options) string {
 
 // Receipt makes up a validly signed receipt from the named tap, for a request and the answer so far. The
 // receipt puts that answer in the second of a frame's three pieces.
-func Receipt(c *nodetest.Cluster, tap string, q *link.Request, answer *link.Piece) []byte {
-	r := audit.Receipt{Leaf: 1, Salt: audit.Salt{1}, Metadata: audit.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
+func Receipt(c *nodetest.Cluster, tap string, salt audit.Salt, q *link.Request, answer *link.Piece) []byte {
+	r := audit.Receipt{Leaf: 1, Salt: salt, Metadata: audit.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
 	digest := audit.Digest(link.TextHash(c.Accord, &r, q, answer.Text), r.Metadata)
 	frame := audit.FrameTree(audit.Nonce{3}, []audit.Leaf{{Size: 7}, {Digest: digest, Size: 1}, {Size: 9}}, audit.Tree{})
 	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}

@@ -1,10 +1,13 @@
 package verify
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // A Response is what a client has been shown of an answer so far. The zero value has been shown nothing.
@@ -16,6 +19,9 @@ type Response struct {
 	events uint32 // in a stream of the Responses API
 	finish uint8  // 0 until it is shown
 	usage  *Usage // nil until it is shown
+
+	id      string // its hex digits, or "" until it is shown
+	created uint32
 }
 
 // The finish reasons that an error's code stands for.
@@ -31,7 +37,7 @@ func (r *Response) Chat(data []byte) error {
 		r.Failed, r.finish = true, errorCodes[failure.text("code")]
 		return only(v, "error")
 	}
-	errs := []error{only(v, "id", "object", "created", "model", "choices", "usage")}
+	errs := []error{only(v, "id", "object", "created", "model", "choices", "usage"), r.showID(v, "chatcmpl-", "created")}
 	for i, choice := range v.get("choices").list() {
 		if i > 0 {
 			return errors.New("there is a second choice")
@@ -45,12 +51,34 @@ func (r *Response) Chat(data []byte) error {
 	return errors.Join(errs...)
 }
 
+// showID takes the id and the time of a response, or of one part of it.
+func (r *Response) showID(v *value, prefix, time string) error {
+	id, created := strings.TrimPrefix(v.text("id"), prefix), count(v.get(time))
+	if r.id != "" && (id != r.id || created != r.created) {
+		return errors.New("the response changes its id or its time")
+	}
+	r.id, r.created = id, created
+	return nil
+}
+
+// HasSalt returns an error unless the response's id and time follow from the salt of its receipt.
+func (r *Response) HasSalt(salt Hash) error {
+	id := sum([]byte("id\n"), salt[:])
+	if r.id != hex.EncodeToString(id[:12]) || r.created != binary.BigEndian.Uint32(salt[28:]) {
+		return fmt.Errorf("the id %q and the time %d do not follow from the receipt", r.id, r.created)
+	}
+	return nil
+}
+
 func (r *Response) chatMessage(m *value) error {
 	r.Reasoning(m.text("reasoning_content"))
 	r.Content(m.text("content"))
 	for _, call := range m.get("tool_calls").list() {
 		f := call.get("function")
 		if f.text("name") != "" {
+			if call.text("id") != fmt.Sprintf("call_%s%04x", r.id, r.calls) {
+				return errors.New("a tool call has the wrong id")
+			}
 			r.Call(f.text("name"))
 			r.calls++
 		}

@@ -139,6 +139,8 @@ func (r *Response) Responses(data []byte) error {
 	}
 	r.events++
 	switch item := v.get("item"); strings.TrimPrefix(v.text("type"), "response.") {
+	case "created":
+		return r.showID(v.get("response"), "resp_", "created_at")
 	case "output_text.delta":
 		r.Content(v.text("delta"))
 	case "reasoning_summary_text.delta":
@@ -180,6 +182,6 @@ func (r *Response) showEnd(response *value) error {
 	if r.finish == 0 || (r.finish == Length) != (response.get("incomplete_details").text("reason") == "max_output_tokens") {
 		return fmt.Errorf("a response ends with the status %q, or the wrong details", response.text("status"))
 	}
-	return errors.Join(r.showUsage(response.get("usage"), "input_tokens", "output_tokens"),
+	return errors.Join(r.showID(response, "resp_", "created_at"), r.showUsage(response.get("usage"), "input_tokens", "output_tokens"),
 		only(response, "id", "object", "created_at", "status", "incomplete_details", "model", "store", "text", "output", "usage"))
 }
