@@ -88,3 +88,6 @@ func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
 	}
 	return covered * (equal + own/all) / 2
 }
+
+// LeastQuota returns the [Accord.LinkQuota] of a link that had none of the last epoch's traffic.
+func (a *Accord) LeastQuota(by Basis) float64 { return a.LinkQuota("", by, nil) / 2 }

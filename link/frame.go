@@ -83,6 +83,15 @@ func (p *Piece) Extend(next *Piece) {
 // one that has hung.
 const HeartbeatInterval = 50 * time.Millisecond
 
+// A tap takes at most FrameRate frames a second from each of its gateways, and FrameBurst more at once. Every frame gets
+// a record, whose time and sizes the operator chooses, so these bound what it can signal to someone who watches the
+// records leave. An honest gateway sends fewer, and the burst covers all that it can send while its tap stalls for
+// ten seconds.
+const (
+	FrameRate  = 300
+	FrameBurst = 10 * FrameRate
+)
+
 // A Frame is one message from a gateway to a tap. It holds the output that the connection's exchanges
 // have produced since the last frame: at least one piece, and at most one for each exchange.
 type Frame struct {

@@ -1,6 +1,8 @@
 package tap
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -17,7 +19,7 @@ import (
 // several answers, and yields:
 //
 //   - one frame record, with the root of a Merkle tree that has a leaf for each piece;
-//   - one exchange record for each answer that ends in the frame.
+//   - one exchange record for each answer that ends in the frame, in the order of their admission.
 //
 // A leaf and an exchange record both hold the exchange's digest: the hash of its request and of its
 // whole answer so far (see [link.Transcript]). The tap draws a nonce once the frame has arrived. It mixes
@@ -71,7 +73,7 @@ func (m *commit) recycle() {
 
 // commit checks and hashes a frame, and appends its records to the lane. It does not wait for the
 // replicas: release does. If it returns an error, no part of the frame has been hashed or recorded.
-func (c *conn) commit(data []byte) (*commit, error) {
+func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	m := commits.Get().(*commit)
 	m.received = time.Now()
 	f := &m.frame
@@ -79,6 +81,9 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		return nil, err
 	}
 	if err := c.check(m); err != nil {
+		return nil, err
+	}
+	if err := c.awaitQuota(ctx, m); err != nil {
 		return nil, err
 	}
 	c.frames = f.Number
@@ -110,6 +115,8 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 	}
+	// The order of the pieces is the operator's choice, and must not show in the lane.
+	slices.SortFunc(records[1:], func(a, b audit.Record) int { return cmp.Compare(a.Number, b.Number) })
 	m.index, m.end = s.append(records)
 	return m, nil
 }
@@ -190,7 +197,9 @@ func (c *conn) disconnect() *commit {
 		records = append(records, c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce)))
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
+		before := s.counters.Exchanges
 		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+		s.quota.add(time.Now(), audit.Totals{Exchanges: s.counters.Exchanges - before})
 		s.announce(c)
 	}
 	return m
@@ -232,12 +241,10 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 // to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
 // occupy. The caller holds s.mu.
 func (s *session) append(records []audit.Record) (first, end uint64) {
-	before := s.counters.Totals
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
 	}
-	s.quota.add(time.Now(), audit.Totals{Exchanges: s.counters.Exchanges - before.Exchanges, Bytes: s.counters.Bytes - before.Bytes})
 	s.counters.Delivered = s.delivered - s.delivered%audit.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -49,12 +52,13 @@ type conn struct {
 	queued int                  // bytes in batch
 
 	// Owned by receive.
-	frames uint64 // the number of frames accepted so far
+	limiter *rate.Limiter // of frames
+	frames  uint64        // the number of frames accepted so far
 }
 
 // connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
 // connection has ended, and each of its exchanges has been either released or failed.
-func (s *session) connect(ctx context.Context, gateway string, rank int) {
+func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
@@ -63,7 +67,7 @@ func (s *session) connect(ctx context.Context, gateway string, rank int) {
 		return
 	}
 	c := &conn{
-		session: s, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
+		session: s, rank: rank, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
 		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
 	}
 	s.mu.Lock()
@@ -131,16 +135,34 @@ func (c *conn) receive(ctx context.Context) error {
 		if len(msg.Data) == 0 {
 			continue
 		}
-		for !c.session.quota.admitsFrame(time.Now()) {
-			c.session.paused.Store(int64(time.Since(c.session.started)))
-			if !sleep.For(ctx, quotaRecheck) {
-				return errGone
-			}
+		if c.limiter.Wait(ctx) != nil {
+			return errGone
 		}
-		m, err := c.commit(msg.Data)
+		m, err := c.commit(ctx, msg.Data)
 		if err != nil {
 			return err
 		}
 		c.committing <- m
 	}
+}
+
+// awaitQuota waits until the link's quota has room for a frame, and charges the frame to it.
+func (c *conn) awaitQuota(ctx context.Context, m *commit) error {
+	var t audit.Totals
+	var size uint32
+	for i, x := range m.exchanges {
+		p := &m.frame.Pieces[i]
+		size += p.Size()
+		if p.Finish != audit.Open && x.size+p.Size() > 0 {
+			t.Exchanges++
+		}
+	}
+	t.Bytes = uint64(audit.Padded(size))
+	for !c.session.quota.takeFrame(time.Now(), t) {
+		if !sleep.For(ctx, quotaRecheck) {
+			return errGone
+		}
+		c.heard.Store(int64(time.Since(c.session.started))) // it is the tap that is not listening
+	}
+	return nil
 }

@@ -20,16 +20,20 @@ const quotaRecheck = 5 * time.Millisecond
 // like that of an accord with no declared volume, limits nothing.
 //
 // The tap refuses new requests once a bucket is half full, which leaves the other half for the answers that are open. Those
-// could be made arbitrarily long, so while a bucket overflows the tap also takes no frames.
+// could be made arbitrarily long, so a frame also waits until there is room for it. A frame that is larger than a bucket
+// waits until the link has been idle for long enough to have earned the rest. So in any period the link records at most a
+// full bucket and what drains meanwhile, unless a single frame is larger than that. Honest gateways divide such frames.
 type quota struct {
 	mu      sync.Mutex
 	buckets [2]bucket // by audit.Basis
 	drained time.Time
+	held    time.Time // when a frame last had to wait
 }
 
 type bucket struct {
-	size, level float64
-	perSecond   float64 // how fast it drains
+	size      float64
+	level     float64 // below zero, how much more would have drained since it ran empty
+	perSecond float64 // how fast it drains
 }
 
 // set sizes the buckets. last is the latest published seal, or nil.
@@ -47,22 +51,69 @@ func (q *quota) set(a *audit.Accord, tap string, last *audit.Seal) {
 	}
 }
 
-// add counts what the tap has recorded. It returns the level of the fuller bucket, which is above 1 if it overflows.
+// add counts what the tap has recorded. It returns the level of the fuller bucket, as a share of its size.
 func (q *quota) add(now time.Time, t audit.Totals) (fullness float64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	elapsed := max(0, now.Sub(q.drained))
-	if elapsed > 0 {
-		q.drained = now
+	q.drain(now)
+	return q.fill(t)
+}
+
+// takeFrame counts a frame that the tap is about to record, if there is room for it now, and reports whether there was.
+func (q *quota) takeFrame(now time.Time, t audit.Totals) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.drain(now)
+	for by, amount := range amounts(t) {
+		if b := &q.buckets[by]; b.size > 0 && amount > 0 && b.level+amount > b.size {
+			q.held = now
+			return false
+		}
 	}
-	for by, amount := range [...]uint64{audit.ByRequest: t.Exchanges, audit.ByByte: t.Bytes} {
+	q.fill(t)
+	return true
+}
+
+// admitsRequest reports whether there is room for a new answer. There is none while a frame waits.
+func (q *quota) admitsRequest(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.drain(now)
+	return q.fill(audit.Totals{}) <= 0.5 && now.Sub(q.held) > 2*quotaRecheck
+}
+
+// sinceHeld returns how long ago a frame last had to wait.
+func (q *quota) sinceHeld(now time.Time) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now.Sub(q.held)
+}
+
+// drain brings the levels up to date. The caller holds q.mu.
+func (q *quota) drain(now time.Time) {
+	elapsed := now.Sub(q.drained)
+	if elapsed <= 0 {
+		return
+	}
+	q.drained = now
+	for by := range q.buckets {
+		q.buckets[by].level -= q.buckets[by].perSecond * elapsed.Seconds()
+	}
+}
+
+// fill is add, for a caller that holds q.mu and has drained the buckets.
+func (q *quota) fill(t audit.Totals) (fullness float64) {
+	for by, amount := range amounts(t) {
 		if b := &q.buckets[by]; b.size > 0 {
-			b.level = max(0, b.level-b.perSecond*elapsed.Seconds()) + float64(amount)
+			if amount > 0 {
+				b.level = max(0, b.level) + amount
+			}
 			fullness = max(fullness, b.level/b.size)
 		}
 	}
 	return fullness
 }
 
-func (q *quota) admitsRequest(now time.Time) bool { return q.add(now, audit.Totals{}) <= 0.5 }
-func (q *quota) admitsFrame(now time.Time) bool   { return q.add(now, audit.Totals{}) <= 1 }
+func amounts(t audit.Totals) [2]float64 {
+	return [...]float64{audit.ByRequest: float64(t.Exchanges), audit.ByByte: float64(t.Bytes)}
+}

@@ -7,8 +7,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
@@ -41,7 +42,6 @@ type session struct {
 	id          audit.LaneID
 	writer      *lanewriter.Writer
 	started     time.Time
-	paused      atomic.Int64 // when the quota last held a frame back, as time since started
 	connections sync.WaitGroup
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
@@ -87,8 +87,9 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
+			frames := rate.NewLimiter(link.FrameRate, link.FrameBurst) // so that a new connection brings no new burst
 			for ctx.Err() == nil {
-				s.connect(ctx, gateway, rank)
+				s.connect(ctx, gateway, rank, frames)
 			}
 		})
 	}
@@ -234,7 +235,7 @@ func (s *session) expire() {
 		}
 		// A client can ask for a long answer, or keep others in a queue, but cannot stop a stream that has begun,
 		// except by overflowing the quota.
-		silence := time.Since(s.started) - max(x.lastPiece, time.Duration(s.paused.Load()))
+		silence := min(time.Since(s.started)-x.lastPiece, s.quota.sinceHeld(time.Now()))
 		if x.size > 0 && silence > limit/2 {
 			x.cancelLocked(audit.WentSilent)
 		} else {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -219,10 +220,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 
 		for len(pieces) > 0 {
-			n, size := 0, 0
-			for ; n < len(pieces) && size < maxFrame; n++ {
-				size += len(pieces[n].Text) + len(pieces[n].Metadata) + link.PieceOverhead
-			}
+			n, size := nextFrame(c.self.Accord(), pieces)
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
@@ -238,6 +236,27 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 		sleep.Precisely(time.Until(c.rounds.after(start)))
 	}
+}
+
+// nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
+// cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have.
+func nextFrame(a *audit.Accord, pieces []link.Piece) (n, size int) {
+	maxSize, maxEndings := math.Inf(1), math.Inf(1)
+	if a.Policy.DeclaresVolume() {
+		maxSize, maxEndings = a.LeastQuota(audit.ByByte)/2, a.LeastQuota(audit.ByRequest)/2
+	}
+	for endings := 0; n < len(pieces) && size < maxFrame; n++ {
+		p := &pieces[n]
+		grown := size + len(p.Text) + len(p.Metadata) + link.PieceOverhead
+		if p.Finish != audit.Open {
+			endings++
+		}
+		if n > 0 && (float64(grown) > maxSize || float64(endings) > maxEndings) {
+			break
+		}
+		size = grown
+	}
+	return n, size
 }
 
 // send passes confirmed frames to the tap in order, and sends heartbeats between them. A heartbeat is a message with

@@ -3,6 +3,8 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/link"
 )
 
 func TestRoundsLengthenOnlyWhenTheVaultsCannotKeepUp(t *testing.T) {
@@ -17,5 +19,11 @@ func TestRoundsLengthenOnlyWhenTheVaultsCannotKeepUp(t *testing.T) {
 		if got := r.length(); got != c.round*time.Millisecond {
 			t.Errorf("with vaults that take %d ms, and %d running, a round lasts %v", c.wait, c.running, got)
 		}
+	}
+}
+
+func TestAnHonestGatewayStaysUnderTheTapsFrameRate(t *testing.T) {
+	if perSecond := time.Second / shortestRound; perSecond >= link.FrameRate {
+		t.Errorf("a gateway may flush %d frames a second, and a tap would slow it down", perSecond)
 	}
 }

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// The least quota of the only link is 100 answers and 100,000 bytes, and a frame may have half of either.
+func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
+	a := nodetest.New(t, map[audit.Role]int{audit.Tap: 1}, func(terms *audit.Terms) {
+		p := &terms.Policy
+		p.VolumeRequests, p.VolumeBytes, p.MaxSamples = 100, 1e5, 2*p.Samples
+	}).Accord
+	unlimited := nodetest.New(t, nil).Accord
+	for name, c := range map[string]struct {
+		each link.Piece
+		want int
+	}{
+		"tokens":            {link.Piece{Text: []byte("x")}, 200},
+		"short answers":     {link.Piece{Text: []byte("x"), Finish: audit.Stop}, 50},
+		"long answers":      {link.Piece{Text: make([]byte, 8000), Finish: audit.Stop}, 6},
+		"oversized answers": {link.Piece{Text: make([]byte, 60000), Finish: audit.Stop}, 1},
+	} {
+		pieces := slices.Repeat([]link.Piece{c.each}, 200)
+		got, _ := nextFrame(a, pieces)
+		all, _ := nextFrame(unlimited, pieces)
+		if got != c.want || all != len(pieces) {
+			t.Errorf("%s: a frame has %d pieces, want %d; with no volume declared, it has %d", name, got, c.want, all)
+		}
+	}
+}
