@@ -79,7 +79,7 @@ func noteSources() {
 
 // race reports whether nodes get the race detector: if the test has it, and the machine has room.
 func race() bool {
-	return longtest.Race() && runtime.NumCPU() >= coresUnderRace
+	return longtest.Race() && runtime.NumCPU() >= coresToRaceNodes
 }
 
 // BinaryWith builds a tapseal command in which each path has the given text, and returns where it is.

@@ -18,8 +18,11 @@ import (
 // test's load, or three under the race detector. These leave room for the long tests' loads.
 const (
 	coresPerCluster = 4
-	coresUnderRace  = 12
+	coresUnderRace  = 6
 )
+
+// coresToRaceNodes is the least that a machine must have for the nodes to get the race detector.
+const coresToRaceNodes = 2 * coresUnderRace
 
 // slots is how many tests may run clusters at once.
 func slots() int {

@@ -66,6 +66,17 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 	return out
 }
 
+// turns limits the soaks that run beside the two of ten minutes, which start at once. A soak keeps about four cores
+// busy, so together they take half of a machine with 32, and leave the rest to the other packages.
+var turns = make(chan struct{}, max(1, runtime.NumCPU()/16))
+
+// takeTurn makes the test a parallel one, and waits until there is room for its soak.
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
 	wantKept(t, "--seed=1", "--duration=1s", "--storm=12s")
 }
@@ -84,20 +95,20 @@ func TestPromisesHoldWithFiveReplicasAndCheats(t *testing.T) {
 
 func TestPromisesHoldWhileDeadlinesPass(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
+	takeTurn(t)
 	wantKept(t, "--seed=7", "--duration=4m", "--withhold", "--deadline=5s")
 }
 
 func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
+	takeTurn(t)
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
 // Between them, these two play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
 func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
+	takeTurn(t)
 	wantPlayed(t, "--seed=11", "--replicas=3", "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
 }
 
@@ -147,11 +158,9 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	longtest.Only(t)
-	turns := make(chan struct{}, max(1, runtime.NumCPU()/8)) // a soak keeps about three cores busy
+	t.Parallel()
 	eachBug(t, func(t *testing.T, patch string, field func(string) []string) {
-		t.Parallel()
-		turns <- struct{}{}
-		defer func() { <-turns }()
+		takeTurn(t)
 		out, exit := soak(t, append(field("Run"), "--bug", patch, "--until", strings.Join(field("Breaks"), ","), "--duration=10m")...)
 		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {
 			t.Errorf("exit status %d, and no violation of %s", exit, breaks)
