@@ -74,7 +74,7 @@ func (s secrets) wantNoneKept(t *testing.T, c *harness.Cluster, epochs int) {
 	var pages []byte
 	harness.Eventually(t, "the search of the console to reach a challenge", func() bool {
 		pages = crawl(c.Console)
-		return bytes.Contains(pages, []byte("Signed votes"))
+		return bytes.Contains(pages, onAChallengesPage)
 	})
 	s.wantNoneIn(t, "the console", pages)
 	for _, n := range c.Nodes("office", "replica") {
@@ -95,11 +95,15 @@ func get(url string) []byte {
 	return must(io.ReadAll(response.Body))
 }
 
-// crawl returns the first hundred pages that can be reached from a site's root.
+// onAChallengesPage is a heading that the console shows with a challenge's votes.
+var onAChallengesPage = []byte("Signed votes")
+
+// crawl returns the first hundred pages that can be reached from the console's root, and more if it takes more to
+// reach a challenge: a slow run leaves so many epochs and findings that they alone fill a hundred pages.
 func crawl(site string) (all []byte) {
 	links := regexp.MustCompile(`href="(/[^"#]*)`)
 	queue, seen := []string{"/"}, map[string]bool{"/": true}
-	for i := 0; i < min(len(queue), 100); i++ {
+	for i := 0; i < len(queue) && (i < 100 || !bytes.Contains(all, onAChallengesPage)); i++ {
 		page := get(site + queue[i])
 		all = append(all, page...)
 		for _, match := range links.FindAllSubmatch(page, -1) {
