@@ -31,7 +31,7 @@ type ticker struct {
 	mask          audit.Hash  // of the lane's receipts; never changes
 	answers       []*exchange // whose clients have more to get, oldest first
 	admittedBytes uint64      // the lane's counter, at the latest tick
-	paused        int64       // session.paused, likewise
+	held          time.Time   // when the quota had last held a frame back, likewise
 	stopped       bool
 }
 
@@ -169,8 +169,9 @@ func (s *session) takeDue() *commit {
 	t.Now++
 	load := uint64(len(t.answers)) + (s.counters.AdmittedBytes-t.admittedBytes)/promptPerStream
 	t.admittedBytes = s.counters.AdmittedBytes
-	if load > uint64(t.Streams) || s.paused.Load() != t.paused || s.writer.Err() != nil {
-		t.Crowded, t.paused = t.Now, s.paused.Load()
+	held := s.quota.lastHeld()
+	if load > uint64(t.Streams) || !held.Equal(t.held) || s.writer.Err() != nil {
+		t.Crowded, t.held = t.Now, held
 	}
 	if len(t.answers) == 0 {
 		return nil

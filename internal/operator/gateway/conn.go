@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,7 @@ type exchange struct {
 	pieceIndex int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
 	cancel     func() // nil until the engine has started the exchange
 	cancelled  bool
+	isSeed     bool // nobody is waiting for its answer
 }
 
 // stop cancels the exchange, either now or as soon as the engine has started it. The caller holds conn.mu.
@@ -124,14 +126,16 @@ func (c *conn) receive(ctx context.Context) error {
 // have confirmed it, because a frame is not confirmed before its requests are. Otherwise the first frame with a piece
 // of its answer would hold up every other exchange in that frame.
 func (c *conn) admit(ctx context.Context, x *link.Exchange) {
-	e := new(exchange)
+	e := &exchange{isSeed: x.Idle()}
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
 		return
 	}
 	c.open[x.Number] = e
-	c.running.Add(1)
+	if !e.isSeed {
+		c.running.Add(1)
+	}
 	c.mu.Unlock()
 
 	if retained := c.writer.Request(x); retained != nil {
@@ -143,11 +147,15 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 
 // start runs an exchange on the engine, or refuses it as unavailable if its request could not be retained.
 func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
-	if retainErr != nil {
+	engine := c.engines.Requests
+	if e.isSeed {
+		engine = c.engines.Seeds
+	}
+	if retainErr != nil || engine == nil {
 		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
 		return
 	}
-	cancel := c.engine.Start(x, func(p *link.Piece) { c.add(e, p) })
+	cancel := engine.Start(x, func(p *link.Piece) { c.add(e, p) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.cancel = cancel
@@ -171,7 +179,9 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	defer c.mu.Unlock()
 	if p.Finish != audit.Open {
 		delete(c.open, p.Exchange)
-		c.running.Add(-1)
+		if !e.isSeed {
+			c.running.Add(-1)
+		}
 	}
 	if c.closed {
 		return
@@ -186,7 +196,7 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
-	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open
+	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open && !e.isSeed
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
@@ -219,10 +229,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 
 		for len(pieces) > 0 {
-			n, size := 0, 0
-			for ; n < len(pieces) && size < maxFrame; n++ {
-				size += len(pieces[n].Text) + len(pieces[n].Metadata) + link.PieceOverhead
-			}
+			n, size := nextFrame(c.self.Accord(), pieces)
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
@@ -238,6 +245,27 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 		sleep.Precisely(time.Until(c.rounds.after(start)))
 	}
+}
+
+// nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
+// cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have.
+func nextFrame(a *audit.Accord, pieces []link.Piece) (n, size int) {
+	maxSize, maxEndings := math.Inf(1), math.Inf(1)
+	if a.Policy.DeclaresVolume() {
+		maxSize, maxEndings = a.LeastQuota(audit.ByByte)/2, a.LeastQuota(audit.ByRequest)/2
+	}
+	for endings := 0; n < len(pieces) && size < maxFrame; n++ {
+		p := &pieces[n]
+		grown := size + len(p.Text) + len(p.Metadata) + link.PieceOverhead
+		if p.Finish != audit.Open {
+			endings++
+		}
+		if n > 0 && (float64(grown) > maxSize || float64(endings) > maxEndings) {
+			break
+		}
+		size = grown
+	}
+	return n, size
 }
 
 // send passes confirmed frames to the tap in order, and sends heartbeats between them. A heartbeat is a message with
