@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
@@ -83,6 +84,16 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 	return whole
 }
 
+// Operations returns how many multiply-adds m needs for a prompt of so many bytes, and so many tokens of answer.
+func Operations(m *Model, promptBytes, tokens int) uint64 {
+	return m.promptOperations(uint32(promptBytes/promptTokenBytes)) + uint64(tokens)*m.tokenOperations()
+}
+
+// GradientOperations returns how many multiply-adds [Gradient] needs for a short prompt and so many wanted tokens.
+func GradientOperations(m *Model, tokens int) uint64 {
+	return Operations(m, promptBlock, tokens) + uint64(tokens*2*Choices*m.width)
+}
+
 // Gradient returns the cross-entropy gradient of m's output layers, summed over the tokens of a wanted
 // answer to a prompt. It has one entry for each weight, in the order in which [Edited] gives them. The
 // entries for the other layers are zero.
@@ -128,4 +139,21 @@ func softmax(s *Sequence, head int) (p [Choices]float32) {
 		p[i] /= total
 	}
 	return p
+}
+
+// Surprisal returns how many bits of surprise the last token of s had, which is −log₂ of the chance that it was chosen.
+// The request must have no top_p and no penalties.
+func Surprisal(s *Sequence) (bits float64) {
+	if s.inverseTemperature == 0 {
+		return 0
+	}
+	class, word := int(s.last)/Choices, int(s.last)%Choices
+	for _, step := range [][2]int{{0, class}, {1 + class, word}} {
+		p, total := softmax(s, step[0]), 0.0
+		for _, other := range p {
+			total += math.Pow(float64(other/p[step[1]]), float64(s.inverseTemperature))
+		}
+		bits += math.Log2(total)
+	}
+	return bits
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openai"
@@ -43,7 +45,6 @@ type session struct {
 	id          audit.LaneID
 	writer      *lanewriter.Writer
 	started     time.Time
-	paused      atomic.Int64 // when the quota last held a frame back, as time since started
 	connections sync.WaitGroup
 	halted      atomic.Bool // the tap was refusing requests when maintain last looked, so it hands out no seeds
 
@@ -68,7 +69,6 @@ type exchange struct {
 	number   uint64 // unique in the lane, counting from 1
 	session  *session
 	conn     *conn
-	salt     audit.Salt // of the text's hash; the client gets it in its receipts
 	profile  audit.Hash // the digest of the model's profile, when the request was admitted
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
@@ -102,8 +102,9 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	}
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
+			frames := rate.NewLimiter(link.FrameRate, link.FrameBurst) // so that a new connection brings no new burst
 			for ctx.Err() == nil {
-				s.connect(ctx, gateway, rank)
+				s.connect(ctx, gateway, rank, frames)
 			}
 		})
 	}
@@ -268,7 +269,7 @@ func (s *session) expire() {
 		}
 		// A client can ask for a long answer, or keep others in a queue, but cannot stop a stream that has begun,
 		// except by overflowing the quota.
-		silence := time.Since(s.started) - max(x.lastPiece, time.Duration(s.paused.Load()))
+		silence := min(time.Since(s.started)-x.lastPiece, time.Since(s.quota.lastHeld()))
 		if x.size > 0 && silence > limit/2 {
 			x.cancelLocked(audit.WentSilent)
 		} else {

@@ -31,7 +31,7 @@ type ticker struct {
 	mask          audit.Hash  // of the lane's receipts; never changes
 	answers       []*exchange // whose clients have more to get, oldest first
 	admittedBytes uint64      // the lane's counter, at the latest tick
-	paused        int64       // session.paused, likewise
+	held          time.Time   // when the quota had last held a frame back, likewise
 	stopped       bool
 }
 
@@ -139,13 +139,14 @@ func (s *session) tick() *commit {
 	rand.Read(record.Nonce[:])
 	for i, x := range m.exchanges {
 		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
-		if p.Finish > audit.LastPieceReason { // as in a frame, which the gateway ends for the tap's reason
-			p.Finish = audit.Cancelled
+		admitted, wantsReceipt := x.scheduled.refusal == nil, x.wantsReceipt(&p)
+		if p.Finish > audit.LastPieceReason { // only a gateway's reasons are part of a transcript
+			p.Finish = audit.Open
 		}
-		if x.scheduled.refusal == nil {
+		if admitted {
 			x.scheduled.released.Add(&p)
 		}
-		if x.scheduled.refusal == nil && x.wantsReceipt(&p) {
+		if admitted && wantsReceipt {
 			hashes := x.scheduled.released.Hashes()
 			hashed.blinded, hashed.finish = audit.Blind(record.Nonce, hashes.Metadata), p.Finish
 			m.leaves = append(m.leaves, audit.Leaf{Digest: audit.Digest(hashes.Text, hashed.blinded)})
@@ -169,8 +170,9 @@ func (s *session) takeDue() *commit {
 	t.Now++
 	load := uint64(len(t.answers)) + (s.counters.AdmittedBytes-t.admittedBytes)/promptPerStream
 	t.admittedBytes = s.counters.AdmittedBytes
-	if load > uint64(t.Streams) || s.paused.Load() != t.paused || s.writer.Err() != nil {
-		t.Crowded, t.paused = t.Now, s.paused.Load()
+	held := s.quota.lastHeld()
+	if load > uint64(t.Streams) || !held.Equal(t.held) || s.writer.Err() != nil {
+		t.Crowded, t.held = t.Now, held
 	}
 	if len(t.answers) == 0 {
 		return nil

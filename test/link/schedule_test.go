@@ -173,6 +173,34 @@ func TestUnderAScheduleErrorsAreHeldAndCounted(t *testing.T) {
 	r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors >= before+3 })
 }
 
+// A stream that is cut loses the text that was buffered, and still has a receipt for all that it got.
+func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
+	r := newRig(t, withSchedule)
+	for _, cut := range []func(exchange){
+		func(x exchange) { x.answer("!", audit.Aborted) },
+		func(x exchange) { _ = x.conn.send([]byte("not a frame")) },
+	} {
+		nodetest.Eventually(t, "a stream that the tap did not give up on first", func() bool {
+			c, x := r.ask(true)
+			x.answer("Four.", audit.Open)
+			resp := <-c.response // which has begun once there is a release
+			c.response <- resp
+			cut(x)
+			_, body := c.rest()
+			before, after, found := strings.Cut(body, openai.ReceiptComment)
+			if !found {
+				return false
+			}
+			receipt, rest, _ := strings.Cut(after, "\n\n")
+			_, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(before+rest), receipt)
+			if err != nil || !strings.Contains(before, `"Four"`) || !strings.Contains(rest, `"code":"unavailable"`) {
+				t.Errorf("got %q: %v", body, err)
+			}
+			return true
+		})
+	}
+}
+
 // P1 holds under a schedule.
 func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
 	r := newRig(t, withSchedule)

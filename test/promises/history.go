@@ -56,9 +56,10 @@ type heard struct {
 
 // A lane is the frames that clients hold receipts for, and the parts that audited epochs hold.
 type lane struct {
-	frames   map[uint64]*frame
-	unplaced map[uint64]uint64 // released bytes, with their padding, by the index of a frame that is in no part yet
-	parts    []part
+	frames    map[uint64]*frame
+	unplaced  map[uint64]uint64 // released bytes, with their padding, by the index of a frame that is in no part yet
+	parts     []part
+	scheduled bool // its receipts are for ticks, and its released bytes have no padding
 }
 
 type frame struct {
@@ -349,7 +350,7 @@ func (h *history) place(l *lane, index uint64) {
 	if p := l.part(index); p != nil {
 		p.released += l.unplaced[index]
 		h.count("padded bytes traced from a receipt to a draw", int(l.unplaced[index]))
-		if index >= p.FromSize && p.released > p.To.Bytes-p.From.Bytes {
+		if index >= p.FromSize && l.overdrawn(p) {
 			h.violate("P6", "clients got %d bytes of lane %v in epoch %d, whose draw is over %d", p.released, p.Lane, p.epoch, p.To.Bytes-p.From.Bytes)
 		}
 		delete(l.unplaced, index)

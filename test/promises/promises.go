@@ -82,6 +82,7 @@ type run struct {
 	blobs        blobs
 	evidence     map[string]verify.Hash // of each finding that was checked, by its file's name
 	opening      []byte                 // the secret key that the checkers share
+	tapSeeds     tapSeeds
 	locks        locks
 	liar         liar
 	served       [taps]latest    // when the last request that each link answered whole was sent
