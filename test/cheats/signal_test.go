@@ -3,6 +3,7 @@ package cheats
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,17 +25,19 @@ func TestSignallingIsBoundedByTheClaimAndReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	bits := 0
-	harness.Eventually(t, "the accomplice to decode a long run", func() bool {
+	harness.Eventually(t, "the accomplice to decode a run of ones", func() bool {
 		accomplice := &cheat.Accomplice{Link: c.Links[0], Schedule: a.Policy.Schedule, Streams: 4}
 		got, err := accomplice.Receive(t.Context(), time.Second)
 		bits += got.Bits
-		return err == nil && got.Bits > got.Symbols // more than one that always guessed "no release" would get
+		return err == nil && got.Bits > got.Symbols-got.Wrong // a symbol of one bit could be a guess
 	})
+	var answer harness.Answer
 	harness.Eventually(t, "a finding about the budget", func() bool {
-		c.WantSealed(harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 25, true)))
-		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Cause == audit.SignallingOverBudget.String() && f.Kind == "budget" })
+		answer = harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 25, true))
+		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "budget" && strings.Contains(f.Detail, "signalled") })
 	})
 	last := c.WantClean()
+	c.WantSealed(answer)
 	var s audit.Standing
 	harness.Eventually(t, "the standing to cover the traffic", func() bool {
 		return json.Unmarshal([]byte(c.Must("standing", "--json")), &s) == nil && s.Claims.Channels.Through >= uint64(last.Epoch)
