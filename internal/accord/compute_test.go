@@ -1,0 +1,29 @@
+package accord
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+func TestComputeIsSetLineByLineAndAnAmendmentShowsEachChange(t *testing.T) {
+	var before, after audit.Terms
+	for _, line := range []string{"accelerators=8", "rate=1000000000000000", "expiry=2s", "budget=0.05", "idle.rows=4096", "idle.width=8192", "idle.steps=256"} {
+		err := SetPolicy(&before.Policy, "compute."+line)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := audit.Compute{Accelerators: 8, Rate: 1e15, Expiry: audit.Duration{Duration: 2 * time.Second}, Budget: 0.05, Idle: audit.IdleShape{Rows: 4096, Width: 8192, Steps: 256}}
+	if before.Policy.Compute != want {
+		t.Fatalf("got %+v", before.Policy.Compute)
+	}
+	after.Policy.Compute = want
+	after.Policy.Compute.Accelerators, after.Policy.Compute.Idle.Steps = 7, 128
+	changes := Changes(before, after)
+	if !slices.Equal(changes, []string{"- compute: accelerators = 8", "- compute: steps = 256", "+ compute: accelerators = 7", "+ compute: steps = 128"}) {
+		t.Errorf("the changes are %q", changes)
+	}
+}
