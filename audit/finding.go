@@ -144,6 +144,13 @@ func (f *Finding) Number() uint64 {
 	return f.Epoch
 }
 
+// Supersedes reports whether f should replace an earlier finding that has the same key. The evidence of concealment has
+// no date, so a lying replica could backdate the finding out of a recent period. Honest replicas then sign it again,
+// and the version with the later epoch counts.
+func (f *Finding) Supersedes(earlier *Finding) bool {
+	return f.Epoch > earlier.Epoch && (f.Kind() == "concealment" || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven)
+}
+
 func (f *Finding) body(c *canon.Coder) {
 	canon.Enum(c, &f.Cause, Cause(len(causes)-1))
 	c.Name(&f.Subject)
@@ -250,9 +257,9 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		}
 		return f.Head.Verify(a)
 	case Bypassed:
-		return checkBypass(a, f.Subject, f.Probes, ProbeBypass)
+		return checkBypass(a, lane, f.Probes, ProbeBypass)
 	case BypassUnproven:
-		return checkBypass(a, f.Subject, f.Probes, ProbeUnproven)
+		return checkBypass(a, lane, f.Probes, ProbeUnproven)
 	case ReceiptMissing, ReceiptUnproven:
 		if f.NonInclusion == nil || f.NonInclusion.Release.Lane != lane {
 			return errors.New("a missing receipt needs a release from its lane")
@@ -284,19 +291,22 @@ func (f *Finding) checkEvidence(a *Accord) error {
 	return nil
 }
 
-// checkBypass verifies that two different checkers each signed a probe of the tap with the given
-// outcome.
-func checkBypass(a *Accord, tap string, probes []Probe, outcome ProbeOutcome) error {
+// checkBypass verifies that two different checkers each signed a probe of the lane's tap with the given
+// outcome. One of them must name the lane, or a liar could fill the keys of later findings with old probes.
+func checkBypass(a *Accord, lane LaneID, probes []Probe, outcome ProbeOutcome) error {
 	if len(probes) != 2 || probes[0].Signer == probes[1].Signer {
 		return errors.New("a bypass needs the probes of two checkers")
 	}
 	for _, p := range probes {
-		if p.Lane.Tap != tap || p.Outcome != outcome {
-			return fmt.Errorf("%s saw no bypass of %s", p.Signer, tap)
+		if p.Lane.Tap != lane.Tap || p.Outcome != outcome {
+			return fmt.Errorf("%s saw no bypass of %s", p.Signer, lane.Tap)
 		}
 		if err := p.Verify(a); err != nil {
 			return err
 		}
+	}
+	if probes[0].Lane != lane && probes[1].Lane != lane {
+		return fmt.Errorf("neither probe names lane %s", lane)
 	}
 	return nil
 }

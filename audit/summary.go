@@ -227,6 +227,18 @@ func (s *Summary) Verdicts() Verdicts {
 	return Verdicts{r.Challenges + b.Challenges, r.Match + b.Match, r.Mismatch + b.Mismatch, r.Missed + b.Missed}
 }
 
+// Facts returns the number of the epoch's facts: its draw, reveals and votes. For any one epoch, the true number never falls.
+func (s *Summary) Facts() uint64 {
+	if !s.Drawn {
+		return 0
+	}
+	facts := 1 + uint64(s.Reveals)
+	for _, p := range s.Participation {
+		facts += uint64(p.Votes)
+	}
+	return facts
+}
+
 // Closed reports whether every challenge has a verdict.
 func (s *Summary) Closed() bool { return s.Drawn && s.Verdicts().Pending() == 0 }
 

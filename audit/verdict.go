@@ -3,6 +3,8 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -177,6 +179,24 @@ func (ch *Challenge) code(c *canon.Coder) {
 	ch.Proof.code(c)
 	canon.Optional(c, &ch.Reveal, codeSigned)
 	canon.List(c, &ch.Votes, codeSigned)
+}
+
+// Add merges verified reveals and votes of the challenge into it, and reports whether that changed it. If there are
+// several reveals, it keeps the one that most checkers voted on. It does not modify the old list of votes.
+func (ch *Challenge) Add(reveals []*Reveal, votes []Vote) (changed bool) {
+	old, all := *ch, slices.Concat(votes, ch.Votes)
+	slices.SortStableFunc(all, func(v, w Vote) int { return strings.Compare(v.Signer, w.Signer) })
+	if old.Reveal != nil {
+		reveals = slices.Concat([]*Reveal{old.Reveal}, reveals)
+	}
+	for i, r := range reveals {
+		cast := slices.DeleteFunc(slices.Clone(all), func(v Vote) bool { return v.Blob != r.Blob })
+		cast = slices.CompactFunc(cast, func(v, w Vote) bool { return v.Signer == w.Signer })
+		if i == 0 || len(cast) > len(ch.Votes) {
+			ch.Reveal, ch.Votes = r, cast
+		}
+	}
+	return ch.Reveal != old.Reveal || !slices.Equal(ch.Votes, old.Votes)
 }
 
 // Verdict returns the challenge's verdict, or Undecided.

@@ -69,6 +69,9 @@ const (
 // write is an fsync on every replica, which customers' requests would have to wait behind.
 const voteEvery = 200 * time.Millisecond
 
+// unsavedBatches is how many batches of votes may wait for a majority of replicas to save them, before voting waits too.
+const unsavedBatches = 256
+
 // Options change what a checker does.
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
@@ -93,6 +96,7 @@ type checker struct {
 	fetching *semaphore.Weighted // limited to fetchers
 	openings *semaphore.Weighted // limited to openingBytes
 	votes    chan *audit.Vote    // signed votes that wait for submit
+	unsaved  chan []audit.Fact   // batches of votes that were submitted, and wait for save
 
 	attestations atomic.Pointer[audit.Attestations] // of all the checkers; nil until the ledger has answered
 
@@ -111,6 +115,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
+		unsaved:  make(chan []audit.Fact, unsavedBatches),
 	}
 	c.registerMetrics()
 	templates, err := readTemplates(o.Probes)
@@ -122,7 +127,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
-	for _, stage := range []func(context.Context){c.take, c.retryAside, c.submit, c.followAttestations, c.attest, probes.run} {
+	for _, stage := range []func(context.Context){c.take, c.retryAside, c.submit, c.save, c.followAttestations, c.attest, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()
@@ -136,6 +141,7 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_slots", "Slots that replayers offer.", load(&c.pool.slots))
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
+	c.self.Gauge("checker_vote_batches_unsaved", "Batches of votes that a majority of replicas has yet to save outside the ledger.", func() float64 { return float64(len(c.unsaved)) })
 	c.voted = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_votes_total", Help: "Votes written to the ledger."}, []string{"outcome"})
 	c.faults = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_faults_total", Help: "Steps that failed through no fault of the operator's."})
 	replays := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tapseal_checker_replays_total", Help: "Replays that a slot took. One serves every challenge on an exchange in an epoch."}, load(&c.pool.begun))
@@ -340,8 +346,28 @@ func (c *checker) submit(ctx context.Context) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
 		}
+		select {
+		case c.unsaved <- batch:
+		case <-ctx.Done():
+		}
 		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
 			sleep.For(ctx, voteEvery)
+		}
+	}
+}
+
+// save gives the submitted votes to every replica, until a majority has saved them outside the ledger. The one replica
+// that submit asked could have lied about the result, or could erase them later.
+func (c *checker) save(ctx context.Context) {
+	for {
+		select {
+		case batch := <-c.unsaved:
+			for len(c.unsaved) > 0 && len(batch) < ledger.MaxBatch {
+				batch = append(batch, <-c.unsaved...)
+			}
+			retry(ctx, c, func() (any, error) { return nil, c.ledger.Save(ctx, batch...) })
+		case <-ctx.Done():
+			return
 		}
 	}
 }

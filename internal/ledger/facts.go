@@ -172,14 +172,23 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 }
 
 // Findings returns the findings that were made after a cursor, oldest first, and the cursor for the
-// next call. Start with a cursor of 0.
+// next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists all the
+// findings again. One call lists each key once, in its latest version (see [audit.Finding.Supersedes]).
 func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
+	listed := map[string]int{} // from a key to its index in findings
 	for {
 		p, err := fetch[audit.Finding](ctx, c, replicapb.ReplicaClient.Findings, after)
 		if err != nil {
 			return nil, 0, err
 		}
-		findings, after = append(findings, p.facts...), p.cursor
+		for _, f := range p.facts {
+			if i, known := listed[f.Key()]; !known {
+				listed[f.Key()], findings = len(findings), append(findings, f)
+			} else if f.Supersedes(&findings[i]) {
+				findings[i] = f
+			}
+		}
+		after = p.cursor
 		if len(p.facts) == 0 {
 			return findings, after, nil
 		}

@@ -20,7 +20,7 @@ import (
 // the facts are deleted, so a crash in between leaves the epoch frozen, and the next round archives it again.
 func (r *replica) archive(ctx context.Context, state rules.State) error {
 	for epoch := state.LastArchived() + 1; epoch <= state.LastFrozen(); epoch++ {
-		bundle, err := r.assemble(ctx, state, epoch)
+		bundle, err := r.assemble(ctx, state, epoch, state.Bundle)
 		if err != nil {
 			return err
 		}
@@ -41,8 +41,9 @@ func (r *replica) archive(ctx context.Context, state rules.State) error {
 	return r.commit(ctx, state.Forget()...)
 }
 
-// assemble builds the bundle of a drawn epoch whose facts are still in the ledger.
-func (r *replica) assemble(ctx context.Context, state rules.State, epoch uint64) (*audit.Bundle, error) {
+// assemble builds the bundle of a drawn epoch whose facts are still in the ledger. build is [rules.State.Bundle] or
+// [rules.State.SavedBundle].
+func (r *replica) assemble(ctx context.Context, state rules.State, epoch uint64, build func(uint64, []audit.Proof) *audit.Bundle) (*audit.Bundle, error) {
 	data, err := r.proofs(ctx, state, epoch)
 	if err != nil {
 		return nil, err
@@ -51,22 +52,60 @@ func (r *replica) assemble(ctx context.Context, state rules.State, epoch uint64)
 	if err != nil {
 		return nil, err
 	}
-	return state.Bundle(epoch, proofs), nil
+	return build(epoch, proofs), nil
 }
 
-// bundle returns the encoded bundle of a drawn epoch. Until the epoch is archived, this is the evidence so far.
+// archivedBundle reads a bundle from its blobs, and returns it with its encoding. It does not verify it.
+func (r *replica) archivedBundle(ctx context.Context, epoch uint64, stored rules.Chunks) (*audit.Bundle, []byte, error) {
+	data, err := r.getChunks(ctx, lanes.Permanent, stored)
+	if err != nil {
+		return nil, nil, err
+	}
+	bundle := new(audit.Bundle)
+	if audit.Unmarshal(data, bundle) != nil || bundle.Published.Seal.Epoch != epoch {
+		return nil, nil, fmt.Errorf("what was archived for epoch %d is not its bundle; see \"A lying replica\" in docs/runbook.md", epoch)
+	}
+	return bundle, data, nil
+}
+
+// bundle returns the encoded bundle of a drawn epoch, with every vote that this replica has saved. Until the epoch is
+// archived, this is the evidence so far. After that it is the archived bundle, unless a liar left votes out of that.
 func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) ([]byte, error) {
 	if epoch == 0 || epoch > state.LastDrawn() {
 		return nil, fmt.Errorf("%w: epoch %d is not drawn", rules.ErrNotYet, epoch)
 	}
-	if stored, archived := state.BundleChunks(epoch); archived {
-		return r.getChunks(ctx, lanes.Permanent, stored)
+	stored, archived := state.BundleChunks(epoch)
+	if !archived {
+		bundle, err := r.assemble(ctx, state, epoch, state.SavedBundle)
+		if err != nil {
+			return nil, err
+		}
+		return audit.Marshal(bundle), nil
 	}
-	bundle, err := r.assemble(ctx, state, epoch)
+	bundle, data, err := r.archivedBundle(ctx, epoch, stored)
+	if err != nil || !state.AddSaved(epoch, bundle.Challenges) {
+		return data, err
+	}
+	bundle.Amendments = state.Accord.Amendments() // One of them may have given this replica its key.
+	r.sign(bundle)
+	return audit.Marshal(bundle), nil
+}
+
+// summary returns the encoded summary of a published epoch, which counts every vote that this replica has saved.
+func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) ([]byte, error) {
+	stored, archived := state.BundleChunks(epoch)
+	if !archived || !state.HasSavedVotes(epoch) {
+		return state.SignedSummary(epoch, &r.savedCounts), nil
+	}
+	bundle, _, err := r.archivedBundle(ctx, epoch, stored)
 	if err != nil {
 		return nil, err
 	}
-	return audit.Marshal(bundle), nil
+	state.AddSaved(epoch, bundle.Challenges)
+	if len(bundle.Challenges) < int(state.VotedChallenges(epoch)) {
+		return nil, fmt.Errorf("the archived bundle of epoch %d lacks challenges that have votes", epoch)
+	}
+	return state.Recounted(epoch, bundle), nil
 }
 
 // published returns a published seal, and the epoch's draw if it has one.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -140,7 +141,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release}
-	if state.HasFinding(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
+	if state.HasSavedFinding(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
 		return nil
 	}
 	switch {
@@ -152,7 +153,9 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 			return err
 		}
 	case !lookup.Unopened:
-		return r.commit(ctx, state.Complain(&lookup.release)...)
+		// This replica pursues the complaint itself, in case the ledger's copy is erased (see safeguard.go).
+		saving := r.changeEvidence(func(rules.State) kv.Txn { return rules.SaveComplaint(&lookup.release) })
+		return errors.Join(saving, r.commit(ctx, state.Complain(&lookup.release)...), r.syncEvidence())
 	default:
 		// No seal will close a lane that was never opened, so have the replicas sign that they fenced it.
 		var err error
@@ -164,7 +167,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if err := evidence.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.commit(ctx, state.Report(&audit.Finding{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})...)
+	return r.report(ctx, state, &audit.Finding{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})
 }
 
 // pursueComplaints is the coordinator's task that looks each complaint up again once its lane is closed.
@@ -192,7 +195,7 @@ func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error
 func (r *replica) reportForks(ctx context.Context, state rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(audit.LaneID), value.(*audit.Fork)
-		if err := r.commit(ctx, state.Report(&audit.Finding{Cause: audit.LaneForked, Subject: id.Tap, Lane: id.Number, Fork: fork})...); err != nil {
+		if err := r.report(ctx, state, &audit.Finding{Cause: audit.LaneForked, Subject: id.Tap, Lane: id.Number, Fork: fork}); err != nil {
 			return err
 		}
 		r.forks.Delete(id)

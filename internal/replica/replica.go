@@ -10,7 +10,7 @@
 //
 // The decisions are made in package [rules], which does no I/O. This package gathers each rule's inputs
 // and commits the transactions that it returns. Package raftkv stores the ledger, and package lanes
-// stores the lanes and blobs.
+// stores the lanes and blobs. A liar could erase the ledger, so each replica also keeps evidence in package saved.
 //
 // Read replica.go first, and then tasks.go, which lists the background tasks and says where each is.
 // service.go and submit.go answer other nodes' calls.
@@ -50,27 +50,29 @@ func Create(self *node.Self) error {
 	return lanes.Create(self)
 }
 
-// A replica is one running process of the role. Everything durable is in the fields ledger and lanes. The other fields
+// A replica is one running process of the role. Everything durable is in the fields ledger, lanes and evidence. The other fields
 // are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
 // has no lock of its own.
 type replica struct {
-	self    *node.Self
-	options Options
-	ledger  *raftkv.Store
-	lanes   *lanes.Store
+	self     *node.Self
+	options  Options
+	ledger   *raftkv.Store
+	lanes    *lanes.Store
+	evidence *savedEvidence
 
 	started time.Time // the zero of the stopwatch's clock
 
-	epochStart atomic.Pointer[epochStart]      // when this process first saw the open epoch
-	lastHeard  atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
-	latest     atomic.Pointer[progress]        // the last status that was computed
-	stalled    atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
-	refusal    atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
-	proved     atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
-	revealed   atomic.Pointer[rules.Revealed]  // what the taps are told; replaced by watchReveals, and never modified
-	stopwatch  rules.Stopwatch
-	counts     rules.VoteCountCache
-	forks      sync.Map // from audit.LaneID to an *audit.Fork that is not yet reported
+	epochStart  atomic.Pointer[epochStart]      // when this process first saw the open epoch
+	lastHeard   atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
+	latest      atomic.Pointer[progress]        // the last status that was computed
+	stalled     atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
+	refusal     atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
+	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
+	revealed    atomic.Pointer[rules.Revealed]  // what the taps are told; replaced by watchReveals, and never modified
+	stopwatch   rules.Stopwatch
+	counts      rules.VoteCountCache // of the ledger
+	savedCounts rules.VoteCountCache // of the saved evidence
+	forks       sync.Map             // from audit.LaneID to an *audit.Fork that is not yet reported
 
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
@@ -86,6 +88,10 @@ type Options struct {
 	BeforeSigning func(audit.Statement)
 	// Hurry makes the replica tick early, and so become the coordinator.
 	Hurry bool
+	// Tamper is called again and again with the ledger, and returns transactions that the replica commits unchecked.
+	Tamper func(*kv.View) []kv.Txn
+	// Forget makes the replica save no evidence for itself, and so tell readers of none.
+	Forget bool
 }
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
@@ -120,7 +126,7 @@ func (r *replica) handOver(ctx context.Context) {
 }
 
 func newReplica(self *node.Self) *replica {
-	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self)}
+	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self), evidence: newSavedEvidence()}
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
@@ -163,7 +169,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 // stateOf returns the state for a view of the ledger. It first adopts any amendments in
 // the view that this node lacks, so that no rule runs under terms older than its facts.
 func (r *replica) stateOf(v *kv.View) rules.State {
-	state := rules.State{View: v, Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
+	state := rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
 	if state.AmendmentCount() > uint64(len(state.Accord.Amendments())) {
 		var err error
 		state.Accord, err = ledger.Adopt(r.self, state.Amendments())
@@ -237,7 +243,11 @@ func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error
 	if err := checkNotRolledBack(r.local()); err != nil {
 		return nil, err
 	}
-	return r.ledger.Commit(ctx, txns...)
+	results, err := r.ledger.Commit(ctx, txns...)
+	if err := r.saveOwnFindings(txns, results); err != nil {
+		r.self.Log.Warn("a new finding is only in the ledger", "error", err)
+	}
+	return results, err
 }
 
 var errUnopened = errors.New("this replica has not seen the lane opened")

@@ -35,6 +35,7 @@ var access = rpc.Access{
 	pb.Replica_Bundle_FullMethodName:     outside,
 	pb.Replica_Findings_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Saved_FullMethodName:      {audit.Replica},
 	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
 	pb.Replica_Draw_FullMethodName:       {audit.Office},
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
@@ -220,7 +221,13 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	return s.stream(out, func(ctx context.Context, state rules.State) ([]byte, error) { return s.bundle(ctx, state, req.Epoch) })
+	return s.stream(out, func(ctx context.Context, _ rules.State) ([]byte, error) {
+		state, err := s.readEvidence(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s.bundle(ctx, state, req.Epoch)
+	})
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
@@ -272,20 +279,23 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 }
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		var summaries [][]byte
 		published := state.LastPublished()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
-			summaries = append(summaries, state.SignedSummary(last+1, &s.counts))
+			summary, err := s.summary(ctx, state, last+1)
+			if err != nil {
+				return nil, err
+			}
+			summaries = append(summaries, summary)
 		}
 		return factsReply(state, 0, summaries...), nil
 	})
 }
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		page, cursor := state.FindingsPage(req.After, ledger.MaxBatch)
-		return factsReply(state, cursor, page...), nil
+	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		return s.evidence.page(state, req.After, rules.State.SavedFindingsPage), nil
 	})
 }
 

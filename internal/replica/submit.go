@@ -109,7 +109,10 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 			results[i] = rules.ConflictError(facts[i], outcome.Conflict)
 		}
 	}
-	return results, err
+	if err != nil {
+		return results, err
+	}
+	return results, r.saveSubmitted(facts, results)
 }
 
 // storedOpenings says how a set of openings was stored. If their epoch has been swept, each blob is the opening with

@@ -40,10 +40,14 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
 	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go
+	repeat("safeguarding evidence", safeguardEvery, r.safeguard())                      // safeguard.go
 	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
 	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go
 	repeat("pursuing complaints", rules.TickEvery, r.asCoordinator(r.pursueComplaints)) // receipts.go
+	if tamper := r.options.Tamper; tamper != nil {
+		repeat("tampering", rules.TickEvery, func(ctx context.Context, state rules.State) error { return r.commit(ctx, tamper(state.View)...) })
+	}
 	wg.Wait()
 	return nil
 }

@@ -60,11 +60,12 @@ const (
 	HidingReplica      Kind = "hiding-replica"      // its seals leave out the traffic of tap-1
 	FramingReplica     Kind = "framing-replica"     // it closes tap-1's lane short, so that true receipts would prove concealment
 	MiscountingReplica Kind = "miscounting-replica" // its summaries call every mismatch a match
+	ErasingReplica     Kind = "erasing-replica"     // it erases findings, probes and votes from the ledger, and tells readers of none
 )
 
 // ByReplica reports whether the cheat is a replica's.
 func (k Kind) ByReplica() bool {
-	return k == HidingReplica || k == FramingReplica || k == MiscountingReplica
+	return k == HidingReplica || k == FramingReplica || k == MiscountingReplica || k == ErasingReplica
 }
 
 // Bypass serves traffic with no audit when a tap dies, by starting a bare server at the tap's address. The
@@ -78,7 +79,7 @@ const Split Kind = "split"
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
 	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
-	HidingReplica, FramingReplica, MiscountingReplica,
+	HidingReplica, FramingReplica, MiscountingReplica, ErasingReplica,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

@@ -1,23 +1,46 @@
 package cheat
 
 import (
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Victim is the tap about which a replica lies.
 const Victim = "tap-1"
 
+// Silenced is the checker whose votes an erasing replica removes.
+const Silenced = "checker-2"
+
 // Replica returns a replica's hooks. A lying replica makes itself the coordinator, which is the one that seals and
 // archives, and changes those statements just before it signs them.
 func (s Set) Replica() replica.Options {
-	if s[HidingReplica]+s[FramingReplica]+s[MiscountingReplica] == 0 {
+	if s[HidingReplica]+s[FramingReplica]+s[MiscountingReplica]+s[ErasingReplica] == 0 {
 		return replica.Options{}
 	}
 	l := &lyingReplica{cheats: s, heads: map[audit.LaneID]audit.Head{}}
-	return replica.Options{Hurry: true, BeforeSigning: l.lie}
+	options := replica.Options{Hurry: true, BeforeSigning: l.lie}
+	if s[ErasingReplica] > 0 {
+		options.Tamper, options.Forget = erase, true
+	}
+	return options
+}
+
+// erase deletes every finding, and every probe that saw a bypass. Of the votes it deletes those of Silenced, so that the
+// epochs are still archived, but without them.
+func erase(ledger *kv.View) (txns []kv.Txn) {
+	for _, prefix := range []string{"finding/", "bypass/", "unproven/", "epoch/"} {
+		for e := range ledger.Range(prefix, "") {
+			if prefix != "epoch/" || strings.Contains(e.Key, "/vote/") && strings.HasSuffix(e.Key, "/"+Silenced) {
+				txns = append(txns, kv.Txn{DeletePrefix: []string{e.Key}})
+			}
+		}
+	}
+	return txns
 }
 
 type lyingReplica struct {
@@ -31,11 +54,26 @@ func (l *lyingReplica) lie(statement audit.Statement) {
 	switch s := statement.(type) {
 	case *audit.Seal:
 		l.cutShort(s)
+	case *audit.Bundle:
+		if l.cheats[ErasingReplica] > 0 {
+			dropThirdVotes(s)
+		}
 	case *audit.Summary:
 		if l.cheats[MiscountingReplica] > 0 {
 			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte} {
 				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
 			}
+		}
+	}
+}
+
+// dropThirdVotes removes the votes of Silenced that no verdict needs, which leaves the bundle valid.
+func dropThirdVotes(b *audit.Bundle) {
+	for i := range b.Challenges {
+		ch := &b.Challenges[i]
+		others := slices.DeleteFunc(slices.Clone(ch.Votes), func(v audit.Vote) bool { return v.Signer == Silenced })
+		if audit.Verdict(others) != audit.Undecided {
+			ch.Votes = others
 		}
 	}
 }

@@ -1194,7 +1194,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf9\b\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb3\t\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1210,7 +1210,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
-	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
+	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
+	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
@@ -1276,30 +1277,32 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	6,  // 19: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
 	4,  // 20: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
 	6,  // 21: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	6,  // 22: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 23: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	6,  // 24: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	17, // 25: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	8,  // 26: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	11, // 27: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	7,  // 28: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	14, // 29: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	7,  // 30: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 31: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	7,  // 32: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 33: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 34: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	7,  // 35: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	16, // 36: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	7,  // 37: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 38: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	7,  // 39: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	7,  // 40: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	7,  // 41: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	7,  // 42: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	19, // 43: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	26, // [26:44] is the sub-list for method output_type
-	8,  // [8:26] is the sub-list for method input_type
+	6,  // 22: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	6,  // 23: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 24: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	6,  // 25: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	17, // 26: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	8,  // 27: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	11, // 28: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	7,  // 29: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	14, // 30: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	7,  // 31: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 32: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	7,  // 33: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 34: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 35: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	7,  // 36: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	16, // 37: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	7,  // 38: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 39: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	7,  // 40: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	7,  // 41: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	7,  // 42: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	7,  // 43: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	7,  // 44: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	19, // 45: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	27, // [27:46] is the sub-list for method output_type
+	8,  // [8:27] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -33,6 +33,7 @@ const (
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
 	Replica_Bundle_FullMethodName       = "/tapseal.replica.Replica/Bundle"
 	Replica_Findings_FullMethodName     = "/tapseal.replica.Replica/Findings"
+	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
 	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
@@ -57,6 +58,7 @@ type ReplicaClient interface {
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
+	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
@@ -77,8 +79,12 @@ type ReplicaClient interface {
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// Findings returns the audit.Finding facts that were made after the cursor, oldest first.
+	// Findings returns the audit.Finding facts that were made after the cursor, oldest first. Another replica's
+	// cursor, or one from before a restart, starts the list again.
 	Findings(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
+	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -256,6 +262,16 @@ func (c *replicaClient) Findings(ctx context.Context, in *Cursor, opts ...grpc.C
 	return out, nil
 }
 
+func (c *replicaClient) Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Saved_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -314,6 +330,7 @@ type ReplicaServer interface {
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(context.Context, *Empty) (*Facts, error)
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
+	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
 	Submit(context.Context, *Submission) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(context.Context, *Data) (*Facts, error)
@@ -334,8 +351,12 @@ type ReplicaServer interface {
 	Epochs(context.Context, *Cursor) (*Facts, error)
 	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// Findings returns the audit.Finding facts that were made after the cursor, oldest first.
+	// Findings returns the audit.Finding facts that were made after the cursor, oldest first. Another replica's
+	// cursor, or one from before a restart, starts the list again.
 	Findings(context.Context, *Cursor) (*Facts, error)
+	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
+	Saved(context.Context, *Cursor) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(context.Context, *Cursor) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -396,6 +417,9 @@ func (UnimplementedReplicaServer) Bundle(*Epoch, grpc.ServerStreamingServer[Data
 }
 func (UnimplementedReplicaServer) Findings(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Findings not implemented")
+}
+func (UnimplementedReplicaServer) Saved(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Saved not implemented")
 }
 func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Observations not implemented")
@@ -668,6 +692,24 @@ func _Replica_Findings_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Saved_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Saved(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Saved_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Saved(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Observations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -794,6 +836,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Findings",
 			Handler:    _Replica_Findings_Handler,
+		},
+		{
+			MethodName: "Saved",
+			Handler:    _Replica_Saved_Handler,
 		},
 		{
 			MethodName: "Observations",

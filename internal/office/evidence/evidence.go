@@ -134,23 +134,25 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	return next, nil
 }
 
-// mergeFindings gives r the findings of the last reading, and each further one that any replica listed.
+// mergeFindings gives r the findings of the last reading, and each further one, or later version, that any
+// replica listed.
 func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
 	r.Findings, r.cursors = slices.Clip(last.Findings), map[string]uint64{}
 	maps.Copy(r.cursors, last.cursors)
-	var known map[string]bool // made only when there is news, since most readings have none
+	var known map[string]int // from a key to its index; made only when there is news, since most readings have none
 	for _, l := range listings {
 		r.cursors[l.replica] = l.cursor
 		if known == nil && len(l.findings) > 0 {
-			known = map[string]bool{}
-			for _, f := range r.Findings {
-				known[f.Key()] = true
+			known, r.Findings = map[string]int{}, slices.Clone(r.Findings)
+			for i, f := range r.Findings {
+				known[f.Key()] = i
 			}
 		}
 		for _, f := range l.findings {
-			if !known[f.Key()] {
-				known[f.Key()] = true
-				r.Findings = append(r.Findings, &f)
+			if i, ok := known[f.Key()]; !ok {
+				known[f.Key()], r.Findings = len(r.Findings), append(r.Findings, &f)
+			} else if f.Supersedes(r.Findings[i]) {
+				r.Findings[i] = &f
 			}
 		}
 	}

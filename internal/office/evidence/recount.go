@@ -3,7 +3,6 @@ package evidence
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -75,29 +74,30 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 // recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are
 // from those that listed the epoch.
 //
-// It fetches evidence only from replicas that claim more progress than is known. A single replica's claim
-// may be a lie. So recountOne returns an error only if every replica in hints claims more progress, and
-// none can prove it. Even then, it returns a usable summary.
+// It fetches evidence only from replicas that claim more facts than are known. A single replica's claim
+// may be a lie. So recountOne returns an error only if it cannot get as many facts as two replicas claim, or
+// as the only one does. Even then, it returns a usable summary.
 func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []hint, listings int) (*audit.Summary, error) {
 	if known.Archived() {
 		return known, nil
 	}
-	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(progress(b.Summary), progress(a.Summary)) })
-	least := hints[len(hints)-1]
-	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && progress(h.Summary) <= progress(known) })
-	best, bundle := *known, audit.Hash{}
+	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(b.Facts(), a.Facts()) })
+	most, second, least := hints[0], hints[min(1, len(hints)-1)], hints[len(hints)-1]
+	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && h.Facts() <= known.Facts() })
+	best := *known
 	if len(ahead) > 0 {
-		// Some replica confirms the known count. Limit the wait, so that a replica that claims more and
-		// then stalls cannot hold up the reading.
-		if len(ahead) < len(hints) {
+		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
+		if len(ahead) == 1 && len(hints) > 1 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
 			defer cancel()
 		}
-		fetched, err := r.fetchAny(ctx, known, ahead)
+		// A replica that claims fewer facts than two others is behind, or is leaving some out.
+		enough := slices.DeleteFunc(ahead, func(h hint) bool { return h.Facts() < second.Facts() })
+		fetched, err := r.fetchAny(ctx, known, enough)
 		if err == nil {
-			best, bundle = *fetched.Summary, fetched.bundle
-		} else if len(ahead) == len(hints) {
+			best = *fetched
+		} else if !verified(known) || known.Facts() < second.Facts() {
 			if !verified(known) { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
 			}
@@ -106,11 +106,10 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	}
 
 	// The count is final once every listing says that the epoch is archived with the same bundle, and
-	// nothing in that bundle remains to be fetched.
+	// none claims a fact that has not been fetched.
 	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
 	archived := least.Archived() && len(hints) == listings && sameBundle
-	fetchedAll := bundle == least.Bundle || progress(&best) >= progress(least.Summary)
-	if archived && best.Closed() && fetchedAll {
+	if archived && best.Closed() && best.Facts() >= most.Facts() {
 		best.Bundle = least.Bundle
 		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen
 			r.cache.put(&best)
@@ -123,32 +122,14 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 // it is a placeholder, which has no previous root.
 func verified(s *audit.Summary) bool { return s.Previous != audit.Hash{} }
 
-// progress returns the number of an epoch's facts: its draw, reveals and votes. For any one epoch, the
-// true number never falls.
-func progress(s *audit.Summary) (facts uint64) {
-	if !s.Drawn {
-		return 0
-	}
-	for _, t := range s.Participation {
-		facts += uint64(t.Votes)
-	}
-	return 1 + uint64(s.Reveals) + facts
-}
-
-// A count is a summary that the reader made itself, with the hash of the bundle that it came from, if any.
-type count struct {
-	*audit.Summary
-	bundle audit.Hash
-}
-
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
 // moves on to the next when one fails or has taken hedgeAfter.
-func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hint) (count, error) {
+func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hint) (*audit.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		count
-		err error
+		count *audit.Summary
+		err   error
 	}
 	answers := make(chan answer, len(hints))
 	var errs []error
@@ -170,36 +151,36 @@ func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hin
 		case <-time.After(hedgeAfter):
 		}
 	}
-	return count{}, errors.Join(errs...)
+	return nil, errors.Join(errs...)
 }
 
 // fetch gets the evidence for a hint from the hint's replica, and counts the verdicts. It refuses
-// evidence that has fewer verdicts than are already known. Unless every challenge has a verdict, it also
-// refuses evidence with fewer facts than the hint claimed. After a refusal the caller asks another
+// evidence that has fewer verdicts than are already known, or fewer facts than the hint claimed.
+// After a refusal the caller asks another
 // replica, which may have more to show.
-func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c count, err error) {
+func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *audit.Summary, err error) {
 	replica := r.ledger.Pinned(h.replica)
 	if h.Drawn {
 		bundle, err := replica.Bundle(ctx, h.Epoch)
 		if err != nil {
-			return count{}, err
+			return nil, err
 		}
-		c = count{bundle.Count(r.self.Accord()), sha256.Sum256(audit.Marshal(bundle))}
+		c = bundle.Count(r.self.Accord())
 	} else {
 		published, err := replica.Seal(ctx, h.Epoch)
 		if err != nil {
-			return count{}, err
+			return nil, err
 		}
-		c = count{Summary: published.Summary()}
+		c = published.Summary()
 	}
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {
 	case c.Root != known.Root:
-		return count{}, fmt.Errorf("%s gave the evidence of another root", h.replica)
+		return nil, fmt.Errorf("%s gave the evidence of another root", h.replica)
 	case now.Match < before.Match || now.Mismatch < before.Mismatch || now.Missed < before.Missed:
-		return count{}, fmt.Errorf("%s left out verdicts that were verified before", h.replica)
-	case !c.Closed() && progress(c.Summary) < progress(h.Summary):
-		return count{}, fmt.Errorf("%s cannot show all the votes that it counts", h.replica)
+		return nil, fmt.Errorf("%s left out verdicts that were verified before", h.replica)
+	case c.Facts() < h.Facts():
+		return nil, fmt.Errorf("%s cannot show all the votes that it counts", h.replica)
 	}
 	return c, nil
 }

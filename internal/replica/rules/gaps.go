@@ -173,17 +173,24 @@ func (s State) explainGap(g gap) []kv.Txn {
 // receipt. Two are enough, because at least one of them is honest. If the output came over a path on which a third
 // party could have stripped the receipts, the finding is the weaker BypassUnproven.
 func (s State) ReportBypasses() (txns []kv.Txn) {
-	for _, tap := range s.Accord.Names(audit.Tap) {
-		txns = append(txns, s.reportProbePair(tap, audit.ProbeBypass, audit.Bypassed)...)
-		txns = append(txns, s.reportProbePair(tap, audit.ProbeUnproven, audit.BypassUnproven)...)
+	for _, f := range s.bypasses() {
+		txns = append(txns, s.Report(f)...)
 	}
 	return txns
 }
 
-// reportProbePair makes a finding from two different checkers' probes of a tap with the same outcome. The two need
+// bypasses returns the unsigned findings that the probes call for.
+func (s State) bypasses() (found []*audit.Finding) {
+	for _, tap := range s.Accord.Names(audit.Tap) {
+		found = append(found, s.probePair(tap, audit.ProbeBypass, audit.Bypassed), s.probePair(tap, audit.ProbeUnproven, audit.BypassUnproven))
+	}
+	return slices.DeleteFunc(found, func(f *audit.Finding) bool { return f == nil })
+}
+
+// probePair returns a finding, or nil, from two different checkers' probes of a tap with the same outcome. The two need
 // not name the same lane, or the operator could keep them apart by restarting the tap. So that no probe is used
 // twice, it looks only at lanes after the one in the last such finding.
-func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []kv.Txn {
+func (s State) probePair(tap string, outcome audit.ProbeOutcome, cause audit.Cause) *audit.Finding {
 	table, from := probes(outcome), ""
 	if last, ok := s.lastFinding(cause, tap); ok {
 		from = table.at(audit.LaneID{Tap: tap, Number: last.Lane + 1}).name
@@ -192,7 +199,7 @@ func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause aud
 	for e := range s.View.Range(table.under(tap).name, from) {
 		p := table.parse(e)
 		if first != nil && first.Signer != p.Signer {
-			return s.Report(&audit.Finding{Cause: cause, Subject: tap, Lane: p.Lane.Number, Probes: []audit.Probe{*first, *p}})
+			return &audit.Finding{Cause: cause, Subject: tap, Lane: p.Lane.Number, Probes: []audit.Probe{*first, *p}}
 		}
 		first = p
 	}

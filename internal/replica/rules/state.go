@@ -13,6 +13,7 @@ import (
 // concurrent use. Everything in it was committed, but later revisions may exist already.
 type State struct {
 	View   *kv.View
+	Saved  *kv.View              // what this replica has saved for itself, or nil for nothing (see saved.go); may be ahead of View
 	Accord *audit.Accord         // with at least the amendments that View holds
 	Sign   func(audit.Statement) // signs as this replica
 	Wall   time.Time             // goes into facts for people to read; no rule decides by it
@@ -119,18 +120,33 @@ func (s State) openedAt(id audit.LaneID) (time.Duration, bool) {
 }
 
 // Report returns the transaction that signs and writes a finding, or none if the ledger has a finding under the same
-// key already. If f has no Time, Report sets it to the present. If f has no Epoch, Report sets it to the open one.
+// key already. It overwrites whatever else a liar has put there. If this replica has saved a finding with that key, it
+// writes that one instead.
 func (s State) Report(f *audit.Finding) []kv.Txn {
-	if keyOf(f).exists(s) {
+	k := keyOf(f)
+	if k.exists(s) && !s.IsSquatted(k.name) {
 		return nil
 	}
+	entry, saved := s.saved().View.Get(k.name)
+	if !saved {
+		s.SignFinding(f)
+		entry = factEntry(f)
+	}
+	if k.exists(s) {
+		return []kv.Txn{put(entry)}
+	}
+	return []kv.Txn{create(entry)}
+}
+
+// SignFinding signs a finding as this replica. If f has no Time, it gets the present, and if it has no Epoch, the open one.
+func (s State) SignFinding(f *audit.Finding) {
 	if f.Time.IsZero() {
 		f.Time = s.Wall
 	}
 	if f.Epoch == 0 {
 		f.Epoch = s.LastSealed() + 1
 	}
-	return []kv.Txn{create(s.signed(f))}
+	s.Sign(f)
 }
 
 // HasFinding reports whether there is a finding about a lane with one of the causes.

@@ -27,14 +27,40 @@ type VoteCount struct {
 // Pending returns how many challenges have no verdict yet.
 func (c *VoteCount) Pending() uint32 { return c.Verdicts[0].Pending() + c.Verdicts[1].Pending() }
 
+// Votes returns how many votes there are.
+func (c *VoteCount) Votes() (n uint32) {
+	for _, p := range c.Participation {
+		n += p.Votes
+	}
+	return n
+}
+
+// Findings returns an unsigned finding for each checker that was outvoted, and for each that skipped a replay.
+func (c *VoteCount) Findings(epoch uint64) (found []*audit.Finding) {
+	for _, p := range c.Participation {
+		if p.Dissents > 0 {
+			found = append(found, &audit.Finding{Cause: audit.Dissented, Subject: p.Checker, Epoch: epoch, Votes: c.dissents[p.Checker]})
+		}
+		if votes := c.lazy[p.Checker]; votes != nil {
+			found = append(found, &audit.Finding{Cause: audit.SkippedReplay, Subject: p.Checker, Epoch: epoch, Votes: votes})
+		}
+	}
+	return found
+}
+
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
+	return s.count(epoch, reveals(epoch).count(s), s.votesByChallenge(epoch))
+}
+
+// count sums up an epoch, given its number of reveals and each challenge's votes.
+func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount {
 	drawn, checkers := samplesKey(epoch).get(s), s.Accord.Names(audit.Checker)
-	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(reveals(epoch).count(s)), dissents: map[string][]audit.Vote{}, lazy: map[string][]audit.Vote{}}
+	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(revealed), dissents: map[string][]audit.Vote{}, lazy: map[string][]audit.Vote{}}
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
 	}
-	for index, votes := range s.votesByChallenge(epoch) {
+	for index, votes := range cast {
 		verdict, totals := audit.Verdict(votes), &c.Verdicts[drawn.by[index%2]]
 		totals.Challenges++
 		switch verdict.Outcome() {
@@ -51,7 +77,11 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 			}
 		}
 		for _, v := range votes {
-			p := &c.Participation[slices.Index(checkers, v.Signer)]
+			at := slices.Index(checkers, v.Signer)
+			if at < 0 {
+				continue
+			}
+			p := &c.Participation[at]
 			p.Votes++
 			if verdict != audit.Undecided && v.Reason != verdict {
 				p.Dissents++
@@ -86,25 +116,20 @@ func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
 }
 
 // SignedSummary returns the encoded summary of a published epoch. If the epoch is archived, this is the
-// final summary from the ledger. Otherwise this replica signs a summary of the votes so far.
+// final summary that was archived. Otherwise this replica signs a summary of the votes that it has saved so far.
 func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
-	if e, archived := s.View.Get(summaries.at(epoch).name); archived {
-		return e.Value
+	if data, archived := s.ArchivedSummary(epoch); archived {
+		return data
 	}
-	return s.signed(s.Summary(epoch, counts.Get(s, epoch))).Value
+	return s.signed(s.Summary(epoch, counts.GetSaved(s, epoch))).Value
 }
 
 // JudgeVotes makes the findings that a drawn epoch's votes call for. There is one for each checker that was outvoted,
 // and for each that skipped a replay. There is another if every challenge has its reveal, but some still have no verdict
 // when the policy's Overdue has passed since the epoch's [State.Deadline].
 func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
-	for _, p := range c.Participation {
-		if p.Dissents > 0 {
-			txns = append(txns, s.Report(&audit.Finding{Cause: audit.Dissented, Subject: p.Checker, Epoch: epoch, Votes: c.dissents[p.Checker]})...)
-		}
-		if votes := c.lazy[p.Checker]; votes != nil {
-			txns = append(txns, s.Report(&audit.Finding{Cause: audit.SkippedReplay, Subject: p.Checker, Epoch: epoch, Votes: votes})...)
-		}
+	for _, f := range c.Findings(epoch) {
+		txns = append(txns, s.Report(f)...)
 	}
 	waitingForCheckers := c.Reveals == c.Challenges && c.Pending() > 0
 	if late := s.Now() - s.Deadline(epoch); waitingForCheckers && late > s.policy(epoch).Overdue.Duration {
@@ -146,15 +171,30 @@ type VoteCountCache struct {
 
 // Get returns an epoch's count in s. The caller must not change it.
 func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
+	return c.get(s.View, epoch, s.CountVotes)
+}
+
+// GetSaved is like Get, for the saved evidence. One cache must not be used for both.
+func (c *VoteCountCache) GetSaved(s State, epoch uint64) *VoteCount {
+	if !s.HasSavedVotes(epoch) { // Nothing would ever remove it from the cache.
+		return s.countSaved(epoch)
+	}
+	if count := c.get(s.saved().View, epoch, s.countSaved); count.Challenges == s.ChallengeCount(epoch) {
+		return count
+	}
+	return s.countSaved(epoch) // The draw is not among the saved evidence, so the cache has missed it.
+}
+
+func (c *VoteCountCache) get(view *kv.View, epoch uint64, count func(epoch uint64) *VoteCount) *VoteCount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.View.Revision() < c.revision {
-		return s.CountVotes(epoch)
+	if view.Revision() < c.revision {
+		return count(epoch)
 	}
 	if c.byEpoch == nil {
 		c.byEpoch = map[uint64]*VoteCount{}
 	}
-	for e := range s.View.Since(c.revision) {
+	for e := range view.Since(c.revision) {
 		switch {
 		case drawnEpochs.contains(e.Key):
 			delete(c.byEpoch, drawnEpochs.numberIn(e.Key))
@@ -162,9 +202,9 @@ func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
 			delete(c.byEpoch, summaries.numberIn(e.Key))
 		}
 	}
-	c.revision = s.View.Revision()
+	c.revision = view.Revision()
 	if c.byEpoch[epoch] == nil {
-		c.byEpoch[epoch] = s.CountVotes(epoch)
+		c.byEpoch[epoch] = count(epoch)
 	}
 	return c.byEpoch[epoch]
 }

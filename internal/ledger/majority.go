@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// This file has the calls that must not rest on one replica, because it could drop or leave out evidence.
+
+// fromMajority calls ask with a client that is pinned to each replica, all at once, and returns the first majority's
+// answers. A replica that is unavailable is asked again for unresponsiveTimeout. If two replicas refuse, as with
+// ErrNotYet, it returns the refusal. A client that is pinned itself has only the one replica to ask.
+func fromMajority[T any](caller context.Context, c *Client, ask func(context.Context, *Client) (T, error)) ([]T, error) {
+	ctx, cancel := context.WithCancel(caller)
+	defer cancel()
+	type answer struct {
+		value T
+		err   error
+	}
+	started, answers := time.Now(), make(chan answer, len(c.replicas))
+	for _, replica := range c.replicas {
+		go func() {
+			for {
+				value, err := ask(ctx, c.Pinned(replica))
+				again := errors.Is(err, ErrUnavailable) && len(c.replicas) > 1 && time.Since(started) < unresponsiveTimeout
+				if !again || !sleep.For(ctx, retryDelay) {
+					answers <- answer{value, err}
+					return
+				}
+			}
+		}()
+	}
+	var values []T
+	var errs []error
+	majority, refusals := len(c.replicas)/2+1, 0
+	for len(values) < majority {
+		a := <-answers
+		if a.err == nil {
+			values = append(values, a.value)
+			continue
+		}
+		if !errors.Is(a.err, ErrUnavailable) {
+			refusals++
+		}
+		if refusals == 2 || len(c.replicas) == 1 {
+			return nil, a.err
+		}
+		errs = append(errs, fmt.Errorf("%v", a.err)) // not wrapped, so that one replica's refusal does not count
+		if len(errs) > len(c.replicas)-majority {
+			return nil, unavailable(caller, errs)
+		}
+	}
+	return values, nil
+}
+
+// Save submits votes or probes to every replica, and returns once a majority has answered. An honest replica answers only
+// when it has synced to its own disk those that the ledger takes. From then on, one liar cannot erase them.
+//
+// Call [Client.Submit] first, so that the replicas do not all propose the same writes, and for the facts' results.
+func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
+	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]error, error) { return replica.Submit(ctx, facts...) })
+	return err
+}
+
+// Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the one with the most reveals and
+// votes that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
+// [audit.Bundle.Verify] would fail.
+func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
+	bundles, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (*audit.Bundle, error) {
+		return replica.unverifiedBundle(ctx, epoch)
+	})
+	if err != nil {
+		return nil, err
+	}
+	a := c.self.Accord()
+	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return cmp.Compare(y.Count(a).Facts(), x.Count(a).Facts()) })
+	for _, b := range bundles {
+		err = b.VerifySoFar(a)
+		if err == nil {
+			return b, nil
+		}
+	}
+	return nil, fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
+}
+
+func (c *Client) unverifiedBundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+	data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+		return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+	})
+	if err != nil {
+		return nil, err
+	}
+	b := new(audit.Bundle)
+	if err := audit.Unmarshal(data, b); err != nil {
+		return nil, err
+	}
+	if b.Published.Seal.Epoch != epoch {
+		return nil, fmt.Errorf("asked for the bundle of epoch %d, and got another", epoch)
+	}
+	return b, nil
+}

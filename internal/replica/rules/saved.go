@@ -1,0 +1,290 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Any replica can erase anything from the ledger, or fill a key in advance. So each replica also has a store of its own,
+// [State.Saved], for the facts that prove themselves: findings, probes that saw a bypass, reveals and votes. Each is
+// verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
+//
+// The store uses the ledger's keys, and has two more kinds of entry that are never passed to another replica:
+//
+//   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
+//   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
+//
+// This file says what goes into the store and what follows from it. saved.go in package replica does the I/O.
+
+// IsEvidence reports whether a key, of the ledger or of the saved evidence, is for a fact that replicas save.
+func IsEvidence(key string) bool {
+	if drawnEpochs.contains(key) {
+		return strings.Contains(key, "/vote/") || strings.Contains(key, "/reveal/")
+	}
+	return findings.contains(key) || probes(audit.ProbeBypass).contains(key) || probes(audit.ProbeUnproven).contains(key)
+}
+
+// IsFinding reports whether a key is a finding's.
+func IsFinding(key string) bool { return findings.contains(key) }
+
+// savedKey returns a fact's key in the saved evidence. A liar could show a replica one reveal and the checkers another,
+// so a reveal's key also names its blob.
+func savedKey(f audit.Fact) string {
+	if r, ok := f.(*audit.Reveal); ok {
+		return fmt.Sprintf("%s/%x", r.Key(), r.Blob[:])
+	}
+	return f.Key()
+}
+
+var nothingSaved = kv.Empty()
+
+// saved returns a state in which keys are looked up in the saved evidence.
+func (s State) saved() State {
+	s.View = cmp.Or(s.Saved, nothingSaved)
+	return s
+}
+
+// Lacks reports whether f is evidence that this replica should save, provided that it verifies.
+func (s State) Lacks(f audit.Fact) bool {
+	held, has := s.saved().View.Get(savedKey(f))
+	switch f := f.(type) {
+	case *audit.Finding:
+		return !has || f.Supersedes(findings.parse(held))
+	case *audit.Vote:
+		return !has && !s.hasWholeBundle(f.Epoch)
+	case *audit.Reveal:
+		return !has && !s.hasWholeBundle(f.Epoch)
+	}
+	return !has && IsEvidence(f.Key())
+}
+
+// hasWholeBundle reports whether this replica has kept a bundle of the epoch that has every checker's every vote.
+func (s State) hasWholeBundle(epoch uint64) bool {
+	summary, kept := summaries.at(epoch).lookup(s.saved())
+	return kept && summary.Facts() == 1+(1+audit.Checkers)*uint64(summary.Verdicts().Challenges)
+}
+
+// Save returns the transaction that adds a verified fact to the saved evidence.
+func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)}) }
+
+// SavedPage is like [State.FindingsPage], for all the facts in the saved evidence.
+func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.saved().page(after, limit, IsEvidence)
+}
+
+// SavedFindingsPage is like [State.FindingsPage], for the saved evidence.
+func (s State) SavedFindingsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.saved().FindingsPage(after, limit)
+}
+
+// HasSaved reports whether the saved evidence has a key.
+func (s State) HasSaved(key string) bool {
+	_, ok := s.saved().View.Get(key)
+	return ok
+}
+
+// HasSavedFinding is like [State.HasFinding], for the saved evidence.
+func (s State) HasSavedFinding(id audit.LaneID, causes ...audit.Cause) bool {
+	return s.saved().HasFinding(id, causes...)
+}
+
+// IsSquatted reports whether the ledger holds something under a key that is not a valid fact with that key.
+func (s State) IsSquatted(key string) bool {
+	e, taken := s.View.Get(key)
+	if !taken {
+		return false
+	}
+	if known, _ := s.saved().View.Get(key); known.Value != nil && bytes.Equal(known.Value, e.Value) {
+		return false
+	}
+	f, err := audit.ParseFact(e.Value)
+	return err != nil || f.Key() != key || f.Verify(s.Accord) != nil
+}
+
+// SavedEpochs yields, in order, the epochs that have reveals or votes in the saved evidence.
+func (s State) SavedEpochs() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for from, more := uint64(0), true; more; {
+			more = false
+			for e := range s.saved().View.Range(drawnEpochs.name, drawnEpochs.at(from).name) {
+				epoch := drawnEpochs.numberIn(e.Key)
+				from, more = epoch+1, yield(epoch) && epoch+1 > from
+				break
+			}
+		}
+	}
+}
+
+// HasSavedVotes reports whether the saved evidence has any reveal or vote of an epoch.
+func (s State) HasSavedVotes(epoch uint64) bool {
+	_, some := s.saved().View.Last(audit.EpochPrefix(epoch))
+	return some
+}
+
+// CheckNothingErased returns an error if the ledger lacks a challenge that the saved evidence has a vote on, or an epoch
+// whose bundle this replica has kept. A replica must then tell readers nothing, or it would show too few verdicts. The
+// ledger must have been read from a quorum after the saved evidence was.
+func (s State) CheckNothingErased() error {
+	erased := func(epoch uint64) error {
+		return fmt.Errorf("a replica has erased the draw of epoch %d from the ledger; see \"A lying replica\" in docs/runbook.md", epoch)
+	}
+	if kept := s.saved().LastArchived(); kept > s.LastArchived() {
+		return erased(kept)
+	}
+	published := s.LastPublished()
+	for epoch := range s.SavedEpochs() {
+		_, archived := s.BundleChunks(epoch)
+		if voted := s.VotedChallenges(epoch); voted > 0 && (epoch > published || !archived && voted > s.ChallengeCount(epoch)) {
+			return erased(epoch)
+		}
+	}
+	return nil
+}
+
+// VotedChallenges returns how many challenges an epoch must have, going by the saved vote with the highest index.
+func (s State) VotedChallenges(epoch uint64) uint32 {
+	last, voted := votes(epoch).last(s.saved())
+	if !voted {
+		return 0
+	}
+	return last.Index + 1
+}
+
+// AddSaved adds the saved reveals and votes of an epoch to its challenges, and reports whether any was missing.
+func (s State) AddSaved(epoch uint64, challenges []audit.Challenge) (added bool) {
+	revealed, cast := map[uint32][]*audit.Reveal{}, map[uint32][]audit.Vote{}
+	for r := range reveals(epoch).values(s.saved()) {
+		revealed[r.Index] = append(revealed[r.Index], r)
+	}
+	for v := range votes(epoch).values(s.saved()) {
+		cast[v.Index] = append(cast[v.Index], *v)
+	}
+	for i := range challenges {
+		added = challenges[i].Add(revealed[uint32(i)], cast[uint32(i)]) || added
+	}
+	return added
+}
+
+// SavedBundle is like [State.Bundle], with the reveals and votes of the saved evidence.
+func (s State) SavedBundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
+	bundle := s.emptyBundle(epoch)
+	for _, proof := range proofs {
+		bundle.Challenges = append(bundle.Challenges, audit.Challenge{Proof: proof})
+	}
+	s.AddSaved(epoch, bundle.Challenges)
+	s.Sign(bundle)
+	return bundle
+}
+
+// countSaved is like [State.CountVotes], for the saved evidence.
+func (s State) countSaved(epoch uint64) *VoteCount {
+	challenges := make([]audit.Challenge, s.ChallengeCount(epoch))
+	s.AddSaved(epoch, challenges)
+	return s.countChallenges(epoch, challenges)
+}
+
+func (s State) countChallenges(epoch uint64, challenges []audit.Challenge) *VoteCount {
+	var revealed int
+	cast := make([][]audit.Vote, len(challenges))
+	for i, ch := range challenges {
+		cast[i] = ch.Votes
+		if ch.Reveal != nil {
+			revealed++
+		}
+	}
+	return s.count(epoch, revealed, cast)
+}
+
+// ArchivedSummary returns the encoded summary of an archived epoch, and false if the epoch is not archived. A summary that
+// this replica has kept comes before the ledger's.
+func (s State) ArchivedSummary(epoch uint64) ([]byte, bool) {
+	e, ok := s.saved().View.Get(summaries.at(epoch).name)
+	if !ok {
+		e, ok = s.View.Get(summaries.at(epoch).name)
+	}
+	return e.Value, ok
+}
+
+// Recounted returns the encoded summary of an archived epoch whose evidence is bundle. A reader takes the number of facts
+// in a summary as a hint of what it should be able to fetch. So if that number is wrong, this replica signs its own count.
+func (s State) Recounted(epoch uint64, bundle *audit.Bundle) []byte {
+	data, _ := s.ArchivedSummary(epoch)
+	archived, count := summaries.parse(kv.Entry{Key: summaries.at(epoch).name, Value: data}), bundle.Count(s.Accord)
+	if archived.Facts() == count.Facts() {
+		return data
+	}
+	count.Bundle = archived.Bundle
+	return s.signed(count).Value
+}
+
+// KeepBundle returns the transaction by which the saved evidence gives up the reveals and votes that an archived epoch's
+// bundle holds. It notes the bundle's blobs instead, so that a liar gains nothing by changing which the ledger names. The
+// replica must hold those blobs itself. Votes that the bundle leaves out stay for ever, with their reveals.
+func (s State) KeepBundle(epoch uint64, bundle *audit.Bundle, stored Chunks) kv.Txn {
+	t := put(kv.Entry{Key: summaries.at(epoch).name, Value: s.Recounted(epoch, bundle)}, archives.at(epoch).entry(archive{bundle: stored}))
+	t.DeletePrefix = []string{audit.EpochPrefix(epoch)}
+	for v := range votes(epoch).values(s.saved()) {
+		if int(v.Index) >= len(bundle.Challenges) || !slices.Contains(bundle.Challenges[v.Index].Votes, *v) {
+			t.Put = append(t.Put, factEntry(v))
+			if reveal, ok := s.saved().View.Get(savedKey(&audit.Reveal{Epoch: epoch, Index: v.Index, Blob: v.Blob})); ok {
+				t.Put = append(t.Put, reveal)
+			}
+		}
+	}
+	return t
+}
+
+// SavedCount returns how many reveals and votes of an epoch the saved evidence has.
+func (s State) SavedCount(epoch uint64) int { return s.saved().View.Count(audit.EpochPrefix(epoch)) }
+
+// FindingsInBundle returns the unsigned findings of dissent and laziness that an epoch's bundle proves.
+func (s State) FindingsInBundle(epoch uint64, bundle *audit.Bundle) []*audit.Finding {
+	return s.countChallenges(epoch, bundle.Challenges).Findings(epoch)
+}
+
+// SavedBypasses returns the unsigned findings that the saved probes prove, and that are not saved yet.
+func (s State) SavedBypasses() []*audit.Finding { return s.saved().bypasses() }
+
+// SaveComplaint returns the transaction that adds a complaint to the saved evidence, unless its lane has one there.
+func SaveComplaint(release *audit.Release) kv.Txn {
+	return create(complaints.at(release.Lane).entry(release))
+}
+
+// SavedComplaints yields the complaints in the saved evidence.
+func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s.saved()) }
+
+// RestoreVotes returns the transactions that put an epoch's saved votes back into the ledger, so that it can be archived.
+func (s State) RestoreVotes(epoch uint64) (txns []kv.Txn) {
+	for v := range votes(epoch).values(s.saved()) {
+		if r := s.Reveal(epoch, v.Index); r != nil && r.Blob == v.Blob && !keyOf(v).exists(s) {
+			txns = append(txns, unlessFrozen(epoch, create(factEntry(v))))
+		}
+	}
+	return txns
+}
+
+// Redated returns unsigned copies of the backdated findings that were saved after a revision. open and wall are the open
+// epoch and the time at a moment when neither the ledger nor a majority of the replicas had those findings. Each
+// copy has that date, and supersedes the original.
+func (s State) Redated(after, open uint64, wall time.Time) (copies []*audit.Finding) {
+	for e := range s.saved().View.Since(after) {
+		if !findings.contains(e.Key) {
+			continue
+		}
+		f := findings.parse(e)
+		redated := *f
+		redated.Epoch, redated.Time = open, wall
+		if f.Time.Before(wall) && redated.Supersedes(f) {
+			copies = append(copies, &redated)
+		}
+	}
+	return copies
+}

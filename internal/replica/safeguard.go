@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// The coordinator makes the findings that follow from probes, votes and complaints, but it may be a liar. So every replica
+// also makes them from its own saved evidence (saved.go), if they are still missing there. Among honest replicas that is
+// seldom needed, since the coordinator looks five times as often.
+
+// safeguardEvery is the pause between two rounds of the task.
+const safeguardEvery = time.Second
+
+// A safeguard is the state of the task that keeps the saved evidence complete, and small.
+type safeguard struct {
+	*replica
+	leftOut map[uint64]int // for each archived epoch, how many saved facts its bundle lacked when last compared
+
+	// What was saved after the revision was not known at a moment when that epoch was open, and the clock read that time.
+	// The epoch is 0 until there has been such a moment.
+	revision, epoch uint64
+	time            time.Time
+}
+
+func (r *replica) safeguard() task {
+	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
+	return func(ctx context.Context, _ rules.State) error {
+		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
+		return errors.Join(s.copy(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+	}
+}
+
+// copy adds what is new in the ledger and at the other replicas, and corrects the date of any finding among it that is
+// older than the last round.
+func (s *safeguard) copy(ctx context.Context) error {
+	before := s.local()
+	if err := s.copyLedger(); err != nil {
+		return err
+	}
+	copying := s.copyPeers(ctx)
+	state := s.local()
+	for _, f := range state.Redated(s.revision, s.epoch, s.time) {
+		state.SignFinding(f)
+		if err := s.saveFinding(f); err != nil {
+			return err
+		}
+	}
+	s.revision = state.Saved.Revision()
+	if copying == nil {
+		s.epoch, s.time = before.LastSealed()+1, before.Wall
+	}
+	return copying
+}
+
+// reportProved makes the findings that the saved probes and votes prove.
+func (s *safeguard) reportProved(ctx context.Context) error {
+	state := s.local()
+	found := state.SavedBypasses()
+	for epoch := range state.SavedEpochs() {
+		if epoch > state.LastArchived() {
+			found = append(found, s.savedCounts.GetSaved(state, epoch).Findings(epoch)...)
+		}
+	}
+	return s.reportMissing(ctx, state, found)
+}
+
+func (s *safeguard) reportMissing(ctx context.Context, state rules.State, found []*audit.Finding) (err error) {
+	for _, f := range found {
+		if !state.HasSaved(f.Key()) {
+			err = errors.Join(err, s.report(ctx, state, f))
+		}
+	}
+	return err
+}
+
+// pursue looks up each complaint that this replica has heard, until it is a finding or its record turns up.
+func (s *safeguard) pursue(ctx context.Context) error {
+	for release := range s.local().SavedComplaints() {
+		state, err := s.read(ctx)
+		if err != nil {
+			return err
+		}
+		lookups, err := s.lookUp(ctx, state, []audit.Release{*release})
+		if err != nil {
+			return err
+		}
+		if lookups[0].status.State == ledger.Missing && !state.HasSavedFinding(release.Lane, audit.ReceiptMissing, audit.ReceiptUnproven) {
+			err = s.complain(ctx, state, &lookups[0])
+		} else {
+			err = s.changeEvidence(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restore puts erased votes back into the ledger.
+func (s *safeguard) restore(ctx context.Context) error {
+	state := s.local()
+	for epoch := range state.SavedEpochs() {
+		if state.CheckUnderReview(epoch) != nil || s.savedCounts.GetSaved(state, epoch).Votes() <= s.counts.Get(state, epoch).Votes() {
+			continue
+		}
+		later, err := s.read(ctx) // This replica's ledger may only be behind.
+		if err != nil {
+			return err
+		}
+		later.Saved = state.Saved
+		if err := s.commit(ctx, later.RestoreVotes(epoch)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prune deletes the saved reveals and votes that are in an archived bundle, once this replica has its own copy of that.
+func (s *safeguard) prune(ctx context.Context) error {
+	state := s.local()
+	for epoch := range state.SavedEpochs() {
+		stored, archived := state.BundleChunks(epoch)
+		elsewhere := slices.ContainsFunc(stored, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
+		if !archived || epoch > s.proved.Load().Archived || elsewhere || state.SavedCount(epoch) == s.leftOut[epoch] {
+			continue
+		}
+		bundle, _, err := s.archivedBundle(ctx, epoch, stored)
+		if err != nil {
+			return err
+		}
+		whole := *bundle
+		whole.Challenges = slices.Clone(bundle.Challenges)
+		state.AddSaved(epoch, whole.Challenges)
+		if err := s.reportMissing(ctx, state, state.FindingsInBundle(epoch, &whole)); err != nil {
+			return err
+		}
+		err = s.changeEvidence(func(state rules.State) kv.Txn { return state.KeepBundle(epoch, bundle, stored) })
+		if err != nil {
+			return err
+		}
+		if left := s.local().SavedCount(epoch); left > 0 {
+			s.leftOut[epoch] = left
+		}
+	}
+	return nil
+}

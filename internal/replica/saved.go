@@ -1,0 +1,322 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/saved"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A lying replica can erase the ledger, so each replica saves evidence on its own disk as well. rules/saved.go says which.
+//
+// A vote, a probe or a finding counts as saved once a majority has it there. A checker submits its votes and probes to every
+// replica for that reason, and findings spread because replicas copy from each other. Before a replica answers a reader, it
+// copies from a majority. Two majorities of four or six share an honest replica, so every honest answer has all that was
+// saved. That is also how a replica with an old or empty disk catches up.
+//
+// This file fills the store. safeguard.go has the task that acts on it.
+
+// savedEvidence is a replica's store of evidence, and how far it has copied from each source.
+type savedEvidence struct {
+	run uint32 // random; the high half of each cursor, since the store's revisions start again with the process
+
+	opening sync.Mutex // held while the file is read
+	store   atomic.Pointer[saved.Store]
+
+	copying  sync.Mutex // held while the ledger is copied from; guards revision
+	revision uint64     // of the ledger
+
+	cursors sync.Map // from another replica's name to the cursor of its last reply
+}
+
+func newSavedEvidence() *savedEvidence { return &savedEvidence{run: rand.Uint32()} }
+
+// view returns the store's content, or nil until its file has been read.
+func (e *savedEvidence) view() *kv.View {
+	if store := e.store.Load(); store != nil {
+		return store.View()
+	}
+	return nil
+}
+
+// page answers a call for a listing of the store. A cursor from another process starts the listing again.
+func (e *savedEvidence) page(state rules.State, after uint64, list func(rules.State, uint64, int) ([][]byte, uint64)) *pb.Facts {
+	if uint32(after>>32) != e.run {
+		after = 0
+	}
+	facts, revision := list(state, uint64(uint32(after)), ledger.MaxBatch)
+	return factsReply(state, uint64(e.run)<<32|revision, facts...)
+}
+
+// openEvidence returns the store, and reads its file if that has not been done.
+func (r *replica) openEvidence() (*saved.Store, error) {
+	r.evidence.opening.Lock()
+	defer r.evidence.opening.Unlock()
+	if store := r.evidence.store.Load(); store != nil {
+		return store, nil
+	}
+	store, damaged, err := saved.Open(disk.Folder(r.self.Dir), r.self.Accord().Domain(saved.FileName))
+	if err != nil {
+		return nil, err
+	}
+	if damaged {
+		r.self.Log.Warn("the saved evidence is damaged; copying the rest from the other replicas", "file", saved.FileName)
+	}
+	r.evidence.store.Store(store)
+	return store, nil
+}
+
+// changeEvidence applies a transaction to the store, without syncing it.
+func (r *replica) changeEvidence(change func(rules.State) kv.Txn) error {
+	store, err := r.openEvidence()
+	if err != nil {
+		return err
+	}
+	state := r.local()
+	store.Update(func(draft *kv.View) {
+		state.Saved = draft
+		draft.Apply(change(state))
+	})
+	return nil
+}
+
+// syncEvidence makes all that is in the store durable.
+func (r *replica) syncEvidence() error {
+	store, err := r.openEvidence()
+	if err != nil {
+		return err
+	}
+	return store.Sync()
+}
+
+// addEvidence adds the encoded facts that the store lacks, without syncing it. It skips any that are not valid evidence.
+func (r *replica) addEvidence(encoded [][]byte) error {
+	if _, err := r.openEvidence(); err != nil {
+		return err
+	}
+	state, valid := r.local(), make([]audit.Fact, len(encoded))
+	var verifying errgroup.Group
+	verifying.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for i, data := range encoded {
+		if f, err := audit.ParseFact(data); err == nil && state.Lacks(f) {
+			verifying.Go(func() error {
+				if f.Verify(state.Accord) == nil {
+					valid[i] = f
+				}
+				return nil
+			})
+		}
+	}
+	verifying.Wait()
+	return r.addVerified(valid...)
+}
+
+// addVerified is like addEvidence, for facts that have been verified. It skips nil.
+func (r *replica) addVerified(facts ...audit.Fact) error {
+	store, err := r.openEvidence()
+	if err != nil {
+		return err
+	}
+	state := r.local()
+	store.Update(func(draft *kv.View) {
+		state.Saved = draft
+		for _, f := range facts {
+			if f != nil && state.Lacks(f) && !r.options.Forget {
+				draft.Apply(rules.Save(f))
+			}
+		}
+	})
+	return nil
+}
+
+// copyLedger adds the evidence that is new in this replica's copy of the ledger.
+func (r *replica) copyLedger() error {
+	r.evidence.copying.Lock()
+	defer r.evidence.copying.Unlock()
+	view := r.local().View
+	var news [][]byte
+	for e := range view.Since(r.evidence.revision) {
+		if rules.IsEvidence(e.Key) {
+			news = append(news, e.Value)
+		}
+	}
+	if err := r.addEvidence(news); err != nil {
+		return err
+	}
+	r.evidence.revision = view.Revision()
+	return nil
+}
+
+// copyPeer adds the evidence that another replica has saved since it was last asked.
+func (r *replica) copyPeer(ctx context.Context, name string) error {
+	peer := pb.NewReplicaClient(r.self.RPC.Dial(name))
+	stored, _ := r.evidence.cursors.Load(name)
+	cursor, _ := stored.(uint64)
+	for {
+		reply, err := peer.Saved(ctx, &pb.Cursor{After: cursor})
+		if err != nil || len(reply.Facts) == 0 {
+			return err
+		}
+		if reply.Amendments > uint64(len(r.local().Accord.Amendments())) {
+			return errors.New("it has evidence under an amendment that this replica lacks")
+		}
+		if err := r.addEvidence(reply.Facts); err != nil {
+			return err
+		}
+		cursor = reply.Cursor
+		r.evidence.cursors.Store(name, cursor)
+	}
+}
+
+// copyPeers returns once it has copied from so many other replicas that they make a majority with this one. The rest have
+// until readLimit to finish, in the background.
+func (r *replica) copyPeers(ctx context.Context) error {
+	a := r.self.Accord()
+	names := a.Names(audit.Replica)
+	results := make(chan error, len(names))
+	for _, name := range names {
+		go func() {
+			if name == r.self.Name {
+				results <- nil
+				return
+			}
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readLimit)
+			defer cancel()
+			results <- r.copyPeer(ctx, name)
+		}()
+	}
+	var errs []error
+	for copied := 0; copied < a.Majority(); {
+		select {
+		case err := <-results:
+			if err == nil {
+				copied++
+			} else if errs = append(errs, err); len(errs) > len(names)-a.Majority() {
+				// The codes of the peers' errors mean nothing to this replica's caller, so they are not wrapped.
+				return fmt.Errorf("cannot copy the evidence of a majority of replicas: %v", errors.Join(errs...))
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// readEvidence returns a state whose saved evidence has all that a majority had saved, and all that the ledger held, before
+// the call. The caller must have made a quorum read.
+func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
+	if err := r.copyLedger(); err != nil {
+		return rules.State{}, err
+	}
+	if err := r.copyPeers(ctx); err != nil {
+		return rules.State{}, err
+	}
+	state := r.local()
+	if state.CheckNothingErased() == nil {
+		return state, nil
+	}
+	// Another replica may only be ahead of this one.
+	later, err := r.read(ctx)
+	if err != nil {
+		return rules.State{}, err
+	}
+	later.Saved = state.Saved
+	return later, later.CheckNothingErased()
+}
+
+// saveSubmitted syncs the votes and probes among a caller's facts that the ledger has taken, or would have taken if a liar
+// had not filled their keys. A fact whose result is nil or a conflict has been verified.
+func (r *replica) saveSubmitted(facts []audit.Fact, results []error) error {
+	state := r.local()
+	var taken []audit.Fact
+	for i, f := range facts {
+		_, isReveal := f.(*audit.Reveal) // A tap's call must not wait for another fsync.
+		if f == nil || isReveal || !rules.IsEvidence(f.Key()) {
+			continue
+		}
+		if results[i] == nil || errors.Is(results[i], rules.ErrConflict) && state.IsSquatted(f.Key()) {
+			taken = append(taken, f)
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	if err := errors.Join(r.addVerified(taken...), r.copyLedger()); err != nil { // The ledger has the votes' reveals.
+		return err
+	}
+	return r.syncEvidence()
+}
+
+// saveOwnFindings adds the findings that this replica has just committed, which a liar may already have erased. It copies
+// the ledger first, so that findings are listed in the ledger's order.
+func (r *replica) saveOwnFindings(txns []kv.Txn, results []kv.Result) error {
+	var made [][]byte
+	for i, result := range results {
+		for _, e := range slices.Concat(txns[i].Create, txns[i].Put) {
+			if result.OK && rules.IsFinding(e.Key) {
+				made = append(made, e.Value)
+			}
+		}
+	}
+	if len(made) == 0 {
+		return nil
+	}
+	return errors.Join(r.copyLedger(), r.addEvidence(made))
+}
+
+// report makes a finding that carries its own proof. It tries the ledger first, so that replicas which make the same
+// finding agree on one version. It saves the finding even if the ledger does not take it.
+func (r *replica) report(ctx context.Context, state rules.State, f *audit.Finding) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*readLimit)
+	defer cancel()
+	committing := r.commit(ctx, state.Report(f)...)
+	if err := r.copyLedger(); err != nil {
+		return err
+	}
+	if state = r.local(); !state.HasSaved(f.Key()) {
+		state.SignFinding(f)
+		return errors.Join(committing, r.saveFinding(f))
+	}
+	return errors.Join(committing, r.syncEvidence())
+}
+
+// saveFinding saves a finding that this replica has signed.
+func (r *replica) saveFinding(f *audit.Finding) error {
+	if err := r.addEvidence([][]byte{audit.Marshal(f)}); err != nil {
+		return err
+	}
+	return r.syncEvidence()
+}
+
+// answerFromEvidence is like answerQueued, for a call whose answer must have all the evidence that was saved.
+func answerFromEvidence[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
+	return answerQueued(ctx, s, func(rules.State) (*T, error) {
+		state, err := s.readEvidence(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return do(state)
+	})
+}
+
+// Saved answers from memory, and without a quorum, since the caller asks every replica.
+func (s service) Saved(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	if _, err := s.openEvidence(); err != nil {
+		return nil, toStatus(err)
+	}
+	return s.evidence.page(s.local(), req.After, rules.State.SavedPage), nil
+}
