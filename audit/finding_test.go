@@ -58,6 +58,7 @@ func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
 			f.Probes[1].Outcome = audit.ProbeUnproven
 			p.Sign(&f.Probes[1], "checker-1")
 		}, "saw no bypass"},
+		"probes of an earlier lane": {audit.Bypassed, func(_ *parties, f finding) { f.Lane++ }, "neither probe"},
 		"a probe by the office":     {audit.Bypassed, func(p *parties, f finding) { p.Sign(&f.Probes[1], "office-0") }, "lacks a valid signature"},
 		"an unsigned release":       {audit.ReceiptMissing, func(_ *parties, f finding) { f.NonInclusion.Release.Pieces++ }, "lacks a valid signature"},
 		"a record made up":          {audit.ReceiptMissing, func(_ *parties, f finding) { f.NonInclusion.Record.Size++ }, "does not lead to the root"},

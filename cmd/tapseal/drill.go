@@ -81,7 +81,9 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if len(c.Cheats) == 0 {
 		c.Cheats = []string{string(drill.Honest)}
 		for _, kind := range cheat.Kinds {
-			c.Cheats = append(c.Cheats, string(kind))
+			if kind != cheat.ErasingReplica {
+				c.Cheats = append(c.Cheats, string(kind))
+			}
 		}
 	}
 	for _, flag := range c.Cheats {

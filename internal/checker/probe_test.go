@@ -136,10 +136,13 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			nodes := nodetest.New(t, nil, func(terms *audit.Terms) {
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = c.link
 			})
-			replica, w := nodes.Self("replica-0"), witness{probes: make(chan audit.Probe, 8)}
-			srv := replica.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
-			pb.RegisterReplicaServer(srv, w)
-			go replica.RPC.Serve(t.Context(), srv)
+			w := witness{probes: make(chan audit.Probe, 8)}
+			for _, name := range nodes.Accord.Names(audit.Replica) {
+				replica := nodes.Self(name)
+				srv := replica.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
+				pb.RegisterReplicaServer(srv, w)
+				go replica.RPC.Serve(t.Context(), srv)
+			}
 
 			stripper := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, completion) }))
 			if strings.HasPrefix(c.link, "https") {

@@ -43,6 +43,10 @@ func (f *fake) Seal(ctx context.Context, _ *pb.Epoch) (*pb.Facts, error) {
 	return &pb.Facts{Facts: f.facts}, errors.Join(err, f.err)
 }
 
+func (f *fake) Releases(context.Context, *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
+	return &pb.ReleaseStatuses{Statuses: []*pb.ReleaseStatus{{State: pb.ReleaseStatus_MISSING}}}, f.err
+}
+
 func (f *fake) Bundle(_ *pb.Epoch, out pb.Replica_BundleServer) error {
 	return out.Send(&pb.Data{Data: f.bundle})
 }
@@ -54,7 +58,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 			continue
 		}
 		self := c.Self(c.Accord.Names(audit.Replica)[i])
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := rpc.Listen(self.Node().Addr)
 		if err != nil {

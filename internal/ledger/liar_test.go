@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
@@ -89,5 +92,13 @@ func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
 	Follow(ctx, checker)
 	if len(checker.Accord().Amendments()) == 0 {
 		t.Error("the checker still has the old terms")
+	}
+}
+
+func TestOneReplicaCannotRefuseAComplaint(t *testing.T) {
+	t.Parallel()
+	client := serve(t, nodetest.New(t, nil), &fake{err: status.Error(codes.InvalidArgument, "no")}, new(fake), new(fake))
+	if s, err := client.Complain(t.Context(), audit.Release{}); err != nil || s.State != Missing {
+		t.Errorf("got %v, and the error %v", s, err)
 	}
 }

@@ -75,14 +75,23 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 // [audit.Bundle.Verify] would fail.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
 	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
-	bundles, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (*audit.Bundle, error) {
-		return replica.unverifiedBundle(ctx, epoch)
+	answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]byte, error) {
+		return call(ctx, replica, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+			return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
+	var bundles []*audit.Bundle
+	for _, data := range answers {
+		if b := new(audit.Bundle); audit.Unmarshal(data, b) == nil && b.Published.Seal.Epoch == epoch {
+			bundles = append(bundles, b)
+		}
+	}
 	a := c.self.Accord()
 	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return cmp.Compare(y.Count(a).Facts(), x.Count(a).Facts()) })
+	err = errors.New("every answer is malformed, or of another epoch")
 	for _, b := range bundles {
 		err = b.VerifySoFar(a)
 		if err == nil {
@@ -90,21 +99,4 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 		}
 	}
 	return nil, fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
-}
-
-func (c *Client) unverifiedBundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
-	data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-		return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
-	})
-	if err != nil {
-		return nil, err
-	}
-	b := new(audit.Bundle)
-	if err := audit.Unmarshal(data, b); err != nil {
-		return nil, err
-	}
-	if b.Published.Seal.Epoch != epoch {
-		return nil, fmt.Errorf("asked for the bundle of epoch %d, and got another", epoch)
-	}
-	return b, nil
 }

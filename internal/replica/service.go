@@ -295,7 +295,13 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		return s.evidence.page(state, req.After, rules.State.SavedFindingsPage), nil
+		page := s.evidence.page(state, req.After, rules.State.SavedFindingsPage)
+		if len(page.Facts) > 0 {
+			// What a reader has seen should outlive a crash. But a full disk must not hide it, and the task safeguard
+			// logs the failure and tries again.
+			_ = s.syncEvidence()
+		}
+		return page, nil
 	})
 }
 

@@ -46,7 +46,13 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go
 	repeat("pursuing complaints", rules.TickEvery, r.asCoordinator(r.pursueComplaints)) // receipts.go
 	if tamper := r.options.Tamper; tamper != nil {
-		repeat("tampering", rules.TickEvery, func(ctx context.Context, state rules.State) error { return r.commit(ctx, tamper(state.View)...) })
+		repeat("tampering", rules.TickEvery, func(ctx context.Context, state rules.State) error {
+			txns := tamper(state.View)
+			if len(txns) > 0 {
+				r.self.Log.Warn("tampering with the ledger", "transactions", len(txns))
+			}
+			return r.commit(ctx, txns...)
+		})
 	}
 	wg.Wait()
 	return nil

@@ -64,6 +64,9 @@ const (
 
 // Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
 func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
+	if d.Kind == cheat.ErasingReplica {
+		return nil, fmt.Errorf("%s changes no answer and leaves no finding, so there is nothing to count: run it with \"tapseal up --cheat\"", d.Kind)
+	}
 	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)
 	if err != nil {
 		return nil, err

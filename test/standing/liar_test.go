@@ -127,3 +127,31 @@ func TestAReplicaThatSealsFalselyIsNamedAndChangesNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+// A replica that erases findings and probes, and archives epochs without one checker's votes, hides none of them (P9).
+func TestAReplicaThatErasesEvidenceHidesNothing(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas=4", "--taps=1", "--vaults=3", "--policy=probe=100ms", "--policy=grace=1s",
+		"--cheat=other-model", "--cheat=split=0.5", "--cheat=erasing-replica")
+	harness.Eventually(t, "a finding of concealment", func() bool {
+		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "concealment" })
+	})
+
+	// The liar has made the bundle, and yet the command line shows the votes that it left out.
+	liar := ledger.New(c.As("office-0")).Pinned("replica-0")
+	harness.Eventually(t, "all the votes of an epoch that the liar archived", func() bool {
+		summaries, _ := liar.Epochs(t.Context(), 1, 0)
+		return slices.ContainsFunc(summaries, func(s audit.Summary) bool {
+			if !s.Archived() || s.Signer != "replica-0" || s.Verdicts().Mismatch == 0 {
+				return false
+			}
+			return !slices.ContainsFunc(c.Challenges(int(s.Epoch)), func(ch harness.Challenge) bool { return ch.Votes["checker-2"] == "" })
+		})
+	})
+
+	c.Wipe("office-0")
+	c.Restart("office-0")
+	if s := c.Standing(); s.Standing != "not-compliant" || s.Claims.Coverage.State != "violated" {
+		t.Errorf("the standing is %+v", s)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
@@ -146,6 +147,9 @@ func wantMismatches(t testing.TB, c *nodetest.Cluster, cacheFile string) {
 	if e := epochs[0]; e.Verdicts() != (audit.Verdicts{Challenges: samples, Mismatch: samples}) || e.Totals != (audit.Totals{Exchanges: 1, Bytes: 100}) {
 		t.Errorf("the epoch has %+v and %+v", e.Verdicts(), e.Totals)
 	}
+	if votes := epochs[0].Participation; slices.ContainsFunc(votes, func(p audit.Participation) bool { return p.Votes != samples }) {
+		t.Errorf("the votes are %+v", votes)
+	}
 }
 
 func callThemMatches(s *audit.Summary) {
@@ -168,6 +172,11 @@ func TestOneLyingReplicaChangesNoCount(t *testing.T) {
 		"it denies the draw":      func(f *fake) { f.summary.Drawn, f.summary.Bundle = false, audit.Hash{} },
 		"it denies the votes":     func(f *fake) { f.summary.Participation, f.summary.Bundle = nil, audit.Hash{}; dropVotes(f.bundle) },
 		"it withholds the votes":  func(f *fake) { f.summary.Reveals++; dropVotes(f.bundle) },
+		"it leaves out third votes": func(f *fake) {
+			for i, challenge := range f.bundle.Challenges {
+				f.bundle.Challenges[i].Votes = challenge.Votes[:2]
+			}
+		},
 		"it forges the votes": func(f *fake) {
 			f.summary.Reveals++
 			for _, challenge := range f.bundle.Challenges {
@@ -228,6 +237,29 @@ func TestAFindingThatOneReplicaSkipsIsStillRead(t *testing.T) {
 	after.mergeFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", findings: []audit.Finding{first, second}, cursor: 2}})
 	if len(before.Findings) != 1 || len(after.Findings) != 2 || before.cursors["honest"] != 0 || after.cursors["honest"] != 2 {
 		t.Errorf("got %+v, and then %+v", before, after)
+	}
+}
+
+func TestOfTwoDatesForConcealmentTheLaterCounts(t *testing.T) {
+	backdated, redated := audit.Finding{Cause: audit.Bypassed, Epoch: 1}, audit.Finding{Cause: audit.Bypassed, Epoch: 9}
+	var before, after Reading
+	before.mergeFindings(new(Reading), []*listing{{findings: []audit.Finding{backdated}}})
+	after.mergeFindings(&before, []*listing{{findings: []audit.Finding{redated}}, {findings: []audit.Finding{backdated}}})
+	if len(after.Findings) != 1 || after.Findings[0].Epoch != 9 || before.Findings[0].Epoch != 1 {
+		t.Errorf("got %+v, and then %+v", before.Findings[0], after.Findings[0])
+	}
+}
+
+// An export must not depend on which replica answers first.
+func TestTheFullestBundleIsExported(t *testing.T) {
+	c := nodetest.New(t, nil)
+	serve(t, c, func(f *fake) { dropVotes(f.bundle) })
+	client := ledger.New(c.Self("office-0"))
+	for range c.Accord.Names(audit.Replica) {
+		client.AskAnother()
+		if b, err := client.Bundle(t.Context(), 1); err != nil || !b.Count(c.Accord).Closed() {
+			t.Errorf("the bundle lacks votes; the error is %v", err)
+		}
 	}
 }
 

@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+)
+
+// In these tests one replica of four erases evidence from the ledger (P9). The test makes its writes for it.
+const eraser = "replica-0"
+
+var honestReplicas = []string{"replica-1", "replica-2", "replica-3"}
+
+// newErasedCluster starts four replicas that wait for every vote before they freeze an epoch.
+func newErasedCluster(t *testing.T) *cluster {
+	return newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Grace.Duration = 4, time.Hour })
+}
+
+func (c *cluster) tamper(txns ...kv.Txn) {
+	c.eventually("the liar has written", func() bool { return c.replicas[eraser].commit(c.ctx, txns...) == nil })
+}
+
+// save submits facts as a checker does.
+func (c *cluster) save(checker string, facts ...audit.Fact) {
+	client := c.client(checker)
+	c.eventually("the facts are submitted", func() bool { _, err := client.Submit(c.ctx, facts...); return err == nil })
+	c.eventually("the facts are saved", func() bool { return client.Save(c.ctx, facts...) == nil })
+}
+
+// mismatchedEpoch takes an epoch to four mismatches. checker-2 dissents on three of them, and has yet to vote on the last.
+func (c *cluster) mismatchedEpoch() uint64 {
+	epoch := c.sealed(c.tap("tap-0").serve(5))
+	c.drawThrough(epoch)
+	challenges := c.reveal(epoch, 0)
+	for _, checker := range c.Accord.Names(audit.Checker) {
+		reason, voted := audit.TextDiffers, challenges
+		if checker == "checker-2" {
+			reason, voted = audit.Replayed, challenges-1
+		}
+		var votes []audit.Fact
+		for i := range uint32(voted) {
+			votes = append(votes, &audit.Vote{Epoch: epoch, Index: i, Blob: sha256.Sum256(opening(epoch, i)), Reason: reason})
+			c.Sign(votes[i], checker)
+		}
+		c.save(checker, votes...)
+	}
+	return epoch
+}
+
+// wantMismatches checks what each honest replica says of the epoch that mismatchedEpoch made.
+func (c *cluster) wantMismatches(epoch uint64) {
+	c.t.Helper()
+	votes := []audit.Participation{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 4}, {Checker: "checker-2", Votes: 3, Dissents: 3}}
+	for _, name := range honestReplicas {
+		var summaries []audit.Summary
+		var bundle *audit.Bundle
+		c.eventually(name+" answers", func() bool {
+			summaries, _ = c.office.Pinned(name).Epochs(c.ctx, epoch, 1)
+			bundle, _ = c.office.Pinned(name).Bundle(c.ctx, epoch)
+			return len(summaries) == 1 && bundle != nil
+		})
+		for _, s := range []*audit.Summary{&summaries[0], bundle.Count(c.Accord)} {
+			if s.Verdicts().Mismatch != 4 || !slices.Equal(s.Participation, votes) {
+				c.t.Fatalf("%s shows %+v from the votes %+v", name, s.Verdicts(), s.Participation)
+			}
+		}
+	}
+}
+
+// wantFindings checks that each honest replica lists a finding of each cause, as soon as it answers at all.
+func (c *cluster) wantFindings(causes ...audit.Cause) {
+	c.t.Helper()
+	for _, name := range honestReplicas {
+		var findings []audit.Finding
+		c.eventually(name+" answers", func() bool {
+			var err error
+			findings, _, err = c.office.Pinned(name).Findings(c.ctx, 0)
+			return err == nil
+		})
+		for _, cause := range causes {
+			if !slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == cause }) {
+				c.t.Errorf("%s lists no finding of %s", name, cause)
+			}
+		}
+	}
+}
+
+// bypassProbes returns two checkers' signed probes that got around tap-0.
+func (c *cluster) bypassProbes(lane uint64) []audit.Probe {
+	probes := slices.Repeat([]audit.Probe{{Lane: audit.LaneID{Tap: "tap-0", Number: lane}, Outcome: audit.ProbeBypass}}, 2)
+	c.Sign(&probes[0], "checker-0")
+	c.Sign(&probes[1], "checker-1")
+	return probes
+}
+
+func (c *cluster) reportBypass() {
+	for _, p := range c.bypassProbes(1) {
+		c.save(p.Signer, &p)
+	}
+}
+
+func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch := c.mismatchedEpoch()
+	c.reportBypass()
+	c.finding(audit.Bypassed, "tap-0")
+	c.finding(audit.Dissented, "checker-2")
+	c.wantFindings(audit.Bypassed, audit.Dissented)
+
+	c.tamper(kv.Txn{DeletePrefix: []string{"finding/", "bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
+	c.wantMismatches(epoch)
+	c.wantFindings(audit.Bypassed, audit.Dissented)
+
+	for _, stop := range c.stops {
+		stop()
+	}
+	must(t, os.RemoveAll(c.Self("replica-3").Dir))
+	for _, name := range c.Accord.Names(audit.Replica) {
+		c.start(name)
+	}
+	c.wantMismatches(epoch)
+	c.wantFindings(audit.Bypassed, audit.Dissented)
+}
+
+func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch := c.mismatchedEpoch()
+	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/"}})
+	last := &audit.Vote{Epoch: epoch, Index: 3, Blob: sha256.Sum256(opening(epoch, 3)), Reason: audit.TextDiffers}
+	c.Sign(last, "checker-2")
+	c.save("checker-2", last)
+	for name, r := range c.replicas {
+		c.eventually(name+" has only the bundle", func() bool { return r.local().LastArchived() >= epoch && r.local().SavedCount(epoch) == 0 })
+	}
+}
+
+func TestAFindingIsMadeThoughItsKeyWasTaken(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	c.tap("tap-0").serve(1)
+	// The decoy is valid under its own key, so no reader refuses it. The second copy makes the coordinator skip the probes.
+	decoy := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Lane: 99, Epoch: 1}
+	c.Sign(decoy, eraser)
+	for _, lane := range []uint64{1, 99} {
+		taken := audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane}
+		c.tamper(kv.Txn{Put: []kv.Entry{{Key: taken.Key(), Value: audit.Marshal(decoy)}}})
+	}
+	c.reportBypass()
+	c.finding(audit.Bypassed, "tap-0")
+}
+
+func TestAnErasedComplaintStillBecomesAFinding(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	tap := c.tap("tap-0")
+	tap.serve(2)
+	c.eventually("the complaint is taken", func() bool {
+		s, _ := c.office.Complain(c.ctx, tap.release(4, audit.Hash{1}))
+		return s.State == ledger.Missing
+	})
+	c.tamper(kv.Txn{DeletePrefix: []string{"complaint/"}})
+	c.finding(audit.ReceiptMissing, "tap-0")
+}
+
+// archiveWithout has the liar archive an epoch, or archive it again, with none of some checkers' votes.
+func (c *cluster) archiveWithout(whole audit.Bundle, checkers ...string) {
+	epoch, liar := whole.Published.Seal.Epoch, c.replicas[eraser]
+	whole.Challenges = slices.Clone(whole.Challenges)
+	for i, ch := range whole.Challenges {
+		whole.Challenges[i].Votes = slices.DeleteFunc(slices.Clone(ch.Votes), func(v audit.Vote) bool { return slices.Contains(checkers, v.Signer) })
+	}
+	c.Sign(&whole, eraser)
+	data, summary := audit.Marshal(&whole), whole.Count(c.Accord)
+	summary.Bundle = sha256.Sum256(data)
+	c.Sign(summary, eraser)
+	c.eventually("the bundle is stored", func() bool { _, err := liar.putChunks(c.ctx, lanes.Permanent, data); return err == nil })
+	// The entry that names the blobs holds a time, and then a list of one hash.
+	pointer := append([]byte{11: 1}, summary.Bundle[:]...)
+	c.tamper(kv.Txn{
+		DeletePrefix: []string{audit.EpochPrefix(epoch), "finding/"},
+		Put:          []kv.Entry{{Key: summary.Key(), Value: audit.Marshal(summary)}, {Key: "bundle" + summary.Key()[len("archive"):], Value: pointer}},
+	})
+}
+
+// reviewedBundle returns an epoch's evidence so far, once the epochs before it are archived.
+func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
+	c.eventually("the epoch is the next to be archived", func() bool {
+		bundle, _ = c.office.Bundle(c.ctx, epoch)
+		return bundle != nil && c.replicas[eraser].local().LastArchived() == epoch-1
+	})
+	return bundle
+}
+
+func TestAnEpochThatIsArchivedWithoutItsVotesKeepsItsCounts(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch := c.mismatchedEpoch()
+	c.archiveWithout(*c.reviewedBundle(epoch), c.Accord.Names(audit.Checker)...)
+	c.wantMismatches(epoch)
+}
+
+func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch := c.mismatchedEpoch()
+	bundle := c.reviewedBundle(epoch)
+	c.archiveWithout(*bundle, "checker-2")
+	c.wantMismatches(epoch)
+
+	// Once the replicas have given up the votes that are in that bundle, the liar swaps it for another.
+	for _, name := range honestReplicas {
+		c.eventually(name+" keeps only three votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 6 })
+	}
+	c.archiveWithout(*bundle, "checker-0")
+	c.wantMismatches(epoch)
+	c.wantFindings(audit.Dissented)
+}
+
+func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch := c.mismatchedEpoch()
+	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+	for _, name := range honestReplicas {
+		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
+			t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
+		}
+	}
+}
+
+func TestABackdatedFindingOfConcealmentGetsItsTrueEpoch(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	c.await(func(s ledger.Status) bool { return s.Sealed >= 1 })
+	// The honest replicas must have looked once since epoch 1 ended. That takes a while, so the liar tries several lanes.
+	var lane uint64
+	c.eventually("a finding has a later date", func() bool {
+		lane++
+		backdated := &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane, Epoch: 1, Time: time.Unix(1, 0), Probes: c.bypassProbes(lane)}
+		c.Sign(backdated, eraser)
+		c.tamper(kv.Txn{Put: []kv.Entry{{Key: backdated.Key(), Value: audit.Marshal(backdated)}}})
+		c.pass(safeguardEvery)
+		findings, _, _ := c.office.Findings(c.ctx, 0)
+		return slices.ContainsFunc(findings, func(f audit.Finding) bool {
+			return f.Cause == audit.Bypassed && f.Epoch > 1 && f.Time.After(backdated.Time)
+		})
+	})
+}
