@@ -80,7 +80,8 @@ func (r *replica) openEvidence() (*saved.Store, error) {
 	return store, nil
 }
 
-// changeEvidence applies a transaction to the store, without syncing it.
+// changeEvidence applies a transaction to the store, without syncing it. Nothing changes the store between the state
+// that change gets and its transaction.
 func (r *replica) changeEvidence(change func(rules.State) kv.Txn) error {
 	store, err := r.openEvidence()
 	if err != nil {
@@ -205,7 +206,10 @@ func (r *replica) copyPeers(ctx context.Context) error {
 		case err := <-results:
 			if err == nil {
 				copied++
-			} else if errs = append(errs, err); len(errs) > len(names)-a.Majority() {
+				continue
+			}
+			errs = append(errs, err)
+			if len(errs) > len(names)-a.Majority() {
 				// The codes of the peers' errors mean nothing to this replica's caller, so they are not wrapped.
 				return fmt.Errorf("cannot copy the evidence of a majority of replicas: %v", errors.Join(errs...))
 			}
@@ -287,7 +291,8 @@ func (r *replica) report(ctx context.Context, state rules.State, f *audit.Findin
 	if err := r.copyLedger(); err != nil {
 		return err
 	}
-	if state = r.local(); !state.HasSaved(f.Key()) {
+	state = r.local()
+	if !state.HasSaved(f.Key()) {
 		state.SignFinding(f)
 		return errors.Join(committing, r.saveFinding(f))
 	}

@@ -35,30 +35,30 @@ func (c *cluster) save(checker string, facts ...audit.Fact) {
 	c.eventually("the facts are saved", func() bool { return client.Save(c.ctx, facts...) == nil })
 }
 
-// mismatchedEpoch takes an epoch to four mismatches. checker-2 dissents on three of them, and has yet to vote on the last.
-func (c *cluster) mismatchedEpoch() uint64 {
-	epoch := c.sealed(c.tap("tap-0").serve(5))
+// mismatchedEpoch takes an epoch to n mismatches. checker-2 has yet to vote on the last, and dissents on the others.
+func (c *cluster) mismatchedEpoch() (epoch uint64, n uint32) {
+	epoch = c.sealed(c.tap("tap-0").serve(5))
 	c.drawThrough(epoch)
-	challenges := c.reveal(epoch, 0)
+	n = uint32(c.reveal(epoch, 0))
 	for _, checker := range c.Accord.Names(audit.Checker) {
-		reason, voted := audit.TextDiffers, challenges
+		reason, voted := audit.TextDiffers, n
 		if checker == "checker-2" {
-			reason, voted = audit.Replayed, challenges-1
+			reason, voted = audit.Replayed, n-1
 		}
 		var votes []audit.Fact
-		for i := range uint32(voted) {
+		for i := range voted {
 			votes = append(votes, &audit.Vote{Epoch: epoch, Index: i, Blob: sha256.Sum256(opening(epoch, i)), Reason: reason})
 			c.Sign(votes[i], checker)
 		}
 		c.save(checker, votes...)
 	}
-	return epoch
+	return epoch, n
 }
 
 // wantMismatches checks what each honest replica says of the epoch that mismatchedEpoch made.
-func (c *cluster) wantMismatches(epoch uint64) {
+func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 	c.t.Helper()
-	votes := []audit.Participation{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 4}, {Checker: "checker-2", Votes: 3, Dissents: 3}}
+	votes := []audit.Participation{{Checker: "checker-0", Votes: n}, {Checker: "checker-1", Votes: n}, {Checker: "checker-2", Votes: n - 1, Dissents: n - 1}}
 	for _, name := range honestReplicas {
 		var summaries []audit.Summary
 		var bundle *audit.Bundle
@@ -68,7 +68,7 @@ func (c *cluster) wantMismatches(epoch uint64) {
 			return len(summaries) == 1 && bundle != nil
 		})
 		for _, s := range []*audit.Summary{&summaries[0], bundle.Count(c.Accord)} {
-			if s.Verdicts().Mismatch != 4 || !slices.Equal(s.Participation, votes) {
+			if s.Verdicts().Mismatch != n || !slices.Equal(s.Participation, votes) {
 				c.t.Fatalf("%s shows %+v from the votes %+v", name, s.Verdicts(), s.Participation)
 			}
 		}
@@ -110,14 +110,14 @@ func (c *cluster) reportBypass() {
 func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
-	epoch := c.mismatchedEpoch()
+	epoch, n := c.mismatchedEpoch()
 	c.reportBypass()
 	c.finding(audit.Bypassed, "tap-0")
 	c.finding(audit.Dissented, "checker-2")
 	c.wantFindings(audit.Bypassed, audit.Dissented)
 
 	c.tamper(kv.Txn{DeletePrefix: []string{"finding/", "bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
-	c.wantMismatches(epoch)
+	c.wantMismatches(epoch, n)
 	c.wantFindings(audit.Bypassed, audit.Dissented)
 
 	for _, stop := range c.stops {
@@ -127,16 +127,16 @@ func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 	for _, name := range c.Accord.Names(audit.Replica) {
 		c.start(name)
 	}
-	c.wantMismatches(epoch)
+	c.wantMismatches(epoch, n)
 	c.wantFindings(audit.Bypassed, audit.Dissented)
 }
 
 func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
-	epoch := c.mismatchedEpoch()
+	epoch, n := c.mismatchedEpoch()
 	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/"}})
-	last := &audit.Vote{Epoch: epoch, Index: 3, Blob: sha256.Sum256(opening(epoch, 3)), Reason: audit.TextDiffers}
+	last := &audit.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: audit.TextDiffers}
 	c.Sign(last, "checker-2")
 	c.save("checker-2", last)
 	for name, r := range c.replicas {
@@ -204,32 +204,32 @@ func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
 func TestAnEpochThatIsArchivedWithoutItsVotesKeepsItsCounts(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
-	epoch := c.mismatchedEpoch()
+	epoch, n := c.mismatchedEpoch()
 	c.archiveWithout(*c.reviewedBundle(epoch), c.Accord.Names(audit.Checker)...)
-	c.wantMismatches(epoch)
+	c.wantMismatches(epoch, n)
 }
 
 func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
-	epoch := c.mismatchedEpoch()
+	epoch, n := c.mismatchedEpoch()
 	bundle := c.reviewedBundle(epoch)
 	c.archiveWithout(*bundle, "checker-2")
-	c.wantMismatches(epoch)
+	c.wantMismatches(epoch, n)
 
 	// Once the replicas have given up the votes that are in that bundle, the liar swaps it for another.
 	for _, name := range honestReplicas {
-		c.eventually(name+" keeps only three votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 6 })
+		c.eventually(name+" keeps only the third votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 2*int(n-1) })
 	}
 	c.archiveWithout(*bundle, "checker-0")
-	c.wantMismatches(epoch)
+	c.wantMismatches(epoch, n)
 	c.wantFindings(audit.Dissented)
 }
 
 func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
-	epoch := c.mismatchedEpoch()
+	epoch, _ := c.mismatchedEpoch()
 	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
 	for _, name := range honestReplicas {
 		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
