@@ -15,14 +15,15 @@ import (
 )
 
 // With an epoch every second, a cluster keeps half a core busy when idle and about one under a
-// test's load, or three under the race detector. These leave room for the long tests' loads.
+// test's load, or three under the race detector. These leave room for the long tests' loads, and for
+// the heaviest tests under the race detector, which fail when they get less than three cores.
 const (
 	coresPerCluster = 4
-	coresUnderRace  = 6
+	coresUnderRace  = 8
 )
 
 // coresToRaceNodes is the least that a machine must have for the nodes to get the race detector.
-const coresToRaceNodes = 2 * coresUnderRace
+const coresToRaceNodes = 12
 
 // slots is how many tests may run clusters at once.
 func slots() int {
@@ -61,6 +62,21 @@ func acquireSlot(t testing.TB) {
 			}
 		}
 		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// TakeSmallMachine waits until no other test runs a cluster, and keeps it so until this test ends, if the machine
+// has too few cores for both. It is for a test whose cluster is much larger than [Start]'s.
+func TakeSmallMachine(t testing.TB) {
+	if runtime.NumCPU() > coresPerCluster {
+		return
+	}
+	for slot := range slots() { // always in this order, so that two such tests cannot wait for each other
+		lock, err := lockFile(fmt.Sprint("slot-", slot), syscall.LOCK_EX)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { lock.Close() })
 	}
 }
 

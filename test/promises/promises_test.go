@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
 
@@ -78,6 +79,7 @@ func takeTurn(t *testing.T) {
 }
 
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
+	harness.TakeSmallMachine(t)
 	wantKept(t, "--seed=1", "--duration=1s", "--storm=12s")
 }
 
