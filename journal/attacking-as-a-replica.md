@@ -27,6 +27,8 @@ The file costs two fsyncs in each 200 ms in which a replica sees new reveals. We
 These are in the [threat model](../docs/threat-model.md#attacks-that-still-work), with their figures: erasing findings and votes, two verdicts for a late operator, leaving out third votes, and
 choosing samples with the office's help. The first two need new durable state in the office and the checkers, and the last needs a new format. The programs for them were not kept.
 
+Erasing, and leaving out third votes, were [fixed later](saved-evidence.md).
+
 ## What failed
 
 In the simulation, below:

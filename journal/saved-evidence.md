@@ -1,0 +1,51 @@
+# Saved evidence
+
+## The problem
+
+[A review](attacking-as-a-replica.md) showed that one replica could erase findings and votes from the ledger. A standing of not-compliant became unconfirmed, with no findings,
+for a new reader. The replica could also fill a finding's key in advance, show a checker that had cast 20 votes of 20 with none, and backdate a finding of concealment.
+All of it has one cause: any member can write anything to Raft, and a lying leader can even give its followers different logs.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Have each replica check transactions as it applies them | A lying leader sends a snapshot instead. Stopping that is Byzantine consensus. |
+| The office keeps what it has read, and checkers send it their votes | The office is not always up, and any other reader would have to trust it. |
+| Each replica keeps every vote for ever | It is the simplest, but stores each vote twice for the inspection's whole life. |
+| Readers merge a majority's votes, and derive dissents themselves | A merged bundle has no replica's signature, so it cannot be exported, and a derived finding has none either. |
+| **Each replica saves evidence on its own disk, and merges a majority's before it answers** | |
+
+## How it works
+
+Votes, reveals, bypass probes and findings prove themselves. Each replica verifies them, and keeps them in a file of its own (`internal/replica/saved.go`).
+A checker submits to one replica as before, and then to all, until a majority has synced. That second step runs beside the first, so voting does not wait for it.
+
+An honest replica copies from a majority before every answer about votes or findings. So its answer has all that was saved, and the reader need only take the fullest of a majority's.
+The same step refills an empty disk, so that recovery code runs at every read.
+
+Every replica also makes the findings that follow from its saved probes, votes and complaints, in case the coordinator does not (`safeguard.go`). It offers them to the ledger first, so that honest replicas agree on one version.
+
+Once a replica has its own copy of an epoch's bundle, it drops the votes that the bundle holds, and notes which blobs those are. Without that note, a liar could wait for the pruning and then swap the bundle.
+What stays for each epoch with samples is that note and the summary. Votes that a bundle leaves out stay too, and the replica adds them whenever it serves the bundle.
+
+The evidence of concealment has no date, and a receipt or a fork could not be given one. But a replica knows that a finding which is new to it did not exist at its last round, a second ago.
+If the finding claims an older epoch and time, the replica signs a copy with that round's, and the later epoch counts.
+
+## Wrong guesses
+
+- **Save first, and submit second.** Then a vote that came after the freeze would be saved, and among honest replicas an archived epoch's count could still change.
+- **A replica signs its own copy of every concealment.** One that came back after a month would then move an old finding into the present.
+- **The reader was already safe against a short bundle.** It refused one with fewer votes than claimed, but made an exception once every challenge had a verdict. That exception was the attack on third votes.
+- **A bypass is pinned to its probes.** Its lane was not, so old probes could fill the keys of all later findings. It must now be one probe's lane.
+- **One refusal is enough for a complaint.** A receipt's status needed two replicas, but the first to call the complaint invalid ended it.
+- **A bundle that does not parse is no answer.** With one more replica down, that let a liar block an export, which an existing test caught.
+
+## What it costs, and what is left
+
+Each replica verifies every vote and reveal once more, and sends each to every other replica. It makes one more fsync for each batch of votes, and one a second while reveals arrive.
+A read takes one more round trip among the replicas, and an export fetches the bundle from all of them. We have not measured any of this under the reference load.
+
+The [threat model](../docs/threat-model.md#a-lying-replica) lists what a liar can still do. In short, it can keep evidence from coming about, and it can stop the replicas from answering.
