@@ -55,7 +55,10 @@ func clauses(t audit.Terms) []string {
 	if c := t.Policy.Compute; c.Declared() {
 		add("compute: ", c)
 	}
-	t.Models, t.Nodes, t.Policy.Compute = nil, nil, audit.Compute{}
+	if s := t.Policy.Schedule; s.On() {
+		add("schedule: ", s)
+	}
+	t.Models, t.Nodes, t.Policy.Compute, t.Policy.Schedule = nil, nil, audit.Compute{}, audit.Schedule{}
 	add("", t)
 	return lines
 }
