@@ -102,9 +102,10 @@ func TestAClientCannotSeeThePieces(t *testing.T) {
 // The bound rests on Kraft's inequality. This tries all that an operator can do with a short answer in 26 ticks, and gives
 // each view the lowest price at which any of that produces it.
 func TestNoCodeCarriesMoreBitsThanItIsCharged(t *testing.T) {
-	const text, horizon, kinds = "abc", 26, 1 << audit.ErrorKindBits
+	const horizon, kinds = 26, 1 << audit.ErrorKindBits
 	for _, prices := range [][3]uint8{{2, 6, 8}, {1, 1, 2}, {8, 2, 2}} {
-		for _, stream := range []bool{true, false} {
+		// The unstreamed answer's length calls for a tick in the middle of a hold.
+		for text, stream := range map[string]bool{"abc": true, "ab": false} {
 			tiny := terms
 			tiny.Bytes, tiny.WaitBits, tiny.StallBits, tiny.ErrorBits = 1, prices[0], prices[1], prices[2]
 			chance := map[string]float64{}
