@@ -56,11 +56,6 @@ type Answer struct {
 
 // NewAnswer begins the answer to a request that has just come.
 func (c *Clock) NewAnswer(stream bool, profile *audit.Profile) *Answer {
-	if !stream {
-		// Whether the answer has come by the tick that its length calls for is one more choice. The tap cannot count it
-		// at that tick, because it does not know the length before the answer comes.
-		c.Choices.Waits++
-	}
 	return &Answer{clock: c, profile: profile, stream: stream, admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold}
 }
 
@@ -81,7 +76,7 @@ func (a *Answer) Add(p *link.Piece) {
 	a.clock.Choices.SteeringBits += (tokens - a.steered) * uint64(a.profile.SteeringBits)
 	a.steered = tokens
 	if end := a.endTick(); !a.stream && end > a.clock.Now {
-		a.due = min(a.due, end) // it need not wait for the end of its hold
+		a.due = min(a.due, end) // This is no new choice: the client sees the same as if it had come at once.
 	}
 }
 

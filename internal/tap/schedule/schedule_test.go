@@ -62,9 +62,9 @@ func TestWhatAClientSeesAndWhatIsCounted(t *testing.T) {
 		"a long stall":             {true, script{}.send(0, "abc", audit.Open).send(17, "", audit.Length), "2:ab 25:c length", audit.Choices{Begins: 1, Stalls: 4, OnTime: 1, OwnBits: 6}},
 		"a refusal":                {true, script{}.send(0, "", audit.Overloaded), "10: overloaded", audit.Choices{Errors: 1}},
 		"a cut":                    {true, script{}.send(0, "abcdefg", audit.Open).send(2, "h", audit.Aborted), "2:ab 11: aborted", audit.Choices{Begins: 1, Errors: 1, OwnBits: 12}},
-		"unstreamed and early":     {false, script{}.send(0, "abcdefg", audit.Stop), "5:abcdefg stop", audit.Choices{Begins: 1, Waits: 1}},
-		"unstreamed and late":      {false, script{}.send(5, "abcdefg", audit.Stop), "8:abcdefg stop", audit.Choices{Begins: 1, Waits: 3}},
-		"unstreamed, just in time": {false, script{}.send(4, "abcdefg", audit.Stop), "5:abcdefg stop", audit.Choices{Begins: 1, Waits: 3}},
+		"unstreamed and early":     {false, script{}.send(0, "abcdefg", audit.Stop), "5:abcdefg stop", audit.Choices{Begins: 1}},
+		"unstreamed and late":      {false, script{}.send(5, "abcdefg", audit.Stop), "8:abcdefg stop", audit.Choices{Begins: 1, Waits: 2}},
+		"unstreamed, just in time": {false, script{}.send(4, "abcdefg", audit.Stop), "5:abcdefg stop", audit.Choices{Begins: 1, Waits: 2}},
 	} {
 		view, count := c.script.play(short, c.stream, 0)
 		count.SteeringBits = 0
@@ -104,8 +104,8 @@ func TestAClientCannotSeeThePieces(t *testing.T) {
 func TestNoCodeCarriesMoreBitsThanItIsCharged(t *testing.T) {
 	const horizon, kinds = 26, 1 << audit.ErrorKindBits
 	for _, prices := range [][3]uint8{{2, 6, 8}, {1, 1, 2}, {8, 2, 2}} {
-		// The unstreamed answer's length calls for a tick in the middle of a hold.
-		for text, stream := range map[string]bool{"abc": true, "ab": false} {
+		// The unstreamed answers' lengths call for ticks in the middle of a hold.
+		for text, stream := range map[string]bool{"abc": true, "ab": false, "abcde": false} {
 			tiny := terms
 			tiny.Bytes, tiny.WaitBits, tiny.StallBits, tiny.ErrorBits = 1, prices[0], prices[1], prices[2]
 			chance := map[string]float64{}
