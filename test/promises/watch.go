@@ -61,10 +61,14 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 // unheard returns an error while some watcher has not yet had anything to check.
 // A short run on a busy machine could otherwise end without having tested much.
 func (r *run) unheard() (err error) {
+	sizes := "sizes of pieces compared with what a client got"
+	if r.accord.Scheduled() { // no client sees a piece
+		sizes = "receipts checked against the schedule"
+	}
 	for _, what := range []string{
 		"reports by the office", "reports of challenges", "complaints that were rightly dismissed",
 		"padded bytes traced from a receipt to a draw", "openings compared with what a client sent and got",
-		"whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got",
+		"whole answers with reasoning", "whole answers with a tool call", sizes,
 	} {
 		err = errors.Join(err, unless(r.total(what) > 0, "there are no %s", what))
 	}
