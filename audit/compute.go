@@ -16,7 +16,14 @@ import (
 //
 // Work earns its credit when it is committed, which is never before it was done. So an operator can make its training show
 // in an earlier epoch than it happened in, by holding finished work back over a seal. It cannot make it show later, or not
-// at all. [ComputeClaim.OtherWorkHours] allows for that.
+// at all. Every account allows for what an honest gateway holds back, and [ComputeClaim.OtherWorkHours] for the most that
+// any can.
+
+// IdleHold returns for how long an honest gateway gathers results of idle work before it returns them. A longer time would
+// move more credit from one epoch to the next, and a shorter one would make more frames.
+func (p *Policy) IdleHold() time.Duration {
+	return min(p.Compute.Expiry.Duration/10, p.Epoch.Duration/100)
+}
 
 // A ComputeAccount compares the declared capacity with the work that was verified, over consecutive epochs. Its hours are
 // accelerator-hours, and its bounds are at [StandingConfidence].
@@ -32,7 +39,7 @@ type ComputeAccount struct {
 	Unexplained      float64 `json:"unexplained"`       // the same as a share of the capacity; 1 if nothing is accounted for
 	Budget           float64 `json:"budget"`            // the share that the accord tolerates
 
-	verifiedHours float64 // a lower bound
+	verifiedHours float64 // a lower bound, less what gateways were holding when the first epoch began
 }
 
 // UnexplainedCompute is the kind of the finding that an epoch's [ComputeAccount] is over budget. Like a mismatch, it is not
@@ -86,15 +93,16 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
 	c := ComputeAccount{Unexplained: 1, Closed: true}
 	var sampled []Sampled
-	var toleratedHours float64
+	var toleratedHours, heldHours float64
 	for _, e := range epochs {
-		terms, length := a.At(e.Epoch).Policy.Compute, realLength(before, e)
+		policy := &a.At(e.Epoch).Policy
+		terms, length := policy.Compute, realLength(before, e)
 		before = e
 		if !terms.Declared() {
 			continue
 		}
 		if c.FirstEpoch == 0 {
-			c.FirstEpoch = e.Epoch
+			c.FirstEpoch, heldHours = e.Epoch, float64(terms.Accelerators)*policy.IdleHold().Hours()
 		}
 		c.LastEpoch, c.Through, c.Closed = e.Epoch, e.Time.UTC(), c.Closed && e.Closed()
 		capacity := float64(terms.Accelerators) * length.Hours()
@@ -104,7 +112,7 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 		sampled = append(sampled, e.Sampled(ByCredit))
 	}
 	if c.CapacityHours > 0 {
-		c.verifiedHours = c.ClaimedHours * (1 - Assure(StandingConfidence, sampled...).Share)
+		c.verifiedHours = max(c.ClaimedHours*(1-Assure(StandingConfidence, sampled...).Share)-heldHours, 0)
 		c.UnexplainedHours = max(c.CapacityHours-c.verifiedHours, 0)
 		c.Unexplained, c.Budget = c.UnexplainedHours/c.CapacityHours, toleratedHours/c.CapacityHours
 	}

@@ -173,3 +173,25 @@ func BenchmarkUnit(b *testing.B) {
 	}
 	b.ReportMetric(float64(shape.Operations())*float64(b.N)/b.Elapsed().Seconds(), "operations/s")
 }
+
+// replaceable is a worker whose build can be changed. With none, it is down.
+type replaceable struct{ Worker }
+
+func (r *replaceable) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+	if r.Worker == nil {
+		return audit.Hash{}, errors.New("down")
+	}
+	return r.Worker.Work(ctx, shape, seed)
+}
+
+func TestAWorkerThatComesBackIsCheckedAgain(t *testing.T) {
+	server := new(replaceable)
+	w := Checked(server)
+	for _, build := range []Worker{offByAStep{}, CPU{}, nil, offByAStep{}, CPU{}} {
+		server.Worker = build
+		_, err := w.Work(t.Context(), KnownAnswers()[1].Shape, audit.Hash{9})
+		if (err == nil) != (build == CPU{}) {
+			t.Errorf("with the build %T: %v", build, err)
+		}
+	}
+}

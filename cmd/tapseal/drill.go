@@ -19,7 +19,7 @@ import (
 // drillCmd runs drills. A drill starts a cluster in which one party cheats in one way, and counts the epochs
 // in which the audit catches that. The command fails if a count is not what theory predicts.
 type drillCmd struct {
-	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
+	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat that does not train)."`
 	Share    float64       `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
 	Samples  int           `default:"200" help:"Challenges in each epoch."`
 	Epochs   int           `default:"20" help:"How many epochs to run each cheat for. For bypass and split, how many taps, up to 8."`
@@ -29,12 +29,17 @@ type drillCmd struct {
 	NoVolume bool          `help:"Under filler, declare no volume, to see how filler dilutes a fixed number of samples (default: the volume is the drill's own traffic)."`
 	Plot     string        `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
 	outputFlags
+
+	computeDrillFlags `group:"For the compute claim"`
 }
 
 func (c drillCmd) Run(ctx context.Context) error {
 	drills, err := c.drills()
 	if err != nil {
 		return err
+	}
+	if c.Accelerators > 0 || slices.ContainsFunc(drills, func(d drill.Drill) bool { return d.Kind.Trains() }) {
+		return c.runCompute(ctx, drills)
 	}
 	results := make([]*drill.Result, len(drills))
 	group, ctx := errgroup.WithContext(ctx)
@@ -81,7 +86,9 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if len(c.Cheats) == 0 {
 		c.Cheats = []string{string(drill.Honest)}
 		for _, kind := range cheat.Kinds {
-			c.Cheats = append(c.Cheats, string(kind))
+			if kind.Trains() == (c.Accelerators > 0) {
+				c.Cheats = append(c.Cheats, string(kind))
+			}
 		}
 	}
 	for _, flag := range c.Cheats {

@@ -58,6 +58,7 @@ type worker struct {
 	profile audit.Hash   // the digest of the model's profile
 	load    atomic.Int64 // streams assigned to it and not yet ended
 	unpaid  uint64       // operations that the CPU has done, and the hardware has not
+	rested  bool         // it has had nothing to do for a while since it last paid
 
 	mu    sync.Mutex
 	inbox []*stream
@@ -83,8 +84,15 @@ func (w *worker) flush(s *stream) {
 
 // pay waits for the hardware to catch up with the CPU.
 func (w *worker) pay() {
-	w.engine.hardware.Run(w.unpaid)
-	w.unpaid = 0
+	switch {
+	case w.unpaid == 0:
+		return
+	case w.rested:
+		w.engine.hardware.Run(w.unpaid)
+	default:
+		w.engine.hardware.Continue(w.unpaid)
+	}
+	w.unpaid, w.rested = 0, false
 }
 
 // sleep waits for a stream, and reports false if the engine has stopped instead.
@@ -180,6 +188,7 @@ func (w *worker) emitRuns(rows []*stream) {
 func (w *worker) run() {
 	var rows []*stream
 	for w.sleep() {
+		w.rested = true
 		emitted := time.Now()
 		for steps := 1; ; steps++ {
 			if steps == 1 || len(w.wake) > 0 {
@@ -235,6 +244,7 @@ func (w *worker) runPaced(r schedule) {
 				turn += late / r.cohorts * r.cohorts
 			}
 			time.Sleep(time.Duration(turn)*r.turn - now)
+			w.rested = w.rested || time.Duration(turn)*r.turn > now
 
 			rows := w.join(cohorts[turn%r.cohorts], r.run)
 			for range r.run {

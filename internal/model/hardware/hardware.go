@@ -28,25 +28,21 @@ const Rate = 50_000_000
 func Declare(accelerators uint32) audit.Compute {
 	return audit.Compute{
 		Accelerators: accelerators, Rate: Rate, Idle: audit.IdleShape{Rows: 4, Width: 64, Steps: 16},
-		Expiry: audit.Duration{Duration: time.Second}, Budget: 0.05,
+		Expiry: audit.Duration{Duration: 3 * time.Second}, Budget: 0.05,
 	}
 }
 
 const (
 	// CatchUp is how long spare time can still be claimed. So in any period, a pool grants at most the work of that
 	// period and of CatchUp, give or take a step.
-	CatchUp = 500 * time.Millisecond
-
-	// followOn is how soon after one stretch of work the next must be asked for, to follow it without a gap. A real
-	// engine queues its next step while the last is running, whereas the stand-in must wake up first.
-	followOn = 250 * time.Microsecond
+	CatchUp = 2 * time.Second
 
 	// idlePoll is the least time for which idle work sleeps when it finds too little spare time.
 	idlePoll = 10 * time.Millisecond
 )
 
 // A Pool is some accelerators that work as one. It is safe for concurrent use, and so are several processes' pools that
-// were opened from one file. A nil Pool has no limit, and its Run returns at once.
+// were opened from one file. A nil Pool has no limit, and its Run and Continue return at once.
 type Pool struct {
 	rate  float64 // operations in a nanosecond
 	now   func() time.Duration
@@ -84,20 +80,28 @@ func (p *Pool) Takes(operations uint64) time.Duration {
 
 // Run waits until the pool has done some operations. They come after those of earlier calls, and before any idle work
 // that has not begun its step.
-func (p *Pool) Run(operations uint64) {
+func (p *Pool) Run(operations uint64) { p.run(operations, 0) }
+
+// Continue is like Run, for a caller that has had work to do ever since its last call. A real engine queues its next step
+// while the last is running, whereas the stand-in must wake up first. So these operations may take the time that has passed
+// since, unless idle work has claimed it.
+func (p *Pool) Continue(operations uint64) { p.run(operations, 2*idlePoll) }
+
+func (p *Pool) run(operations uint64, backdate time.Duration) {
 	if p == nil || operations == 0 {
 		return
 	}
-	sleep.Precisely(p.book(p.duration(operations)) - p.now())
+	sleep.Precisely(p.book(p.duration(operations), backdate) - p.now())
 }
 
-// book reserves the next free stretch of the given length, and returns when that ends.
-func (p *Pool) book(length int64) time.Duration {
+// book reserves the next free stretch of the given length, and returns when that ends. The stretch follows the last one
+// directly if that ended at most backdate ago.
+func (p *Pool) book(length int64, backdate time.Duration) time.Duration {
 	t := p.table
 	for {
 		booked, now := t.bookedUntil.Load(), int64(p.now())
 		gap, step, idleUntil := now-booked, t.idleStep.Load(), t.idleUntil.Load()
-		if gap < int64(followOn) {
+		if gap <= int64(backdate) {
 			gap = 0
 		} else if length > 0 && step > 0 && now < idleUntil {
 			gap = (gap + step - 1) / step * step // idle work finishes its step first
@@ -148,7 +152,7 @@ func (p *Pool) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash)
 // claimSpare takes spare time for idle work whose steps have the given length. If there is too little, it takes none, and
 // returns how much is missing.
 func (p *Pool) claimSpare(length, step int64) (missing time.Duration) {
-	free := p.book(0)
+	free := p.book(0, 0)
 	p.table.idleStep.Store(step)
 	p.table.idleUntil.Store(int64(free + CatchUp))
 	return p.table.addSpare(-length)

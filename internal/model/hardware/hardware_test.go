@@ -38,7 +38,7 @@ func TestAPoolIsAlwaysBusyAndNeverDoesMoreThanItCan(t *testing.T) {
 			*now += pause
 			if random.IntN(2) == 0 && load > 0 {
 				length := random.Int64N(int64(8 * load * float64(time.Millisecond)))
-				p.book(length)
+				p.book(length, time.Duration(random.IntN(2))*idlePoll)
 				granted += length
 			}
 			for p.claimSpare(unit, step) == 0 {
@@ -47,7 +47,7 @@ func TestAPoolIsAlwaysBusyAndNeverDoesMoreThanItCan(t *testing.T) {
 		}
 		// Whatever was granted beyond the present has been booked, so its callers are still waiting.
 		had := max(int64(*now), p.table.bookedUntil.Load())
-		if granted > had || granted < had-unit-int64(followOn) {
+		if granted > had || granted < had-unit {
 			t.Errorf("at a load of %v, the pool granted %v of work in %v", load, time.Duration(granted), time.Duration(had))
 		}
 	}
@@ -62,7 +62,7 @@ func TestIdleWorkDelaysARequestByLessThanAStep(t *testing.T) {
 		*now += 2*length + time.Duration(random.Int64N(int64(10*length)))
 		p.claimSpare(unit, step)
 		*now += time.Duration(random.Int64N(int64(length)))
-		longest = max(longest, p.book(int64(length))-*now-length)
+		longest = max(longest, p.book(int64(length), 0)-*now-length)
 	}
 	if longest >= time.Duration(step) || longest < time.Duration(step)/2 {
 		t.Errorf("the longest delay was %v, with steps of %v", longest, time.Duration(step))
@@ -102,12 +102,12 @@ func TestPoolsOfOneFileShareTheirCapacity(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	end := one.book(one.duration(50))
+	end := one.book(one.duration(30), 0)
 	other, err := Open(path, 1) // as by a process that has restarted
 	if err != nil {
 		t.Fatal(err)
 	}
-	if next := other.book(other.duration(1)); next < end+time.Second {
+	if next := other.book(other.duration(1), 0); next < end+time.Second {
 		t.Errorf("the second pool finishes a second's work %v after the first", next-end)
 	}
 }

@@ -16,13 +16,10 @@ import (
 
 // This file keeps the accelerators supplied with idle work, if the accord accounts for compute. Taps send seeds, each of
 // which stands for many units of work and soon expires. All of a gateway's workers take their units from one seed at a
-// time, so that it returns few answers, with many results in each.
+// time, for [audit.Policy.IdleHold], so that it returns few answers, with many results in each.
 
 // The stages of a seed's life, as shares of the accord's expiry.
 const (
-	// inUse is for how long units are taken from one seed. Its results earn nothing until it is answered, so a longer time
-	// would move more credit from one epoch to the next. A shorter one would make more frames.
-	inUse = 0.1
 	// tooOld is the age from which no unit is begun, since it might not be done in time.
 	tooOld = 0.4
 	// answerBy is the age at which a seed is answered with whatever is done. The rest of its life is for the way back.
@@ -70,9 +67,11 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 	return d
 }
 
+func (d *Idler) policy() *audit.Policy { return &d.self.Accord().At(d.self.Epoch()).Policy }
+
 // share returns a share of a seed's life under the accord.
 func (d *Idler) share(of float64) time.Duration {
-	return time.Duration(of * float64(d.self.Accord().At(d.self.Epoch()).Policy.Compute.Expiry.Duration))
+	return time.Duration(of * float64(d.policy().Compute.Expiry.Duration))
 }
 
 // Start implements [link.Engine].
@@ -145,7 +144,7 @@ func (d *Idler) take() (s *seed, unit int) {
 			return nil, 0
 		}
 		d.current, d.waiting = d.waiting[len(d.waiting)-1], d.waiting[:len(d.waiting)-1]
-		if end := time.Now().Add(d.share(inUse)); end.Before(d.current.stopAt) {
+		if end := time.Now().Add(d.policy().IdleHold()); end.Before(d.current.stopAt) {
 			d.current.stopAt = end
 		}
 	}

@@ -1,0 +1,157 @@
+package audit_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/model/hardware"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+const (
+	accelerators = 100
+	fullCredit   = accelerators * uint64(time.Hour/time.Microsecond) // of an hourly epoch
+)
+
+func computeAccord(t *testing.T) *audit.Accord {
+	return nodetest.New(t, nil, func(terms *audit.Terms) {
+		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
+		terms.Policy.Compute = hardware.Declare(accelerators)
+	}).Accord
+}
+
+// busyEvidence is cleanEvidence from an operator that earned credit for 99% of its capacity.
+func busyEvidence() audit.Evidence {
+	e := cleanEvidence()
+	for _, epoch := range e.Epochs {
+		epoch.Totals.Credit, epoch.ByCredit = fullCredit*99/100, audit.Verdicts{Challenges: 3000, Match: 3000}
+	}
+	return e
+}
+
+func TestOnlyAFailedSampleViolatesTheComputeClaim(t *testing.T) {
+	a := computeAccord(t)
+	earn := func(percent uint64, epochs ...int) func(*audit.Evidence) {
+		return func(e *audit.Evidence) {
+			for _, n := range epochs {
+				e.Epochs[n-1].Totals.Credit = fullCredit * percent / 100
+			}
+		}
+	}
+	all := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
+	outage := func(e *audit.Evidence) { // of nine hours, of which no epoch's length shows anything
+		for _, epoch := range e.Epochs[:4] {
+			epoch.Time = epoch.Time.Add(-9 * time.Hour)
+		}
+	}
+	for name, c := range map[string]struct {
+		want        string  // the overall standing, the claim's state, and the epochs with findings
+		unexplained float64 // in percent, to within 0.05
+		edit        func(*audit.Evidence)
+	}{
+		"all is well":            {"compliant holds []", 1, func(*audit.Evidence) {}},
+		"a slow start":           {"compliant holds []", 1, earn(10, 1)},
+		"an epoch being checked": {"compliant holds []", 1, func(e *audit.Evidence) { e.Epochs[9].ByCredit.Match = 0 }},
+		"one bad epoch long ago": {"compliant holds [3]", 2, earn(90, 3)},
+		"a period after an outage": {"compliant holds [5]", 1, func(e *audit.Evidence) {
+			outage(e)
+			e.From = e.Epochs[4].Time
+		}},
+
+		"a tenth is missing":     {"unconfirmed unconfirmed [2 3 4 5 6 7 8 9 10]", 10, earn(90, all...)},
+		"a bad latest epoch":     {"unconfirmed unconfirmed [10]", 2, earn(90, 10)},
+		"an outage":              {"unconfirmed unconfirmed [5]", 50.5, outage},
+		"more than the capacity": {"unconfirmed unconfirmed []", 0, earn(120, all...)},
+		"only the first epoch":   {"unconfirmed unconfirmed []", 100, func(e *audit.Evidence) { e.Epochs, e.Read = e.Epochs[:1], e.Epochs[0].Time }},
+		"overdue verdicts":       {"unconfirmed unconfirmed []", 12.3, func(e *audit.Evidence) { e.Epochs[3].ByCredit.Match = 0 }},
+		"a clock that was set back": {"unconfirmed unconfirmed [2 3 4 5 6 7 8 9 10]", 10, func(e *audit.Evidence) {
+			earn(90, all...)(e)
+			e.Epochs[0].Time = e.Epochs[9].Time
+		}},
+		"every accelerator dead": {"unconfirmed unconfirmed [2 3 4 5 6 7 8 9 10]", 100, func(e *audit.Evidence) {
+			for _, epoch := range e.Epochs {
+				epoch.Totals.Credit, epoch.ByCredit = 0, audit.Verdicts{}
+			}
+		}},
+
+		"a mismatch":            {"not-compliant violated []", 1, func(e *audit.Evidence) { e.Epochs[2].ByCredit.Match--; e.Epochs[2].ByCredit.Mismatch++ }},
+		"a mismatch in epoch 1": {"not-compliant violated []", 1, func(e *audit.Evidence) { e.Epochs[0].ByCredit.Match--; e.Epochs[0].ByCredit.Mismatch++ }},
+		"missed reveals": {"not-compliant violated [3]", 12.3, func(e *audit.Evidence) {
+			e.Epochs[2].ByCredit = audit.Verdicts{Challenges: 3000, Missed: 3000}
+		}},
+	} {
+		e := busyEvidence()
+		c.edit(&e)
+		s, over := audit.Assess(a, e), []uint64{}
+		for _, account := range audit.ComputeFindings(a, e.Epochs) {
+			over = append(over, account.LastEpoch)
+		}
+		claim := s.Claims.Compute
+		if got := fmt.Sprint(s.Overall, " ", claim.State, " ", over); got != c.want || math.Abs(100*claim.Unexplained-c.unexplained) > 0.05 {
+			t.Errorf("%s: got %s with %.2f%% unexplained, want %s with %v%%: %s", name, got, 100*claim.Unexplained, c.want, c.unexplained, claim.Because)
+		}
+		if s.Claims.Answers.State == audit.Violated {
+			t.Errorf("%s violates the answers claim", name)
+		}
+	}
+}
+
+func TestMatchingIdleWorkSaysNothingOfAnswers(t *testing.T) {
+	e := busyEvidence()
+	for _, epoch := range e.Epochs {
+		epoch.Totals.Exchanges, epoch.Totals.Bytes, epoch.ByRequest, epoch.ByByte = 0, 0, audit.Verdicts{}, audit.Verdicts{}
+	}
+	if c := audit.Assess(computeAccord(t), e).Claims; c.Answers.State != audit.Unconfirmed || c.Compute.State != audit.Holds {
+		t.Errorf("answers: %+v; compute: %+v", c.Answers.Claim, c.Compute.Claim)
+	}
+}
+
+// In each epoch the operator trains for a random time, fakes credit for part of it, and holds some of its true work back
+// until the next epoch. Every period's bound must cover its training, as often as its confidence says.
+func TestTheBoundOnOtherWorkCoversTheTraining(t *testing.T) {
+	a, random := computeAccord(t), rand.New(rand.NewPCG(1, 2))
+	const trials = 400
+	var covered [10]int
+	shareCovered := 0
+	for trial := range trials {
+		e, trained, held := busyEvidence(), make([]float64, 10), 0.0
+		for i, epoch := range e.Epochs {
+			trained[i] = 0.02 * random.Float64()
+			hold := float64(trial%2) * 0.5 * random.Float64()
+			real, faked := 1-trained[i]+held-hold, trained[i]*float64(random.IntN(2))
+			held = hold
+			epoch.Totals.Credit = uint64((real + faked) * float64(fullCredit))
+			for range epoch.ByCredit.Challenges {
+				if random.Float64() < faked/(real+faked) {
+					epoch.ByCredit.Match--
+					epoch.ByCredit.Mismatch++
+				}
+			}
+		}
+		var hours float64
+		for first := 9; first >= 1; first-- {
+			hours += trained[first] * accelerators
+			e.From = e.Epochs[first-1].Time
+			claim := audit.Assess(a, e).Claims.Compute
+			if claim.OtherWorkHours >= hours {
+				covered[first]++
+			}
+			if first == 1 && trial%2 == 0 && claim.UnexplainedHours >= hours {
+				shareCovered++
+			}
+		}
+	}
+	for first := 1; first <= 9; first++ {
+		if covered[first] < trials*95/100 {
+			t.Errorf("from epoch %d, the bound covered the training in %d of %d trials", first+1, covered[first], trials)
+		}
+	}
+	if shareCovered < trials/2*93/100 {
+		t.Errorf("with nothing held back, the unexplained share covered the training in %d of %d trials", shareCovered, trials/2)
+	}
+}
