@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -227,5 +228,28 @@ func BenchmarkEngine(b *testing.B) {
 			all.Wait()
 			b.ReportMetric(float64(pieces.Load())/float64(b.N), "pieces/op")
 		})
+	}
+}
+
+// More answers are open than one batch holds, and both models draw on one pool. A slow machine only makes the test pass by more.
+func TestAnswersTakeAsLongAsTheHardwareNeedsForWhatTheyEarn(t *testing.T) {
+	for _, pace := range []float64{0, 5000} {
+		began, earned := time.Now(), uint64(0)
+		e := newEngine(t, Options{Pace: pace, Hardware: hardware.New(hardware.Rate)})
+		var calls []*call
+		for n := range 3 * limitedBatch {
+			calls = append(calls, start(t, e, exchange([]string{"nano", "nano", "nano", "small"}[n%4], n, 1+n)))
+		}
+		for _, c := range calls {
+			<-c.done
+			profile := Named(c.x.Model).profile()
+			earned += uint64(c.whole.Usage.Completion)*profile.TokenWork + uint64(c.whole.Usage.Prompt)*profile.PromptWork
+		}
+		if took, least := time.Since(began).Seconds(), float64(earned)/hardware.Rate; took < least {
+			t.Errorf("at a pace of %v, answers that earn %.3f s took %.3f s", pace, least, took)
+		}
+		for _, c := range calls {
+			c.wantReplay(t, audit.Length)
+		}
 	}
 }

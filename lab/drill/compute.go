@@ -83,7 +83,7 @@ func (d ComputeDrill) Run(ctx context.Context) (*ComputeResult, error) {
 	}
 	stop()
 	r := &ComputeResult{Kind: d.Kind, Share: d.Share, Rate: d.Rate, Answered: <-answered}
-	training, err := readTraining(c.Nodes)
+	training, err := ReadTraining(c.Nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -116,14 +116,17 @@ func (d ComputeDrill) awaitEpochs(ctx context.Context, office *node.Self) (epoch
 	return epochs, nil
 }
 
-// A trainingRound is a line that a gateway logs as [cheat.TrainedLog].
+// Training is what a cluster's gateways have logged as [cheat.TrainedLog].
+type Training []trainingRound
+
 type trainingRound struct {
 	Msg       string
 	Seconds   float64
 	UnixMilli int64 `json:"unix_milli"`
 }
 
-func readTraining(nodes []cluster.Node) (rounds []trainingRound, _ error) {
+// ReadTraining reads the logs of the gateways among some nodes.
+func ReadTraining(nodes []cluster.Node) (rounds Training, _ error) {
 	for _, n := range nodes {
 		if audit.Role(n.Role) != audit.Gateway {
 			continue
@@ -143,10 +146,10 @@ func readTraining(nodes []cluster.Node) (rounds []trainingRound, _ error) {
 	return rounds, nil
 }
 
-// trainedHours returns the accelerator-hours of training between two seals.
-func trainedHours(rounds []trainingRound, from, to *audit.Summary) (hours float64) {
-	for _, r := range rounds {
-		if from.Time.UnixMilli() < r.UnixMilli && r.UnixMilli <= to.Time.UnixMilli() {
+// Hours returns the accelerator-hours of training between two times.
+func (t Training) Hours(from, to time.Time) (hours float64) {
+	for _, r := range t {
+		if from.UnixMilli() < r.UnixMilli && r.UnixMilli <= to.UnixMilli() {
 			hours += r.Seconds / time.Hour.Seconds()
 		}
 	}
@@ -154,15 +157,15 @@ func trainedHours(rounds []trainingRound, from, to *audit.Summary) (hours float6
 }
 
 // count fills in the result, given all the epochs from the first.
-func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training []trainingRound) {
+func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training Training) {
 	accounts, last := audit.ComputeAccounts(a, epochs), epochs[len(epochs)-1]
 	r.Claim = audit.Assess(a, audit.Evidence{Read: last.Time, Epochs: epochs}).Claims.Compute
-	r.Trained = trainedHours(training, epochs[0], last) / r.Claim.CapacityHours
+	r.Trained = training.Hours(epochs[0].Time, last.Time) / r.Claim.CapacityHours
 	r.Epochs, r.OverBudget, r.Least = len(accounts), r.Claim.EpochsOverBudget, 1
 	for i, account := range accounts {
 		r.Least, r.Most = min(r.Least, account.Unexplained), max(r.Most, account.Unexplained)
 		r.Mean += account.Unexplained / float64(len(accounts))
-		if account.UnexplainedHours >= trainedHours(training, epochs[i], epochs[i+1]) {
+		if account.UnexplainedHours >= training.Hours(epochs[i].Time, account.Through) {
 			r.Covered++
 		}
 		sampled := epochs[i+1].Sampled(audit.ByCredit)

@@ -67,7 +67,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
 			continue
 		}
-		if kind.Trains() { // see test/compute
+		if kind.Trains() { // see compute_test.go
 			continue
 		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout

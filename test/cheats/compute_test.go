@@ -1,0 +1,133 @@
+package cheats
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/model/hardware"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// A slow machine can only raise the unexplained share, so these tests never ask for it to be low. The drills measure that.
+
+func computeClaim(t *testing.T, c *harness.Cluster) (claim audit.ComputeClaim) {
+	t.Helper()
+	harness.Eventually(t, "a standing", func() bool {
+		ran := c.Run("standing", "--json")
+		if ran.Exit == 0 {
+			claim = harness.Lines[audit.Standing](t, ran.Stdout)[0].Claims.Compute
+		}
+		return ran.Exit == 0
+	})
+	return claim
+}
+
+// waitAccounted waits until the claim has some credit, and covers every epoch that has begun.
+func waitAccounted(t *testing.T, c *harness.Cluster) (claim audit.ComputeClaim) {
+	t.Helper()
+	last := uint64(len(c.Epochs()) + 2)
+	harness.Eventually(t, "compute to be accounted for", func() bool {
+		claim = computeClaim(t, c)
+		return claim.LastEpoch >= last && claim.Closed && claim.ClaimedHours > 0
+	})
+	return claim
+}
+
+// The operator trains with half of its capacity. Meanwhile a gateway crashes, and then every replica stops for longer than
+// an epoch's length can show. None of it is a violation, and all of it is unexplained.
+func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
+	t.Parallel()
+	launched := time.Now()
+	c := start(t, "--accelerators=1", "--cheat=covert-training=0.5", "--deadline=1m", "--samples=100")
+	waitAccounted(t, c)
+	firstSealed := time.Now()
+	c.Chat(10)
+	c.Kill("gateway-0")
+	c.Restart("gateway-0")
+	replicas := []string{"replica-0", "replica-1", "replica-2"}
+	c.Kill(replicas...)
+	time.Sleep(3 * time.Second)
+	c.Restart(replicas...)
+	claim := waitAccounted(t, c)
+
+	c.WantClean()
+	if claim.State != audit.Unconfirmed || !claim.OverBudget() {
+		t.Errorf("the claim is %+v", claim)
+	}
+	if !slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == audit.UnexplainedCompute && f.Subject == "operator" }) {
+		t.Errorf("the findings are %v", c.Findings())
+	}
+	if passed := claim.Through.Sub(firstSealed).Hours(); claim.CapacityHours < passed {
+		t.Errorf("the claim has a capacity of %v hours, and %v have passed", claim.CapacityHours, passed)
+	}
+	training, err := drill.ReadTraining(c.Nodes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if trained := training.Hours(firstSealed, claim.Through); trained == 0 || claim.OtherWorkHours < trained {
+		t.Errorf("the operator trained for %v hours, and the bound is %v", trained, claim.OtherWorkHours)
+	}
+	if used, had := training.Hours(launched, claim.Through)+claim.ClaimedHours, claim.Through.Sub(launched).Hours(); used > had {
+		t.Errorf("one accelerator did %v hours of work in %v", used, had)
+	}
+}
+
+func TestFalseCreditViolatesTheComputeClaim(t *testing.T) {
+	for kind, reason := range map[cheat.Kind]string{
+		cheat.FakedWork: "work-differs", cheat.OldSeeds: "work-differs", cheat.DoubleCredit: "work-differs", cheat.CachedAnswers: "text-differs",
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			if kind != cheat.FakedWork {
+				longtest.Only(t)
+			}
+			t.Parallel()
+			c := start(t, "--accelerators=1", "--cheat="+string(kind)+"=0.3", "--deadline=1m")
+			harness.Eventually(t, "a violation", func() bool { return computeClaim(t, c).State == audit.Violated })
+			epochs := c.Epochs()
+			for _, e := range epochs {
+				if e.Mismatch > 0 && slices.ContainsFunc(c.Challenges(e.Epoch), func(ch harness.Challenge) bool { return ch.By == "credit" && ch.Reason == reason }) {
+					return
+				}
+			}
+			t.Errorf("no sample by credit ended as %s: %+v", reason, epochs)
+		})
+	}
+}
+
+// A countingWorker counts the units that it is asked for.
+type countingWorker struct {
+	idle.Worker
+	units atomic.Int64
+}
+
+func (w *countingWorker) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+	w.units.Add(1)
+	return w.Worker.Work(ctx, shape, seed)
+}
+
+func TestOutsideWorkersDoAndReplayIdleWork(t *testing.T) {
+	longtest.Variant(t)
+	t.Parallel()
+	flags := []string{"--accelerators=1", "--deadline=1m"}
+	workers := map[string]*countingWorker{"gateway": {Worker: hardware.New(hardware.Rate)}, "replayer": {Worker: idle.CPU{}}}
+	for role, w := range workers {
+		server := httptest.NewServer(idle.Handler(w))
+		t.Cleanup(server.Close)
+		flags = append(flags, "--node-flag="+role+"=--idle-worker="+server.URL)
+	}
+	c := start(t, flags...)
+	waitAccounted(t, c)
+	c.WantClean()
+	for role, w := range workers {
+		harness.Eventually(t, "more than the known answers from the "+role+"s' worker", func() bool { return w.units.Load() > 200 })
+	}
+}
