@@ -118,7 +118,7 @@ def step_by_triton(x, w, following, sums):
 
 def step_by_cublas(x, w, following, sums):
     rows, width = x.shape
-    if rows < 32:  # too few for cuBLAS
+    if rows % 32:  # cuBLAS may refuse
         return step_by_triton(x, w, following, sums)
     mix_only[(triton.cdiv(rows, 4), triton.cdiv(width, 1024))](torch._int_mm(x, w.t()), following, sums, rows, width, 4, 1024)
 
