@@ -139,13 +139,14 @@ func (s *session) tick() *commit {
 	rand.Read(record.Nonce[:])
 	for i, x := range m.exchanges {
 		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
-		if p.Finish > audit.LastPieceReason { // as in a frame, which the gateway ends for the tap's reason
-			p.Finish = audit.Cancelled
+		admitted, wantsReceipt := x.scheduled.refusal == nil, x.wantsReceipt(&p)
+		if p.Finish > audit.LastPieceReason { // only a gateway's reasons are part of a transcript
+			p.Finish = audit.Open
 		}
-		if x.scheduled.refusal == nil {
+		if admitted {
 			x.scheduled.released.Add(&p)
 		}
-		if x.scheduled.refusal == nil && x.wantsReceipt(&p) {
+		if admitted && wantsReceipt {
 			hashes := x.scheduled.released.Hashes()
 			hashed.blinded, hashed.finish = audit.Blind(record.Nonce, hashes.Metadata), p.Finish
 			m.leaves = append(m.leaves, audit.Leaf{Digest: audit.Digest(hashes.Text, hashed.blinded)})

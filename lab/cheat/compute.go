@@ -45,6 +45,7 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 		terms = hardware.Declare(1)
 	}
 	engines := gateway.Engines{Requests: s.Engine(honest.Requests, pool, pace, self.Log), Seeds: honest.Seeds}
+	engines.Requests = s.Signaller(engines.Requests, a.Policy.Schedule, pace)
 	for _, kind := range Kinds {
 		if !kind.Trains() || s[kind] == 0 {
 			continue

@@ -67,6 +67,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
 			continue
 		}
+		if kind == cheat.Signal { // its answers match: see signal_test.go
+			continue
+		}
 		if kind.Trains() { // see compute_test.go
 			continue
 		}

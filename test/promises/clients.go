@@ -237,14 +237,22 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	if err := errors.Join(x.got.Agrees(receipt.Ending), x.got.HasSalt(receipt.Salt)); err != nil {
 		r.violate("receipts", "%v: %v", x, err)
 	}
+	if r.accord.Scheduled() && !r.checkScheduled(x, &receipt) {
+		return
+	}
+	fresh := receipt.Size(len(x.got.Bytes) - x.receipted)
 	// Only a client that gets a receipt for every piece can tell how much text was in the last.
 	size := pieceSize{receipt.Size(0), x.everyRelease || !x.stream}
 	if size.exact {
-		size.bytes = receipt.Size(len(x.got.Bytes) - x.receipted)
+		size.bytes = fresh
 	}
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending
-	r.history.released(receipt, size)
+	if r.accord.Scheduled() {
+		r.history.releasedAtTick(receipt, fresh)
+	} else {
+		r.history.released(receipt, size)
+	}
 	r.history.delivered(delivery{receipt.Lane, receipt.Index, x.sent, time.Now()})
 }
 

@@ -23,6 +23,15 @@ type leaf struct {
 func (h *history) released(r verify.Receipt, size pieceSize) {
 	defer h.lock()()
 	l := h.lane(r.Lane)
+	f := h.sawRelease(l, r.Release)
+	// The padding is counted too. Otherwise it would leave room in the epoch's total for bytes that are missing.
+	l.unplaced[r.Index] += uint64(verify.Pad(f.released+size.bytes) - verify.Pad(f.released))
+	f.released, f.leaves = f.released+size.bytes, append(f.leaves, leaf{r.Leaf, size})
+	h.place(l, r.Index)
+}
+
+// sawRelease returns the record that a release is for, which all receipts must agree on. The caller holds the lock.
+func (h *history) sawRelease(l *lane, r verify.Release) *frame {
 	if l.frames[r.Index] == nil {
 		l.frames[r.Index] = &frame{pieces: r.Pieces, root: r.Root}
 	}
@@ -30,10 +39,7 @@ func (h *history) released(r verify.Receipt, size pieceSize) {
 	if f.pieces != r.Pieces || f.root != r.Root {
 		h.violate("P1", "two receipts differ about record %d of lane %v", r.Index, r.Lane)
 	}
-	// The padding is counted too. Otherwise it would leave room in the epoch's total for bytes that are missing.
-	l.unplaced[r.Index] += uint64(verify.Pad(f.released+size.bytes) - verify.Pad(f.released))
-	f.released, f.leaves = f.released+size.bytes, append(f.leaves, leaf{r.Leaf, size})
-	h.place(l, r.Index)
+	return f
 }
 
 // sawLeaves takes the sizes of the leaves in a sound opening of a sample by byte.
