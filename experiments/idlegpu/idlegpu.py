@@ -1,5 +1,7 @@
 """Tapseal's idle work on an NVIDIA GPU. It needs PyTorch, Triton and NumPy.
 
+THIS PROGRAM HAS NEVER BEEN RUN, because no GPU was available. Start with "check".
+
     python3 idlegpu.py check      # compare with the results of the Go code on a CPU
     python3 idlegpu.py measure    # the rate for several shapes, and beside a training job
     python3 idlegpu.py serve PORT # be a worker for --idle-worker
