@@ -166,7 +166,9 @@ func Assess(a *Accord, e Evidence) Standing {
 			s.NotChecked = append(s.NotChecked, c.Name)
 		default: // including the zero value, so that a claim that nobody filled in cannot pass
 			c.State = Unconfirmed
-			doubts = append(doubts, c.Because)
+			if !slices.Contains(doubts, c.Because) { // an audit that has stalled is the reason for several
+				doubts = append(doubts, c.Because)
+			}
 		}
 	}
 	switch {

@@ -76,6 +76,18 @@ tests:
           - {labels: '{alertname="TapsealChallengeFailed",instance="down"}', value: 1}
       - {expr: "ALERTS{alertstate='firing'}", eval_time: 28h, exp_samples: []}
 
+  - name: compute over its budget is a ticket, and compute that is not accounted for is not
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_console_compute_budget_used{instance="training"}', values: 2.2x10}
+      - {series: 'tapseal_console_compute_budget_used{instance="honest"}', values: 0.3x10}
+      - {series: 'tapseal_console_compute_budget_used{instance="off"}', values: NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TapsealComputeUnexplained",instance="training"}', value: 1}
+
   - name: a witness in conflict pages, one that stays behind is a ticket, and one that is an epoch late is neither
     interval: 1m
     input_series:

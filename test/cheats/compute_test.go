@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,6 +67,10 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 	if !slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == audit.UnexplainedCompute && f.Subject == "operator" }) {
 		t.Errorf("the findings are %v", c.Findings())
 	}
+	harness.Eventually(t, "the console to show a finding, and its gauge to pass the budget", func() bool {
+		_, page := harness.Get(c.Console + "/findings?kind=" + audit.UnexplainedCompute)
+		return strings.Contains(page, "compute is unexplained") && c.Metric("office-0", "console_compute_budget_used") > 1
+	})
 	if passed := claim.Through.Sub(firstSealed).Hours(); claim.CapacityHours < passed {
 		t.Errorf("the claim has a capacity of %v hours, and %v have passed", claim.CapacityHours, passed)
 	}
