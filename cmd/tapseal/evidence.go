@@ -130,6 +130,9 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
 	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
+	if credit := seal.Totals().Credit; credit > 0 {
+		fmt.Printf("claims    %.3f accelerator-seconds of work\n", float64(credit)/1e6)
+	}
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
 		counts[audit.Match], counts[audit.Mismatch], counts[audit.RevealMissed])
