@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/site"
@@ -19,15 +18,6 @@ import (
 type clientFlags struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
 	As  string `placeholder:"NAME" help:"Use this node's key (default: the office's, or else any usable key in keys/)."`
-}
-
-// ledger returns a client of the cluster's replicas.
-func (f clientFlags) ledger() (*ledger.Client, error) {
-	self, err := f.self()
-	if err != nil {
-		return nil, err
-	}
-	return ledger.New(self), nil
 }
 
 // reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
