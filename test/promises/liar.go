@@ -32,7 +32,8 @@ const (
 // A lie is one of the product's cheats for a replica.
 type lie struct {
 	cheat string
-	cause string // of the finding that must name the liar
+	cause string // of the finding that must name the liar, if the lie leaves signed evidence
+	logs  string // otherwise, what the liar logs each time that it lies
 	halts bool   // the audit may stop, once there is that finding
 }
 
@@ -40,6 +41,7 @@ var lies = []lie{
 	{cheat: "hiding-replica", cause: "false-seal", halts: true},
 	{cheat: "framing-replica", cause: "false-seal", halts: true},
 	{cheat: "miscounting-replica", cause: "miscounted"},
+	{cheat: "erasing-replica", logs: "tampering with the ledger"},
 }
 
 // Liars lists the ways in which a replica can be made to lie.
@@ -113,16 +115,25 @@ func (r *run) stormOf(ctx context.Context, round int) func() {
 	}
 }
 
-// seenToLie reports whether the liar has been caught in its lie.
-func (r *run) seenToLie() bool { return r.total("findings: "+r.liar.cause) > 0 }
+// liesSeen returns how many lies the findings show, or the liar's own log.
+func (r *run) liesSeen() int {
+	if r.liar.cause != "" {
+		return r.total("findings: " + r.liar.cause)
+	}
+	log, err := os.ReadFile(r.rig.Role("replica")[0].Log)
+	must(err)
+	return strings.Count(string(log), r.liar.logs)
+}
 
 // awaitsLie reports whether a round should be played although the run's time is up.
-func (r *run) awaitsLie(round int) bool { return r.Liar != "" && round <= lastChance && !r.seenToLie() }
+func (r *run) awaitsLie(round int) bool {
+	return r.Liar != "" && round <= lastChance && r.liesSeen() == 0
+}
 
 // haltsNow reports whether a wait should end because the liar has stopped the audit. That is so only once:
 // what is waited for afterwards must happen in a halted cluster too.
 func (r *run) haltsNow() bool {
-	return r.liar.halts && r.seenToLie() && r.liar.halted.CompareAndSwap(false, true)
+	return r.liar.halts && r.liesSeen() > 0 && r.liar.halted.CompareAndSwap(false, true)
 }
 
 // checkHalt checks a cluster whose audit the liar has stopped. It is given another storm first, because a replica
@@ -225,14 +236,15 @@ func (r *run) checkAllIsKept(ctx context.Context) {
 	})
 	r.count("findings that a new office had to know", known)
 
-	if ctx.Err() == nil && !r.seenToLie() {
-		r.violate("cheats", "no finding of %s names the liar: either it never lied, and the run shows nothing, or it was not caught", r.liar.cause)
+	if ctx.Err() == nil && r.liesSeen() == 0 {
+		r.violate("cheats", "the liar was never seen to lie: either the run shows nothing, or a finding against it is missing")
 	}
 }
 
 // countWhileLying adds the totals that are named in whileLying. Call it once, when the run is over.
 func (r *run) countWhileLying() {
 	if r.liar.lying.Load() {
+		r.count("lies", r.liesSeen())
 		for _, what := range whileLying {
 			r.count("after the first lie: "+what, r.total(what)-r.liar.before[what])
 		}
@@ -242,7 +254,7 @@ func (r *run) countWhileLying() {
 // namesLiar reports whether a file of "tapseal findings --evidence" is the finding against the run's liar.
 // The verifier cannot check that evidence. But the soak knows who lied, and checks that no other replica is named.
 func (r *run) namesLiar(file string) bool {
-	return r.liar.lying.Load() && strings.Contains(file, r.liar.cause) && strings.Contains(file, lyingReplica)
+	return r.liar.lying.Load() && r.liar.cause != "" && strings.Contains(file, r.liar.cause) && strings.Contains(file, lyingReplica)
 }
 
 // suspect says that findings may name this replica a liar from now on.
