@@ -104,7 +104,13 @@ func (r *run) askEpochs(ctx context.Context, replica string, from uint64) bool {
 	if useless, noMajority := r.absences.useless(asked, time.Now(), ""); noMajority || useless[replica] {
 		r.violate("catch-up", "%s, asked at %s, answered though none of %v can have voted or answered", replica, stamp(asked), useless)
 	}
-	r.history.sawEpochs(replica, asked, from, rows)
+	if replica != lyingReplica || !r.liar.lying.Load() {
+		r.history.sawEpochs(replica, asked, from, rows)
+		return true
+	}
+	for _, row := range rows { // Whoever asks only the liar may be told too little, but nothing false.
+		r.history.sawSummary(replica, row)
+	}
 	return true
 }
 
