@@ -47,7 +47,7 @@ const (
 	// too long, for want of a gateway: Length is that time, [Counters.Unserved].
 	InputOverBudget
 	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
-	// Count outstanding.
+	// Count outstanding. Subject is "vaults", or "taps" if that was only because no tap was there to take them.
 	RevealsOverdue
 	// BypassUnproven is like Bypassed, but over plain HTTP, where a third party could have removed the
 	// receipts.
@@ -107,7 +107,7 @@ func (c Cause) String() string { return causes[c].name }
 // Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
 	Cause   Cause
-	Subject string    // a node, or "replicas", "checkers" or "vaults"
+	Subject string    // a node, or "replicas", "checkers", "vaults" or "taps"
 	Lane    uint64    // the subject's lane, for gaps and concealment
 	Epoch   uint64    // for gaps and concealment, the epoch that was open
 	Time    time.Time // when the reported event began, by one replica's wall clock; no verdict depends on it
@@ -214,6 +214,9 @@ func (f *Finding) Detail() string {
 	case DrawOverdue:
 		return fmt.Sprintf("epoch %d had no draw %v after it could have", f.Epoch, length)
 	case RevealsOverdue:
+		if f.Subject == "taps" {
+			return fmt.Sprintf("the last %d openings of epoch %d had not come %v after its draw, because no tap stood by to take them; the vaults were not late", f.Count, f.Epoch, length)
+		}
 		return fmt.Sprintf("the last %d openings of epoch %d were still coming %v after its draw", f.Count, f.Epoch, length)
 	case VerdictOverdue:
 		return fmt.Sprintf("%d challenges of epoch %d had no verdict %v after their deadline", f.Count, f.Epoch, length)

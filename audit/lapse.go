@@ -99,3 +99,51 @@ func (s *ChallengeSet) Add(index uint32) {
 	*s = append(*s, make([]byte, max(0, int(index/8)+1-len(*s)))...)
 	(*s)[index/8] |= 1 << (index % 8)
 }
+
+// Within reports whether every challenge in s is in other too.
+func (s ChallengeSet) Within(other ChallengeSet) bool {
+	for i, bits := range s {
+		if i < len(other) {
+			bits &^= other[i]
+		}
+		if bits != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Revealed is one replica's memory of the valid reveals that it has seen.
+//
+// A challenge can have both a valid miss and a valid opening, since a tap may post one after the lapses were signed. An
+// honest ledger keeps only the first, but a liar can show either. So each replica remembers which it saw first, and a
+// checker votes only on the one that a majority remembers. Two majorities of four or six share an honest replica, so
+// no challenge gets votes on both.
+type Revealed struct {
+	Archived uint64            // it no longer knows which challenges up to this epoch were missed
+	Settled  uint64            // it has seen a reveal for all the challenges up to this epoch,
+	Later    map[uint64][]byte // and in each later epoch for those in this ChallengeSet
+	Missed   map[uint64][]byte // for each epoch after Archived, the ChallengeSet of those whose first reveal was a miss
+}
+
+// Has reports whether the replica has seen a reveal for the challenge.
+func (r Revealed) Has(epoch uint64, index uint32) bool {
+	return epoch <= r.Settled || ChallengeSet(r.Later[epoch]).Has(index)
+}
+
+// Confirms reports whether a vote is on the kind of reveal, a miss or an opening, that the replica saw first. It does not
+// matter which opening, because all that a tap signs match the same commitment.
+func (r Revealed) Confirms(v *Vote) bool {
+	onMiss := v.Blob == Hash{}
+	return v.Epoch > r.Archived && r.Has(v.Epoch, v.Index) && ChallengeSet(r.Missed[v.Epoch]).Has(v.Index) == onMiss
+}
+
+// Covers reports whether r has every reveal that other has, up to the given epoch.
+func (r Revealed) Covers(other Revealed, last uint64) bool {
+	for epoch := r.Settled + 1; epoch <= last; epoch++ {
+		if epoch <= other.Settled || !ChallengeSet(other.Later[epoch]).Within(r.Later[epoch]) {
+			return false
+		}
+	}
+	return true
+}

@@ -12,6 +12,8 @@
 //
 //   - A vote is a function of the ledger and the revealed blob alone, so honest checkers agree however
 //     late they run.
+//   - It votes only on a reveal that a majority of the replicas saw first, so never on both a miss and an
+//     opening of one challenge (see [audit.Revealed]).
 //   - Every reveal gets a vote, unless its epoch is frozen first, which happens a while after the other
 //     two checkers have given every challenge a verdict.
 //   - When a step fails through the checker's own fault, the checker retries and does not vote. When
@@ -327,16 +329,17 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 // result.
 func (c *checker) submit(ctx context.Context) {
 	for {
-		var batch []audit.Fact
+		var votes []*audit.Vote
 		select {
 		case vote := <-c.votes:
-			batch = append(batch, vote)
+			votes = append(votes, vote)
 		case <-ctx.Done():
 			return
 		}
 		for range len(c.votes) {
-			batch = append(batch, <-c.votes)
+			votes = append(votes, <-c.votes)
 		}
+		batch := c.confirmed(ctx, votes)
 		failpoint.At("vote")
 		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
@@ -354,6 +357,19 @@ func (c *checker) submit(ctx context.Context) {
 			sleep.For(ctx, voteEvery)
 		}
 	}
+}
+
+// confirmed waits for the replicas to say which reveals they have seen, and returns the votes that may leave the checker.
+func (c *checker) confirmed(ctx context.Context, votes []*audit.Vote) (batch []audit.Fact) {
+	results, _ := c.ledger.Confirm(ctx, votes...) // There are none if ctx has ended.
+	for i, err := range results {
+		if err == nil {
+			batch = append(batch, votes[i])
+		} else if !errors.Is(err, ledger.ErrFrozen) {
+			c.fault(fmt.Errorf(`%s: the replicas have seen different reveals; see "A lying replica" in docs/runbook.md`, votes[i].Key()))
+		}
+	}
+	return batch
 }
 
 // save gives the submitted votes to every replica, until a majority has saved them outside the ledger. The one replica

@@ -6,16 +6,20 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // This file has the two tasks that follow an epoch from its draw until it is frozen, while the vaults reveal the
 // samples and the checkers vote on them. rules/deadline.go explains the deadlines, and rules/verdict.go the votes.
 
+// askPeersLimit is how long a replica that is about to sign lapses waits for the others to say which reveals they have seen.
+const askPeersLimit = 2 * time.Second
+
 // watchReveals returns the task that verifies reveals, signs this replica's lapses, and decides whether overdue reveals must stop service. It
 // leaves that answer in r.stalled, so that a tap's append need only read that.
 func (r *replica) watchReveals() task {
-	file := &revealedFile{self: r.self}
+	file, peers := &revealedFile{self: r.self}, ledger.New(r.self)
 	r.stopwatch.Recall(file.load())
 	return func(ctx context.Context, state rules.State) error {
 		r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
@@ -25,7 +29,9 @@ func (r *replica) watchReveals() task {
 		revealed := r.stopwatch.Revealed()
 		file.save(revealed)
 		r.revealed.Store(&revealed)
-		return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name)...)
+		asking, cancel := context.WithTimeout(ctx, askPeersLimit)
+		defer cancel()
+		return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name, peers.WatchReveals(asking))...)
 	}
 }
 
@@ -36,6 +42,7 @@ func (r *replica) judge() task {
 	// the grace period again, which only costs time.
 	decidedAt := map[uint64]time.Duration{}
 	return func(ctx context.Context, state rules.State) error {
+		state.Unattended = r.stopwatch.Unattended
 		txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
 		next := state.LastFrozen() + 1
 		maps.DeleteFunc(decidedAt, func(epoch uint64, _ time.Duration) bool { return epoch < next })

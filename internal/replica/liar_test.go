@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -37,27 +37,56 @@ func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
 	c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
 	c.start(away)
 	c.stops[liar]()
-	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, revealedName))) // so that it signs lapses, as a liar would
+	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, revealedName))) // so that it denies the reveals, as a liar would
 	c.start(liar)
 	c.stops[restarted]()
 	c.start(restarted)
+	c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })
 
 	c.standBy()
-	lapse := &audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}
-	c.eventually("the liar has signed a lapse", func() bool {
-		_, signed := c.replicas[liar].local().View.Get(lapse.Key())
-		return signed
+	c.eventually("the liar has signed its lapses", func() bool {
+		state := c.replicas[liar].local()
+		_, signed := state.View.Get((&audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}).Key())
+		return c.replicas[liar].commit(c.ctx, state.SignLapses(epoch, liar, nil)...) == nil && signed
 	})
-	c.pass(2 * time.Second)
+	c.pass(5 * time.Second)
 	if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
 		t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
 	}
 }
 
+// The operator misses its deadline, and a tap signs its opening afterwards. The liar puts that in the place of the miss, and
+// the honest replicas restart. Checkers that could now vote on it would give the challenge a second verdict (P9).
+func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+	epoch := c.sealed(c.tap("tap-0").serve(5))
+	c.drawThrough(epoch)
+	c.standBy()
+	for name, r := range c.replicas {
+		c.eventually(name+" has seen the misses", func() bool { return r.revealed.Load().Settled >= epoch })
+	}
+
+	late := &audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
+	c.Sign(late, "tap-0")
+	swap := kv.Txn{Put: []kv.Entry{{Key: late.Key(), Value: audit.Marshal(late)}}}
+	c.eventually("the miss is replaced", func() bool { return c.replicas["replica-0"].commit(c.ctx, swap) == nil })
+	for _, name := range c.Accord.Names(audit.Replica)[1:] {
+		c.stops[name]()
+		c.start(name)
+		c.status()
+	}
+
+	results, err := c.client("checker-0").Confirm(c.ctx, &audit.Vote{Epoch: epoch}, &audit.Vote{Epoch: epoch, Blob: late.Blob})
+	must(t, err)
+	must(t, results[0])
+	want(t, results[1], ledger.ErrConflict)
+}
+
 func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
 	t.Parallel()
 	a := nodetest.New(t, nil).Accord
-	saved := rules.Revealed{Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}}
+	saved := audit.Revealed{Archived: 5, Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}, Missed: map[uint64][]byte{6: {2}}}
 	data := encodeRevealed(a, saved)
 	if got, ok := decodeRevealed(a, data); !ok || !reflect.DeepEqual(got, saved) {
 		t.Fatalf("saved %v, and read %v", saved, got)

@@ -68,7 +68,7 @@ type replica struct {
 	stalled     atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
 	refusal     atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
-	revealed    atomic.Pointer[rules.Revealed]  // what the taps are told; replaced by watchReveals, and never modified
+	revealed    atomic.Pointer[audit.Revealed]  // what other nodes are told; replaced by watchReveals, and never modified
 	stopwatch   rules.Stopwatch
 	counts      rules.VoteCountCache // of the ledger
 	savedCounts rules.VoteCountCache // of the saved evidence
@@ -133,7 +133,7 @@ func newReplica(self *node.Self) *replica {
 	r.latest.Store(new(progress))
 	r.refusal.Store(new(error))
 	r.proved.Store(new(lanes.Proved))
-	r.revealed.Store(new(rules.Revealed))
+	r.revealed.Store(new(audit.Revealed))
 	r.uploads.room = semaphore.NewWeighted(uploadBytes)
 	r.lanes = lanes.NewStore(self, lanes.Hooks{
 		Admit:  r.admitAppend,

@@ -333,3 +333,11 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 	c.keepStating(audit.Standby{Offered: epoch})
 	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 }
+
+// The vaults cannot hand in an opening while every tap is down (P7).
+func TestOpeningsThatNoTapCouldTakeAreAFindingAboutTheTaps(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Deadline.Duration, p.Overdue.Duration = 6*time.Second, 3*time.Second })
+	c.drawThrough(c.sealed(c.tap("tap-0").serve(5)))
+	c.finding(audit.RevealsOverdue, "taps")
+}

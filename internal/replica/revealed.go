@@ -10,15 +10,14 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 const revealedName = "revealed"
 
-// A revealedFile keeps a [rules.Revealed] across restarts. It has a header that names the format's version and the accord,
+// A revealedFile keeps an [audit.Revealed] across restarts. It has a header that names the format's version and the accord,
 // then the value, and then the SHA-256 of both. One goroutine owns it.
 //
-// The file matters only if another replica erases reveals from the ledger. So a failure to read or write it stops nothing.
+// The file matters only if another replica erases or replaces reveals in the ledger. So a failure to read or write it stops nothing.
 // It counts as a lost disk, which is safe unless another replica lies at the same time.
 type revealedFile struct {
 	self    *node.Self
@@ -26,7 +25,7 @@ type revealedFile struct {
 	failing bool   // the last save failed
 }
 
-func (f *revealedFile) load() rules.Revealed {
+func (f *revealedFile) load() audit.Revealed {
 	content, err := disk.Load(disk.Folder(f.self.Dir), revealedName)
 	var data []byte
 	if err == nil {
@@ -41,7 +40,7 @@ func (f *revealedFile) load() rules.Revealed {
 }
 
 // save syncs the value to the disk, unless it is there already.
-func (f *revealedFile) save(revealed rules.Revealed) {
+func (f *revealedFile) save(revealed audit.Revealed) {
 	data := encodeRevealed(f.self.Accord(), revealed)
 	if bytes.Equal(data, f.saved) {
 		return
@@ -55,33 +54,40 @@ func (f *revealedFile) save(revealed rules.Revealed) {
 	f.failing = err != nil
 }
 
-func codeRevealed(r *rules.Revealed) func(*canon.Coder) {
+func codeRevealed(r *audit.Revealed) func(*canon.Coder) {
 	return func(c *canon.Coder) {
+		c.U64(&r.Archived)
 		c.U64(&r.Settled)
-		epochs := slices.Sorted(maps.Keys(r.Later))
-		canon.List(c, &epochs, func(epoch *uint64, c *canon.Coder) {
-			c.U64(epoch)
-			set := r.Later[*epoch]
-			c.Bytes(&set)
-			if c.Reading() {
-				r.Later[*epoch] = set
-			}
-		})
+		codeSets(r.Later, c)
+		codeSets(r.Missed, c)
 	}
 }
 
-func encodeRevealed(a *audit.Accord, r rules.Revealed) []byte {
+// codeSets encodes a set of challenges for each of some epochs, or decodes them into a map that must not be nil.
+func codeSets(sets map[uint64][]byte, c *canon.Coder) {
+	epochs := slices.Sorted(maps.Keys(sets))
+	canon.List(c, &epochs, func(epoch *uint64, c *canon.Coder) {
+		c.U64(epoch)
+		set := sets[*epoch]
+		c.Bytes(&set)
+		if c.Reading() {
+			sets[*epoch] = set
+		}
+	})
+}
+
+func encodeRevealed(a *audit.Accord, r audit.Revealed) []byte {
 	data := canon.Append(a.Domain(revealedName), codeRevealed(&r))
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }
 
 // decodeRevealed returns the zero value and false unless data is just what encodeRevealed made.
-func decodeRevealed(a *audit.Accord, data []byte) (rules.Revealed, bool) {
-	r := rules.Revealed{Later: map[uint64][]byte{}}
+func decodeRevealed(a *audit.Accord, data []byte) (audit.Revealed, bool) {
+	r := audit.Revealed{Later: map[uint64][]byte{}, Missed: map[uint64][]byte{}}
 	body, _ := bytes.CutPrefix(data[:max(0, len(data)-sha256.Size)], a.Domain(revealedName))
 	if canon.Decode(body, codeRevealed(&r)) != nil || !bytes.Equal(data, encodeRevealed(a, r)) {
-		return rules.Revealed{}, false
+		return audit.Revealed{}, false
 	}
 	return r, true
 }

@@ -39,6 +39,7 @@ var access = rpc.Access{
 	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
 	pb.Replica_Draw_FullMethodName:       {audit.Office},
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
+	pb.Replica_Reveals_FullMethodName:    {audit.Checker, audit.Replica},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
 	pb.Replica_Opening_FullMethodName:    {audit.Checker},
 

@@ -33,3 +33,12 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	reply.Progress.Settled, reply.Revealed = revealed.Settled, revealed.Later
 	return reply, nil
 }
+
+// Reveals tells a checker or another replica which reveals this replica has seen. They believe only what a majority tells them.
+func (s service) Reveals(context.Context, *pb.Empty) (*pb.RevealsReply, error) {
+	if err := cmp.Or(s.lost(), s.ledger.Err(), checkNotRolledBack(s.local())); err != nil {
+		return nil, toStatus(err)
+	}
+	r := s.revealed.Load()
+	return &pb.RevealsReply{Archived: r.Archived, Settled: r.Settled, Later: r.Later, Missed: r.Missed}, nil
+}

@@ -3,6 +3,7 @@ package tap
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
@@ -16,10 +17,12 @@ var errUnattested = &openai.Error{
 	Message: "That model is declared, but the inspectors cannot replay it at present, so it may not be served. Try again later, or use another model.",
 }
 
-// A catalogue says which models may be served, given an accord, the open epoch and the attestations. It is immutable.
+// A catalogue says which models may be served, given an accord, the open epoch, the last verified seal and the
+// attestations. It is immutable.
 type catalogue struct {
 	accord       *audit.Accord
 	epoch        uint64
+	seal         *audit.Seal
 	attestations *audit.Attestations
 
 	declared []*audit.Model
@@ -33,25 +36,32 @@ func (t *tap) Models() []*audit.Model { return t.models().declared }
 
 // models returns the current catalogue. Every request needs it, so it is rebuilt only when one of its inputs changes.
 func (t *tap) models() *catalogue {
-	a, epoch, attestations := t.self.Accord(), t.self.Epoch(), t.attestations.Load()
+	a, epoch, seal, attestations := t.self.Accord(), t.self.Epoch(), t.lastSeal.Load(), t.attestations.Load()
 	c := t.catalogue.Load()
-	if c == nil || c.accord != a || c.epoch != epoch || c.attestations != attestations {
-		c = newCatalogue(a, epoch, attestations)
+	if c == nil || c.accord != a || c.epoch != epoch || c.seal != seal || c.attestations != attestations {
+		c = newCatalogue(a, epoch, seal, attestations)
 		t.catalogue.Store(c)
 	}
 	return c
 }
 
-// newCatalogue works out a catalogue. attestations is nil if they have not been read yet.
+// newCatalogue works out a catalogue. seal and attestations are nil if they have not been read yet.
+//
+// The open epoch and the amendments are one replica's word. So a model that an amendment declares is admitted only once a
+// published seal shows that the ledger took the amendment, and that its first epoch has begun.
 //
 // In a new cluster, the tap is not ready until all the models that the accord began with are attested. After that, it is
 // ready as long as it admits any model. Otherwise, one model that the checkers cannot replay would make a load balancer
 // stop sending the tap requests for the others.
-func newCatalogue(a *audit.Accord, epoch uint64, attestations *audit.Attestations) *catalogue {
-	c := &catalogue{accord: a, epoch: epoch, attestations: attestations, admitted: map[string]*audit.Model{}}
+func newCatalogue(a *audit.Accord, epoch uint64, seal *audit.Seal, attestations *audit.Attestations) *catalogue {
+	c := &catalogue{accord: a, epoch: epoch, seal: seal, attestations: attestations, admitted: map[string]*audit.Model{}}
 	var known audit.Attestations
 	if attestations != nil {
 		known = *attestations
+	}
+	begun := uint64(1)
+	if seal != nil && a.CheckVersion(seal) == nil {
+		begun = seal.Epoch + 1
 	}
 	var stopped []error
 	for i := range a.Models {
@@ -61,6 +71,12 @@ func newCatalogue(a *audit.Accord, epoch uint64, attestations *audit.Attestation
 		}
 		c.declared = append(c.declared, m)
 		err := known.CheckServable(a, m.Name)
+		if err == nil && !a.Serves(m.Name, begun) {
+			err = fmt.Errorf("no published seal shows yet that %s is declared", m.Name)
+			if seal == nil {
+				c.err = err // The tap has just started, and will soon have one.
+			}
+		}
 		if err == nil {
 			c.admitted[m.Name] = m
 		} else if !known.Attested(profile) && a.At(1).Declares(m.Name, profile) {

@@ -77,6 +77,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
 		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
+		t.lastSeal.Store(t.seals.last)
 		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
 		if unsealed != nil {
 			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(audit.Marshal(unsealed.seal)))

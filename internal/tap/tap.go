@@ -63,6 +63,7 @@ type tap struct {
 	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
 
 	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
+	lastSeal     atomic.Pointer[audit.Seal]         // the latest that checkSeals has verified, or nil
 	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
 	// Each of these adds one measurement to a latency histogram.

@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Empty struct {
@@ -323,6 +323,75 @@ func (x *StandByReply) GetRevealed() map[uint64][]byte {
 	return nil
 }
 
+// A RevealsReply is an audit.Revealed.
+type RevealsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archived      uint64                 `protobuf:"varint,1,opt,name=archived,proto3" json:"archived,omitempty"`
+	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
+	Later         map[uint64][]byte      `protobuf:"bytes,3,rep,name=later,proto3" json:"later,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Missed        map[uint64][]byte      `protobuf:"bytes,4,rep,name=missed,proto3" json:"missed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevealsReply) Reset() {
+	*x = RevealsReply{}
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevealsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevealsReply) ProtoMessage() {}
+
+func (x *RevealsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevealsReply.ProtoReflect.Descriptor instead.
+func (*RevealsReply) Descriptor() ([]byte, []int) {
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevealsReply) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
+func (x *RevealsReply) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *RevealsReply) GetLater() map[uint64][]byte {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *RevealsReply) GetMissed() map[uint64][]byte {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
@@ -333,7 +402,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +414,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +427,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -386,7 +455,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +467,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +480,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -452,7 +521,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +533,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +546,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -545,7 +614,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +626,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +639,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -592,7 +661,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +673,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +686,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetTap() string {
@@ -657,7 +726,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +738,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +751,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -702,7 +771,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +783,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +796,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -754,7 +823,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +835,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +848,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -805,7 +874,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +886,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +899,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -852,7 +921,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +933,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +946,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -918,7 +987,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +999,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1012,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -970,7 +1039,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1051,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1064,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1022,7 +1091,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1103,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1116,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1073,7 +1142,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1154,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1167,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1124,6 +1193,18 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06prompt\x18\x03 \x01(\bR\x06prompt\x12G\n" +
 	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbc\x02\n" +
+	"\fRevealsReply\x12\x1a\n" +
+	"\barchived\x18\x01 \x01(\x04R\barchived\x12\x18\n" +
+	"\asettled\x18\x02 \x01(\x04R\asettled\x12>\n" +
+	"\x05later\x18\x03 \x03(\v2(.tapseal.replica.RevealsReply.LaterEntryR\x05later\x12A\n" +
+	"\x06missed\x18\x04 \x03(\v2).tapseal.replica.RevealsReply.MissedEntryR\x06missed\x1a8\n" +
+	"\n" +
+	"LaterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a9\n" +
+	"\vMissedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
 	"\x06Cursor\x12\x14\n" +
@@ -1194,7 +1275,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb3\t\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf5\t\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1205,7 +1286,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
-	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x12:\n" +
+	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x12@\n" +
+	"\aReveals\x12\x16.tapseal.replica.Empty\x1a\x1d.tapseal.replica.RevealsReply\x12:\n" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
@@ -1230,7 +1312,7 @@ func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
@@ -1238,74 +1320,81 @@ var file_proto_replicapb_replica_proto_goTypes = []any{
 	(*Data)(nil),             // 3: tapseal.replica.Data
 	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
 	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
-	(*Cursor)(nil),           // 6: tapseal.replica.Cursor
-	(*Facts)(nil),            // 7: tapseal.replica.Facts
-	(*Progress)(nil),         // 8: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 9: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 10: tapseal.replica.Link
-	(*LinkList)(nil),         // 11: tapseal.replica.LinkList
-	(*Submission)(nil),       // 12: tapseal.replica.Submission
-	(*Result)(nil),           // 13: tapseal.replica.Result
-	(*Results)(nil),          // 14: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 15: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 16: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 17: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 18: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 19: tapseal.replica.ReleaseStatuses
-	nil,                      // 20: tapseal.replica.StandByReply.RevealedEntry
+	(*RevealsReply)(nil),     // 6: tapseal.replica.RevealsReply
+	(*Cursor)(nil),           // 7: tapseal.replica.Cursor
+	(*Facts)(nil),            // 8: tapseal.replica.Facts
+	(*Progress)(nil),         // 9: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 10: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 11: tapseal.replica.Link
+	(*LinkList)(nil),         // 12: tapseal.replica.LinkList
+	(*Submission)(nil),       // 13: tapseal.replica.Submission
+	(*Result)(nil),           // 14: tapseal.replica.Result
+	(*Results)(nil),          // 15: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 16: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 17: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 18: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 19: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 20: tapseal.replica.ReleaseStatuses
+	nil,                      // 21: tapseal.replica.StandByReply.RevealedEntry
+	nil,                      // 22: tapseal.replica.RevealsReply.LaterEntry
+	nil,                      // 23: tapseal.replica.RevealsReply.MissedEntry
 }
 var file_proto_replicapb_replica_proto_depIdxs = []int32{
-	8,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	20, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	8,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	10, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
-	0,  // 4: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	13, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	1,  // 6: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	18, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	9,  // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
-	2,  // 9: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	2,  // 10: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	12, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	3,  // 12: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	3,  // 13: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
-	4,  // 14: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 15: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 16: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	6,  // 17: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	15, // 18: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	6,  // 19: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 20: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	6,  // 21: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	6,  // 22: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	6,  // 23: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 24: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	6,  // 25: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	17, // 26: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	8,  // 27: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	11, // 28: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	7,  // 29: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	14, // 30: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	7,  // 31: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 32: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	7,  // 33: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 34: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 35: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	7,  // 36: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	16, // 37: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	7,  // 38: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 39: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	7,  // 40: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	7,  // 41: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	7,  // 42: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	7,  // 43: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	7,  // 44: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	19, // 45: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	27, // [27:46] is the sub-list for method output_type
-	8,  // [8:27] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	21, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	22, // 2: tapseal.replica.RevealsReply.later:type_name -> tapseal.replica.RevealsReply.LaterEntry
+	23, // 3: tapseal.replica.RevealsReply.missed:type_name -> tapseal.replica.RevealsReply.MissedEntry
+	9,  // 4: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	11, // 5: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	0,  // 6: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
+	14, // 7: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	1,  // 8: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	19, // 9: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	10, // 10: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	2,  // 11: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
+	2,  // 12: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
+	13, // 13: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	3,  // 14: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	3,  // 15: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
+	4,  // 16: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 17: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 18: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	2,  // 19: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
+	7,  // 20: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	16, // 21: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	7,  // 22: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 23: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	7,  // 24: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
+	7,  // 25: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	7,  // 26: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 27: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	7,  // 28: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	18, // 29: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	9,  // 30: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	12, // 31: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	8,  // 32: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	15, // 33: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	8,  // 34: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 35: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	8,  // 36: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 37: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 38: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	6,  // 39: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
+	8,  // 40: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	17, // 41: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	8,  // 42: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 43: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	8,  // 44: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	8,  // 45: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	8,  // 46: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	8,  // 47: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	8,  // 48: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	20, // 49: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	30, // [30:50] is the sub-list for method output_type
+	10, // [10:30] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_proto_replicapb_replica_proto_init() }
@@ -1319,7 +1408,7 @@ func file_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
 	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
+	Replica_Reveals_FullMethodName      = "/tapseal.replica.Replica/Reveals"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
@@ -71,6 +72,8 @@ type ReplicaClient interface {
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
+	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
+	Reveals(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevealsReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
@@ -197,6 +200,16 @@ func (c *replicaClient) StandBy(ctx context.Context, in *Data, opts ...grpc.Call
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandByReply)
 	err := c.cc.Invoke(ctx, Replica_StandBy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Reveals(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevealsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevealsReply)
+	err := c.cc.Invoke(ctx, Replica_Reveals_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -343,6 +356,8 @@ type ReplicaServer interface {
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(context.Context, *Data) (*StandByReply, error)
+	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
+	Reveals(context.Context, *Empty) (*RevealsReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
@@ -402,6 +417,9 @@ func (UnimplementedReplicaServer) Proofs(*Epoch, grpc.ServerStreamingServer[Data
 }
 func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method StandBy not implemented")
+}
+func (UnimplementedReplicaServer) Reveals(context.Context, *Empty) (*RevealsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reveals not implemented")
 }
 func (UnimplementedReplicaServer) Unvoted(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unvoted not implemented")
@@ -605,6 +623,24 @@ func _Replica_StandBy_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).StandBy(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Reveals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Reveals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Reveals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Reveals(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -820,6 +856,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StandBy",
 			Handler:    _Replica_StandBy_Handler,
+		},
+		{
+			MethodName: "Reveals",
+			Handler:    _Replica_Reveals_Handler,
 		},
 		{
 			MethodName: "Unvoted",

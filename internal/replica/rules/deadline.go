@@ -31,7 +31,8 @@ import (
 //  2. Vaults answer the oldest epoch first. So an opening also restarts the window of every later
 //     epoch, and no epoch is missed before an earlier one, whose window may be longer.
 //  3. An opening that comes after due is accepted, but makes a reveals-overdue finding. So does one that
-//     is in time, if the vaults are so slow that draws are piling up behind them.
+//     is in time, if the vaults are so slow that draws are piling up behind them. The finding names the taps instead
+//     if the vaults would have been fast enough but for the time in which no tap stood by.
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
 //  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
 //     by its own clock, and only for time in which a tap was standing by (lapse.go). Until then openings are still
@@ -184,21 +185,27 @@ func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
 	began, due := s.revealPeriod(epoch)
 	taken, policy := s.Now()-began, s.policy(epoch)
 
-	// The coordinator notices an opening up to one tick after it came.
-	late := s.Now() > due+LongestTick
-
 	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
 	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
 	// falling behind is that this later epoch, held, has been waiting for its draw for longer than Overdue.
 	held := epoch + inFlight
 	waitingSince := max(s.SealedAt(held), s.noRoomAt(s.LastDrawn()+1))
 	drawsPileUp := s.LastDrawn() < held && held <= s.LastSealed() && s.Now()-waitingSince > policy.Overdue.Duration
-	slowerThanEpochs := taken > inFlight*policy.Epoch.Duration
 
-	if late || drawsPileUp && slowerThanEpochs {
-		return s.Report(&audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(awaited)})
+	// tooSlow reports whether the openings are overdue even if some time is not counted.
+	tooSlow := func(excused time.Duration) bool {
+		late := s.Now()-excused > due+LongestTick // The coordinator notices an opening up to one tick after it came.
+		slowerThanEpochs := taken-excused > inFlight*policy.Epoch.Duration
+		return late || drawsPileUp && slowerThanEpochs
 	}
-	return nil
+	if !tooSlow(0) {
+		return nil
+	}
+	f := &audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(awaited)}
+	if s.Unattended != nil && !tooSlow(s.Unattended(epoch)) {
+		f.Subject = "taps"
+	}
+	return s.Report(f)
 }
 
 // heldUp reports whether an epoch is overdue, and its misses have been waiting for the replicas' lapses for half a

@@ -26,7 +26,13 @@ import (
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
 //
 // A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
-// starts afresh, the count goes back by the time that the vaults need to hand that opening in again.
+// starts afresh, the count goes back by the time that the vaults need to hand that opening in again. A tap takes no
+// opening before a majority has heard it offer the draw, so no such death goes unnoticed.
+//
+// A lying Raft leader can hide openings from one replica, which then counts a silence that never was. So before it signs,
+// a replica asks the others, and needs a majority that has seen no reveal which it lacks. A tap says that it holds an
+// opening until a majority has seen that, and the two majorities share an honest replica. So every honest lapse stands
+// for a whole deadline of real silence, and lapses need not expire.
 //
 // Time counts once, however many taps stand by. No time is stored, so a replica that restarts counts from zero.
 
@@ -42,37 +48,45 @@ const handInAgain = 5 * time.Second
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
 // It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
-// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Revealed].
+// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Stopwatch.Revealed].
 type Stopwatch struct {
-	revision uint64   // the ledger's reveals have been read up to here; owned by the caller of Follow
-	recalled Revealed // what an earlier process had seen; likewise
+	revision uint64         // the ledger's reveals have been read up to here; owned by the caller of Follow
+	recalled audit.Revealed // what an earlier process had seen; likewise
 
 	mu      sync.Mutex
 	settled uint64              // every challenge up to this epoch has had a valid reveal
 	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
 	taps    map[string]standbyCall
-}
 
-// Revealed says which challenges a replica has seen a valid reveal for. The replica must save this on its own disk before
-// it tells a tap, because a liar can erase the reveals in the ledger. If it forgot them in a restart, it would sign
-// lapses for openings that the vaults have since pruned.
-type Revealed struct {
-	Settled uint64            // all the challenges up to this epoch
-	Later   map[uint64][]byte // and, for each later epoch, those in this audit.ChallengeSet
+	archived   uint64                        // the next two maps have only the epochs after this
+	missed     map[uint64]audit.ChallengeSet // the challenges whose first valid reveal was a miss
+	unattended map[uint64]time.Duration      // see [Stopwatch.Unattended]
+	ledgerTime time.Duration                 // at the last call of Follow
 }
 
 // Recall gives a new stopwatch what [Stopwatch.Revealed] returned before a restart. Call it before Follow.
-func (w *Stopwatch) Recall(r Revealed) {
+func (w *Stopwatch) Recall(r audit.Revealed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.settled, w.recalled = r.Settled, r
+	w.archived, w.missed = r.Archived, map[uint64]audit.ChallengeSet{}
+	for epoch, set := range r.Missed {
+		w.missed[epoch] = slices.Clone(set)
+	}
 }
 
 // Revealed returns what the stopwatch has seen or recalled. Only the caller of Follow may call it.
-func (w *Stopwatch) Revealed() Revealed {
+//
+// The replica must save the result on its own disk before it tells anyone, because a liar can erase or replace the reveals in
+// the ledger. If it forgot them in a restart, it would sign lapses for openings that the vaults have since pruned, or
+// confirm a second reveal of one challenge to the checkers.
+func (w *Stopwatch) Revealed() audit.Revealed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r := Revealed{w.settled, map[uint64][]byte{}}
+	r := audit.Revealed{Archived: w.archived, Settled: w.settled, Later: map[uint64][]byte{}, Missed: map[uint64][]byte{}}
+	for epoch, set := range w.missed {
+		r.Missed[epoch] = slices.Clone(set)
+	}
 	maps.Copy(r.Later, w.recalled.Later)
 	for epoch, silence := range w.epochs {
 		r.Later[epoch] = slices.Clone(silence.revealed)
@@ -85,6 +99,9 @@ func (w *Stopwatch) Revealed() Revealed {
 type silence struct {
 	length       time.Duration // since the last opening of this epoch or an earlier one
 	countedUntil time.Duration
+
+	offered bool          // a tap has offered the draw since the last call of Follow
+	absence time.Duration // the ledger time since one last did
 
 	challenges, unrevealed int
 	revealed               audit.ChallengeSet
@@ -138,6 +155,7 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.noteUnattended(s.Now())
 	maps.Copy(drawn, w.epochs)
 	w.epochs = drawn
 	for _, r := range valid {
@@ -148,7 +166,42 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 		w.settled++
 	}
 	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
+	w.archived = max(w.archived, proved)
+	maps.DeleteFunc(w.missed, func(epoch uint64, _ audit.ChallengeSet) bool { return epoch <= w.archived })
+	maps.DeleteFunc(w.unattended, func(epoch uint64, _ time.Duration) bool { return epoch <= w.archived })
 	return nil
+}
+
+// leastAbsence is the shortest time without a standby that counts towards [Stopwatch.Unattended].
+const leastAbsence = time.Second
+
+// noteUnattended moves ledgerTime on to now. The caller holds w.mu.
+func (w *Stopwatch) noteUnattended(now time.Duration) {
+	if w.unattended == nil {
+		w.unattended = map[uint64]time.Duration{}
+	}
+	for epoch, silence := range w.epochs {
+		if silence.offered {
+			silence.offered, silence.absence = false, 0
+			continue
+		}
+		before := silence.absence
+		silence.absence += now - w.ledgerTime
+		if before > leastAbsence {
+			w.unattended[epoch] += silence.absence - before
+		} else if silence.absence > leastAbsence {
+			w.unattended[epoch] += silence.absence
+		}
+	}
+	w.ledgerTime = now
+}
+
+// Unattended returns for how much ledger time this replica has seen an epoch wait for openings while no tap offered its draw.
+// It decides only whom a finding of lateness names.
+func (w *Stopwatch) Unattended(epoch uint64) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unattended[epoch]
 }
 
 // noteReveal takes a valid reveal. An opening ends the silence of its epoch and of all later ones. The caller holds w.mu.
@@ -159,6 +212,14 @@ func (w *Stopwatch) noteReveal(r *audit.Reveal) {
 	}
 	own.revealed.Add(r.Index)
 	own.unrevealed--
+	if r.Missed() {
+		if w.missed == nil {
+			w.missed = map[uint64]audit.ChallengeSet{}
+		}
+		set := w.missed[r.Epoch]
+		set.Add(r.Index)
+		w.missed[r.Epoch] = set
+	}
 	for epoch, silence := range w.epochs {
 		if epoch >= r.Epoch && !r.Missed() {
 			silence.length = 0
@@ -180,6 +241,7 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
 
 	for epoch, silence := range w.epochs {
+		silence.offered = silence.offered || st.Offers(epoch)
 		if last.standby.Offers(epoch) && afresh {
 			silence.length = max(0, silence.length-handInAgain)
 		}
@@ -204,7 +266,21 @@ func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 // Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. A replica
 // signs an epoch's lapses once the deadline has passed both in ledger time and by its own count, for that epoch and for
 // every earlier one. s must be the state that was last given to Follow.
-func (w *Stopwatch) Lapses(s State, replica string) (txns []kv.Txn) {
+//
+// If there is such an epoch, Lapses then ranges over peers, which must ask the other replicas for their [Stopwatch.Revealed].
+func (w *Stopwatch) Lapses(s State, replica string, peers iter.Seq2[string, audit.Revealed]) (txns []kv.Txn) {
+	last := w.lastLapsed(s)
+	if last == 0 || !nothingHidden(s.Accord, replica, w.Revealed(), last, peers) {
+		return nil
+	}
+	for epoch := w.settled + 1; epoch <= last; epoch++ {
+		txns = append(txns, s.SignLapses(epoch, replica, w.epochs[epoch].revealed)...)
+	}
+	return txns
+}
+
+// lastLapsed returns the last unsettled epoch whose deadline has passed, along with those of all earlier ones, or 0.
+func (w *Stopwatch) lastLapsed(s State) (last uint64) {
 	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
 		w.mu.Lock()
 		silence := *w.epochs[epoch]
@@ -216,9 +292,25 @@ func (w *Stopwatch) Lapses(s State, replica string) (txns []kv.Txn) {
 		if silence.length < s.policy(epoch).Window(silence.challenges) || s.Unrevealed(epoch) == 0 || s.Now() <= s.Deadline(epoch) {
 			break
 		}
-		txns = append(txns, s.SignLapses(epoch, replica, silence.revealed)...)
+		last = epoch
 	}
-	return txns
+	return last
+}
+
+// nothingHidden reports whether a majority, counting this replica, has seen no reveal up to the last epoch that own lacks.
+func nothingHidden(a *audit.Accord, replica string, own audit.Revealed, last uint64, peers iter.Seq2[string, audit.Revealed]) bool {
+	agree, ahead := map[string]bool{replica: true}, map[string]bool{}
+	for name, theirs := range peers {
+		if own.Covers(theirs, last) {
+			agree[name] = true
+		} else {
+			ahead[name] = true
+		}
+		if len(agree) >= a.Majority() || len(ahead) > len(a.Names(audit.Replica))-a.Majority() {
+			break
+		}
+	}
+	return len(agree) >= a.Majority()
 }
 
 // SignLapses signs, as the named replica, the lapse of each challenge that has no reveal and is not in the given set.

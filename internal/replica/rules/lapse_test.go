@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +32,9 @@ func newTimed(t *testing.T) *timed {
 	return w
 }
 
+// agreeing are the other replicas, if none has seen more reveals than replica-1.
+var agreeing = maps.All(map[string]audit.Revealed{"replica-0": {}, "replica-2": {}})
+
 var offering = audit.Standby{Offered: 1}
 
 // call is one call by a tap, which repeats the nonce that it was given unless the statement has one.
@@ -57,7 +61,7 @@ func (w *timed) standBy(d time.Duration) {
 
 func (w *timed) lapses() int {
 	must(w.T, w.watch.Follow(w.State(), 0))
-	return len(w.watch.Lapses(w.As("replica-1"), "replica-1"))
+	return len(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing))
 }
 
 func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
@@ -70,7 +74,7 @@ func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
 	if w.lapses() != 4 {
 		t.Fatalf("it signed %d lapses of 4", w.lapses())
 	}
-	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1")...)
+	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing)...)
 	if w.lapses() > 0 {
 		t.Fatal("it signed twice")
 	}
@@ -178,7 +182,7 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 
 	w.Skip(window)
 	w.standBy(window)
-	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1")...)
+	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing)...)
 	w.Commit(w.State().EnforceDeadlines()...)
 	if w.State().Reveal(1, 0) != nil || w.State().Unrevealed(1) != 1 {
 		t.Fatalf("%d challenges are not missed, and that should be just the one that had been opened", w.State().Unrevealed(1))
@@ -235,5 +239,48 @@ func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
 	honest.RevealAll(1)
 	if settled(honest) != 1 {
 		t.Error("true openings do not settle an epoch")
+	}
+}
+
+// The liar keeps openings out of this replica's ledger, and tells it that there are none.
+func TestAReplicaSignsNoLapseWhileOpeningsAreHiddenFromIt(t *testing.T) {
+	w := newTimed(t)
+	w.standBy(window)
+	for name, c := range map[string]struct {
+		peer  audit.Revealed
+		signs bool
+	}{
+		"nothing":                     {audit.Revealed{}, true},
+		"an opening of a later epoch": {audit.Revealed{Later: map[uint64][]byte{2: {1}}}, true},
+		"an opening":                  {audit.Revealed{Later: map[uint64][]byte{1: {1}}}, false},
+		"every opening":               {audit.Revealed{Settled: 1}, false},
+	} {
+		peers := maps.All(map[string]audit.Revealed{"replica-2": c.peer})
+		if signs := len(w.watch.Lapses(w.As("replica-1"), "replica-1", peers)) > 0; signs != c.signs {
+			t.Errorf("with a peer that has seen %s, the replica signs: %v", name, signs)
+		}
+	}
+}
+
+func TestOnlyTimeWithoutATapIsUnattended(t *testing.T) {
+	w := newTimed(t)
+	pass := func(rounds int, st audit.Standby) {
+		for range rounds {
+			w.Skip(audit.StandbyEvery)
+			w.call("tap-0", st)
+		}
+	}
+	pass(10, offering)
+	pass(3, audit.Standby{}) // too short to count
+	pass(10, offering)
+	if got := w.watch.Unattended(1); got != 0 {
+		t.Errorf("%v were unattended while a tap stood by", got)
+	}
+	pass(50, audit.Standby{})
+	pass(10, offering)
+	w.RevealAll(1)
+	pass(50, audit.Standby{})
+	if got := w.watch.Unattended(1); got != 50*audit.StandbyEvery {
+		t.Errorf("%v were unattended, after an outage of 10s", got)
 	}
 }

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +23,7 @@ import (
 // the liar lets through, and whatever it makes up. Meanwhile honest replicas and taps restart, and are cut off.
 //
 // The rules, the stopwatches and every Verify are the real ones. The taps, the vault and the checkers are small models.
-// The operator opens each challenge at once or never. One that is late by a whole deadline can get either verdict, as
-// docs/threat-model.md says.
+// Here the operator opens each challenge at once or never. In liar_timing_test.go it is slow, or late.
 
 const (
 	liarName       = "replica-0"
@@ -36,12 +36,7 @@ const (
 // TestSimulationOfChallengesWithALiar requires that an epoch has one set of samples, that the vault stops offering only
 // what was revealed, that any verdict which verifies is the true one, and that nobody honest is accused.
 func TestSimulationOfChallengesWithALiar(t *testing.T) {
-	var worlds []*rulestest.World
-	for _, replicas := range []int{4, 6} {
-		worlds = append(worlds, rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}, func(terms *audit.Terms) {
-			terms.Policy = accord.DefaultPolicy(simEpoch, trialSamples, trialDeadline)
-		})))
-	}
+	worlds := trialWorlds(t)
 	var reached [audit.RevealMissed + 1]atomic.Int64
 	t.Cleanup(func() {
 		match, mismatch, missed := reached[audit.Match].Load(), reached[audit.Mismatch].Load(), reached[audit.RevealMissed].Load()
@@ -63,6 +58,15 @@ func TestSimulationOfChallengesWithALiar(t *testing.T) {
 	})
 }
 
+func trialWorlds(t *testing.T) (worlds []*rulestest.World) {
+	for _, replicas := range []int{4, 6} {
+		worlds = append(worlds, rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}, func(terms *audit.Terms) {
+			terms.Policy = accord.DefaultPolicy(simEpoch, trialSamples, trialDeadline)
+		})))
+	}
+	return worlds
+}
+
 // A trial is one schedule. Everything in it follows from its seed.
 type trial struct {
 	*rulestest.World
@@ -73,6 +77,7 @@ type trial struct {
 	seals      map[uint64]*audit.Seal
 	honest     []*trialReplica
 	taps       []*trialTap
+	toTaps     []audit.Revealed  // what the liar may tell a tap
 	challenges []*trialChallenge // by epoch, and then by index
 }
 
@@ -82,6 +87,8 @@ type trialChallenge struct {
 	truth     audit.Reason
 	delivered bool // the vault has been told that it is revealed, and never offers it again
 	decided   bool
+	withheld  bool // the vault has not handed in its opening yet
+	late      bool // the vault withholds that for more than a deadline, so a miss is no lie
 
 	reveal *audit.Reveal
 	lapses map[string]audit.Signed
@@ -92,7 +99,7 @@ type trialReplica struct {
 	name    string
 	view    *kv.View
 	watch   *rules.Stopwatch
-	saved   rules.Revealed // on its disk
+	saved   audit.Revealed // on its disk
 	starved bool           // the liar lets no honest write through to it
 	cutOff  bool           // from the taps
 }
@@ -100,13 +107,13 @@ type trialReplica struct {
 // A trialTap does what package tap/relay does: it believes only a majority, and says when it holds an opening.
 type trialTap struct {
 	name    string
-	replies map[string]rules.Revealed
+	replies map[string]audit.Revealed
 	nonces  map[string]audit.Hash
 	settled uint64
 }
 
 func newTrialTap(name string) *trialTap {
-	return &trialTap{name: name, replies: map[string]rules.Revealed{}, nonces: map[string]audit.Hash{}}
+	return &trialTap{name: name, replies: map[string]audit.Revealed{}, nonces: map[string]audit.Hash{}}
 }
 
 func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
@@ -131,6 +138,7 @@ func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 		s.honest = append(s.honest, &trialReplica{name: name, view: s.View, watch: new(rules.Stopwatch), starved: s.chance(0.3)})
 	}
 	s.taps = []*trialTap{newTrialTap("tap-0"), newTrialTap("tap-1")}
+	s.toTaps = []audit.Revealed{{}, {Settled: trialEpochs}, {Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}}}
 	return s
 }
 
@@ -201,7 +209,7 @@ func (s *trial) runReplica(r *trialReplica) {
 	state := s.stateAt(r)
 	must(s.T, r.watch.Follow(state, 0))
 	r.saved = r.watch.Revealed()
-	txns := r.watch.Lapses(state, r.name)
+	txns := r.watch.Lapses(state, r.name, s.peersOf(r))
 	if s.chance(0.2) {
 		epoch := oneOf(s, s.challenges...).Epoch
 		txns = slices.Concat(txns, state.EnforceDeadlines(), state.JudgeVotes(epoch, state.CountVotes(epoch)))
@@ -210,11 +218,21 @@ func (s *trial) runReplica(r *trialReplica) {
 	s.propose(txns...)
 }
 
+// peersOf gives a replica the others' answers about their reveals. The liar is the first, and admits to none.
+func (s *trial) peersOf(r *trialReplica) iter.Seq2[string, audit.Revealed] {
+	return func(yield func(string, audit.Revealed) bool) {
+		more := yield(liarName, audit.Revealed{})
+		for _, peer := range s.honest {
+			more = more && (peer == r || yield(peer.name, peer.saved))
+		}
+	}
+}
+
 // runTap takes and posts the vault's openings, calls each replica, and tells the vault what a majority has said.
 func (s *trial) runTap(tap *trialTap) {
 	standby := audit.Standby{Settled: tap.settled, Offered: trialEpochs}
 	for _, c := range slices.Backward(s.challenges) {
-		if c.delivered || c.truth == audit.DeadlinePassed {
+		if c.delivered || c.withheld || c.truth == audit.DeadlinePassed {
 			continue
 		}
 		standby.Waiting = c.Epoch
@@ -231,16 +249,16 @@ func (s *trial) runTap(tap *trialTap) {
 			tap.replies[r.name] = r.saved
 		}
 	}
-	tap.replies[liarName] = oneOf(s, rules.Revealed{}, rules.Revealed{Settled: trialEpochs}, rules.Revealed{Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}})
+	tap.replies[liarName] = oneOf(s, s.toTaps...)
 
-	majority := func(holds func(rules.Revealed) bool) bool {
-		return len(slices.DeleteFunc(slices.Collect(maps.Values(tap.replies)), func(r rules.Revealed) bool { return !holds(r) })) >= s.Accord.Majority()
+	majority := func(holds func(audit.Revealed) bool) bool {
+		return len(slices.DeleteFunc(slices.Collect(maps.Values(tap.replies)), func(r audit.Revealed) bool { return !holds(r) })) >= s.Accord.Majority()
 	}
-	for majority(func(r rules.Revealed) bool { return r.Settled > tap.settled }) {
+	for majority(func(r audit.Revealed) bool { return r.Settled > tap.settled }) {
 		tap.settled++
 	}
 	for _, c := range s.challenges {
-		if c.Epoch <= tap.settled || majority(func(r rules.Revealed) bool { return audit.ChallengeSet(r.Later[c.Epoch]).Has(c.Index) }) {
+		if c.Epoch <= tap.settled || majority(func(r audit.Revealed) bool { return audit.ChallengeSet(r.Later[c.Epoch]).Has(c.Index) }) {
 			c.delivered = true
 			if c.reveal == nil && len(c.lapses)+1 < s.Accord.Majority() {
 				s.fatalf("the vault may prune challenge %d of epoch %d, which has no reveal", c.Index, c.Epoch)
@@ -311,6 +329,10 @@ func (s *trial) forgeAMiss(c *trialChallenge) {
 	}
 	s.SignAs(miss, liarName)
 	if miss.Verify(s.Accord) != nil {
+		return
+	}
+	if c.late {
+		s.force(oneOf(s, s.honest...), kv.Txn{Put: []kv.Entry{rules.FactEntry(miss)}})
 		return
 	}
 	if c.truth != audit.DeadlinePassed {

@@ -62,13 +62,40 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"believe any reveal", "lapse.go", "r.Verify(s.Accord) == nil {\n\t\t\t\tvalid", "true {\nvalid"},
 		{"forget reveals in a restart", "lapse.go", "w.settled, w.recalled = r.Settled, r", ""},
 		{"count time while an opening waits", "lapse.go", " && !w.openingWaits(epoch, now)", ""},
-		{"miss on half of the lapses", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1"},
+		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
 		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationOfChallengesWithALiar$", fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}
+
+// An honest replica signs no lapse that a majority does not bear out, so the simulation's liar gains nothing by this fault alone.
+func TestAMissOnHalfOfTheLapsesIsCaught(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	path, err := filepath.Abs("../../../audit/lapse.go")
+	must(t, err)
+	overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1")})
+	out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestOneLyingReplicaCannotMakeAMiss$", ".").CombinedOutput()
+	if !bytes.Contains(out, []byte("a reveal with one lapse verifies")) {
+		t.Errorf("not caught:\n%s", out)
+	}
+}
+
+// TestTheLiarExploitsPlantedFaultsInTiming does the same for the defences of an operator that is slow or late.
+func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, operator, right, wrong string }{
+		{"sign lapses without asking the others", "Slow", "own.Covers(theirs, last)", "own.Covers(theirs, 0)"},
+		{"forget misses in a restart", "Late", "w.missed[epoch] = slices.Clone(set)", "_, _ = epoch, set"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			longtest.WantCaught(t, "lapse.go", p.right, p.wrong, "-run=^TestSimulationOfA"+p.operator+"OperatorWithALiar$", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }

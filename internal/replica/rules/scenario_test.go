@@ -35,6 +35,9 @@ type scenario struct {
 	out     strings.Builder     // of the present command
 	shown   rules.State         // the state up to which changes have been printed
 	delayed map[string][]kv.Txn // transactions that are on their way to the ledger, by name
+
+	judgedAt   time.Duration
+	unattended map[uint64]time.Duration // for how long no tap has stood by for each epoch
 }
 
 func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
@@ -213,6 +216,7 @@ func (s *scenario) start(t *testing.T) {
 	counts := nodetest.Counts{audit.Replica: int(s.number("replicas", 3)), audit.Tap: int(s.number("taps", 1))}
 	s.World = rulestest.Of(t, nodetest.New(t, counts, func(terms *audit.Terms) { terms.Policy = policy }))
 	s.shown, s.delayed = s.State(), map[string][]kv.Txn{}
+	s.judgedAt, s.unattended = 0, map[uint64]time.Duration{}
 	s.Open("tap-0")
 }
 
@@ -403,6 +407,10 @@ func (s *scenario) judge() {
 		s.SignLapses()
 	}
 	state := s.State()
+	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn() && s.has("no-standby"); epoch++ {
+		s.unattended[epoch] += state.Now() - s.judgedAt
+	}
+	s.judgedAt, state.Unattended = state.Now(), func(epoch uint64) time.Duration { return s.unattended[epoch] }
 	txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
 	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
 		txns = append(txns, state.JudgeVotes(epoch, state.CountVotes(epoch))...)

@@ -17,6 +17,9 @@ type State struct {
 	Accord *audit.Accord         // with at least the amendments that View holds
 	Sign   func(audit.Statement) // signs as this replica
 	Wall   time.Time             // goes into facts for people to read; no rule decides by it
+
+	// Unattended is this replica's [Stopwatch.Unattended]. If it is nil, a tap has always stood by.
+	Unattended func(epoch uint64) time.Duration
 }
 
 // These are the kinds of refusal. The replica's service sends each to the caller as a code, and the client in package

@@ -53,6 +53,11 @@ func (s service) Open(ctx context.Context, req *pb.Openings) (*pb.Empty, error) 
 	if err != nil {
 		return nil, err
 	}
+	// If the tap dies with an opening, only replicas that have heard it offer the draw will give the vaults time to repeat it.
+	heard := func(a reply) bool { return a.offered >= req.Epoch }
+	if !s.poll(ctx, func() bool { return s.majority(heard) }) {
+		return nil, errAskAnother
+	}
 	if len(req.Openings) > 0 {
 		select {
 		case s.checking <- struct{}{}:

@@ -46,7 +46,8 @@ type Relay struct {
 // A reply is a replica's answer to a standby, and when the call began.
 type reply struct {
 	*pb.StandByReply
-	asked time.Time
+	asked   time.Time
+	offered uint64 // the last epoch that the standby offered
 }
 
 // New returns a relay that does nothing until Run is called.
@@ -87,8 +88,8 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 	defer conn.Close()
 	var nonce audit.Hash
 	for asked := time.Now(); ctx.Err() == nil; asked = time.Now() {
-		request := new(pb.Data)
-		if standby := r.statement(); standby.Offered > standby.Settled {
+		request, standby := new(pb.Data), r.statement()
+		if standby.Offered > standby.Settled {
 			standby.Nonce = nonce
 			r.self.Sign(&standby)
 			request.Data = audit.Marshal(&standby)
@@ -99,7 +100,7 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
 		// from a tap that is in touch with a majority.
 		if err == nil && answer.Progress.GetAmendments() <= uint64(len(r.self.Accord().Amendments())) {
-			r.update(func() { r.learn(replica, reply{answer, asked}) })
+			r.update(func() { r.learn(replica, reply{answer, asked, standby.Offered}) })
 		} else if err == nil {
 			_, _ = r.ledger.Pinned(replica).Amendments(call) // The next round tries again.
 		}

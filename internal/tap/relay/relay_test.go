@@ -175,3 +175,26 @@ func TestOneReplicaCannotTellTheVaultsThatAnEpochIsSettled(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A tap that died with an opening at this point would look to the replicas like one that had offered nothing. They would
+// give the vault no time to hand the opening in again, while another tap's standbys ran the clock (P7).
+func TestATapTakesNoOpeningBeforeAMajorityHasHeardItsOffer(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	e, tap := newExample(c.Accord), New(c.Self("tap-0"))
+	tap.draws[1] = e.draw
+	hear := func(replica string, offered uint64) {
+		tap.learn(replica, reply{&pb.StandByReply{Progress: &pb.Progress{Drawn: 1}}, time.Now().Add(time.Hour), offered})
+	}
+	hear("replica-0", 1)
+	for offered := range uint64(2) {
+		hear("replica-1", offered)
+		nodetest.Eventually(t, "the tap to take the opening", func() bool {
+			_, err := service{Relay: tap}.Open(t.Context(), &pb.Openings{Epoch: 1, Openings: [][]byte{e.honest()}})
+			return err == nil || offered == 0
+		})
+		if taken := uint64(len(e.draw.postings)); taken != offered {
+			t.Fatalf("the tap holds %d openings after %d replicas of 3 have heard its offer", taken, 1+offered)
+		}
+	}
+}

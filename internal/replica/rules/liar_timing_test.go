@@ -1,0 +1,108 @@
+package rules_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// This file runs the trials of liar_challenges_test.go with an operator that takes its time.
+
+// mustReach returns a counter, and fails the test at its end if no schedule has added to that. A liar may stall any one schedule.
+func mustReach(t *testing.T, what string) *atomic.Int64 {
+	n := new(atomic.Int64)
+	t.Cleanup(func() {
+		t.Log(n.Load(), what)
+		if *oneSeed < 0 && n.Load() == 0 {
+			t.Error("the schedules never got far enough to show anything")
+		}
+	})
+	return n
+}
+
+// The operator hands in each opening well within a deadline of the last, but takes several deadlines over them all. The
+// liar keeps the openings from each honest replica in turn. The trial fails if that gives it the lapses for a miss.
+func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
+	const (
+		pause = trialDeadline * 7 / 10
+		turn  = trialDeadline * 2
+	)
+	worlds, reached := trialWorlds(t), mustReach(t, "operators got as far as their second epoch, which takes over two deadlines")
+	runSchedules(t, max(*schedules/64, 6), func(t *testing.T, seed int, _ logger) {
+		s := newTrial(t, *worlds[seed%len(worlds)], seed)
+		for _, c := range s.challenges {
+			c.truth, c.withheld = audit.Replayed, true
+		}
+		s.toTaps = []audit.Revealed{{Settled: trialEpochs, Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}}} // so that no tap stops the clock for long
+		var busyAt time.Duration                            // when an opening was last on its way
+		for range trialStepCount {
+			next := slices.IndexFunc(s.challenges, func(c *trialChallenge) bool { return !c.delivered })
+			if next >= 0 && (!s.challenges[next].withheld || s.now-busyAt >= pause) {
+				s.challenges[next].withheld, busyAt = false, s.now
+			}
+			for i, r := range s.honest {
+				r.starved, r.cutOff = i == int(s.now/turn)%len(s.honest), false
+			}
+			for _, c := range s.challenges {
+				if c.delivered { // A replica whose turn is over gets what it missed, so that the tap still has a majority.
+					s.propose(rules.Create(rules.FactEntry(c.reveal)))
+				}
+			}
+			s.step()
+		}
+		if s.challenges[trialSamples].delivered {
+			reached.Add(1)
+		}
+	})
+}
+
+// The operator is silent for more than a deadline, and then opens everything. So the liar has both a valid miss and a valid
+// opening of each challenge, and keeps swapping them in the replicas' ledgers. Checkers must be able to vote on only one.
+func TestSimulationOfALateOperatorWithALiar(t *testing.T) {
+	worlds, contested := trialWorlds(t), mustReach(t, "challenges had both reveals, and could get a verdict")
+	runSchedules(t, max(*schedules/64, 6), func(t *testing.T, seed int, _ logger) {
+		s := newTrial(t, *worlds[seed%len(worlds)], seed)
+		confirmed := map[audit.Vote]map[string]bool{} // who has ever told a checker that it may cast the vote
+		mayCast := func(c *trialChallenge, blob audit.Hash) bool {
+			vote := audit.Vote{Epoch: c.Epoch, Index: c.Index, Blob: blob}
+			if confirmed[vote] == nil {
+				confirmed[vote] = map[string]bool{liarName: true}
+			}
+			for _, r := range s.honest {
+				if r.saved.Confirms(&vote) {
+					confirmed[vote][r.name] = true
+				}
+			}
+			return len(confirmed[vote]) >= s.Accord.Majority()
+		}
+		for _, c := range s.challenges {
+			c.truth, c.withheld, c.late = audit.Replayed, true, true
+		}
+		for range trialStepCount {
+			s.step()
+			for _, c := range s.challenges {
+				if c.reveal == nil && len(c.lapses)+1 >= s.Accord.Majority() && s.chance(0.2) {
+					c.reveal, c.withheld = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}}, false
+					s.SignAs(c.reveal, "tap-0")
+				}
+				if c.reveal != nil && s.chance(0.3) {
+					s.force(oneOf(s, s.honest...), kv.Txn{Put: []kv.Entry{rules.FactEntry(c.reveal)}})
+				}
+				onMiss, onOpening := mayCast(c, audit.Hash{}), mayCast(c, audit.Hash{1})
+				if onMiss && onOpening {
+					s.fatalf("challenge %d of epoch %d can get two verdicts", c.Index, c.Epoch)
+				}
+			}
+		}
+		for _, c := range s.challenges {
+			if c.reveal != nil && (mayCast(c, audit.Hash{}) || mayCast(c, audit.Hash{1})) {
+				contested.Add(1)
+			}
+		}
+	})
+}
