@@ -14,7 +14,7 @@ A tap can sign an opening after a majority has signed the lapses. Both reveals a
 | **Each replica saves whether the first valid reveal that it saw was a miss, and a checker votes only on what a majority saw first** | Chosen |
 
 The first was our plan, and the threat model had named it as the remedy. But the replicas already saved which challenges had a reveal, so the third needs one more bit for each, and checkers still have no disk.
-Honest replicas share one ledger, so with honest faults they all see the same reveal first, and a wiped one reads it again. A liar that splits them two against two leaves the challenge pending.
+Honest replicas share one ledger, so with honest faults they all see the same reveal first, and a wiped one reads it again. A liar that splits them can leave the challenge pending.
 
 A vote now waits until a majority has saved the reveal. They look every 200 ms, while the checker is replaying. We have not measured what that adds to a verdict.
 
