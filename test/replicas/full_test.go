@@ -36,10 +36,10 @@ func (c *testCluster) waitFull() {
 	})
 }
 
-// wantNoBlameForAFullDisk checks that neither the vaults nor the office were called late.
+// wantNoBlameForAFullDisk checks that the vaults, the taps and the office were not called late.
 func (c *testCluster) wantNoBlameForAFullDisk() {
 	for _, f := range c.Findings() {
-		if f.Subject == "vaults" || f.Subject == "office-0" {
+		if f.Subject == "vaults" || f.Subject == "taps" || f.Subject == "office-0" {
 			c.t.Errorf("the replicas were full, yet there is the finding %+v", f)
 		}
 	}
