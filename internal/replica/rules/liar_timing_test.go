@@ -39,7 +39,7 @@ func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
 			c.truth, c.withheld = audit.Replayed, true
 		}
 		s.toTaps = []audit.Revealed{{Settled: trialEpochs, Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}}} // so that no tap stops the clock for long
-		var busyAt time.Duration                            // when an opening was last on its way
+		var busyAt time.Duration                                                                            // when an opening was last on its way
 		for range trialStepCount {
 			next := slices.IndexFunc(s.challenges, func(c *trialChallenge) bool { return !c.delivered })
 			if next >= 0 && (!s.challenges[next].withheld || s.now-busyAt >= pause) {
