@@ -64,6 +64,7 @@ type tap struct {
 	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
 
 	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
+	lastSeal     atomic.Pointer[audit.Seal]         // the latest that checkSeals has verified, or nil
 	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
 	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
