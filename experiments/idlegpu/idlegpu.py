@@ -1,5 +1,7 @@
 """Tapseal's idle work on an NVIDIA GPU. It needs PyTorch, Triton and NumPy.
 
+THIS PROGRAM HAS NEVER BEEN RUN, because no GPU was available. Start with "check".
+
     python3 idlegpu.py check      # compare with the results of the Go code on a CPU
     python3 idlegpu.py measure    # the rate for several shapes, and beside a training job
     python3 idlegpu.py serve PORT # be a worker for --idle-worker
@@ -118,7 +120,7 @@ def step_by_triton(x, w, following, sums):
 
 def step_by_cublas(x, w, following, sums):
     rows, width = x.shape
-    if rows < 32:  # too few for cuBLAS
+    if rows % 32:  # cuBLAS may refuse
         return step_by_triton(x, w, following, sums)
     mix_only[(triton.cdiv(rows, 4), triton.cdiv(width, 1024))](torch._int_mm(x, w.t()), following, sums, rows, width, 4, 1024)
 

@@ -70,7 +70,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		if kind == cheat.Signal { // its answers match: see signal_test.go
 			continue
 		}
-		if kind.Trains() { // see test/compute
+		if kind.Trains() { // see compute_test.go
 			continue
 		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
