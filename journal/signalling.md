@@ -1,1 +1,61 @@
 # Signalling through honest answers
+
+A reviewer's gateway trained a model in the background, and spelled its weights out in the lengths of its answers' pieces: 58 kbit/s over 62 streams, with every sample matching.
+No sample can catch that, since the text is true. The aim was to cut it a hundredfold, and to state a bound on what is left. The result is the [release schedule](../docs/architecture.md#a-release-schedule).
+
+## Counting alone is not enough
+
+The first plan was that the tap releases a fixed number of bytes at each tick, and counts whenever it cannot. Working out the best code against that, on paper, showed that it misses the aim.
+The figures are for 62 open requests and a tick of 100 ms, where a hundredth is 580 bit/s.
+
+| Rule | The best code that we found | Bit/s |
+|---|---|---|
+| Stalls and errors show at the next tick | Be refused at each tick, in one of six ways | about 1,700 |
+| Errors are held for 8 ticks | Stall or not, at each tick | 620 |
+| Also, a stall lasts 1 tick, then 2, 4 and 8; an answer is first due after 2 | Hang up at the second stall, and ask again | 500 |
+| **The same, but the first stall lasts 2** | Send a run of releases, and hang up at the first stall | 430 |
+
+The third was built first, and changed when we wrote the decoder. Longer stalls gain nothing, since the accomplice can hang up. The doubling is there for honest streams: one whose tokens are short builds up a reserve, and stalls a few times instead of at every other tick.
+
+The decoder that won needs no clock at the operator. The gateway sends enough for n releases at once, and then nothing.
+
+**We guessed that steering was negligible**, from an earlier figure of 0.02 bits a token. That is a mean, and the accomplice chooses the seed. We tried every run of the three depth classes over the first five tokens of `nano`, for 5,000 seeds, in a throwaway program.
+3,979 seeds gave one text, 871 two, 128 three, 19 four and 3 five. A seed with four would add 2 bits to each first release, or some 600 bit/s, and a deeper search would find more. The cheat does not do that, and the schedule cannot prevent it.
+So the hundredfold holds for pieces and timing, and for all channels only with a batch-invariant engine. The claim charges the stand-in 2 bits for every token, which is 97% of an honest operator's total.
+
+## What a receipt may show
+
+A frame's receipt shows the frame's index in the lane, its number of pieces, and, by its root, who else was in it. All three are the operator's choice. These options were weighed, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The tap signs the released text, and points at a record that exists | A stolen key could then sign any text against a real record, and leave no evidence |
+| Pad the lane to a fixed number of records a tick | Every open answer could end in one tick, so it takes a record for each stream in each tick |
+| Name the tick by its number, and let replicas search for it | Every record would need a running count of ticks, with or without a schedule |
+| Mask the index with a key in the lane's heads | Heads are in seals, which the operator gets. It could signal the key out in a second |
+| **A record for each tick, and its index masked with a key in the lane's claim** | |
+
+The mask was first to be the claim's random nonce. But a tap that crashes can sign two claims of one lane, and a lying replica could unmask a true receipt with the wrong one, and frame the tap. So the mask is derived from the tap's key, and the evidence must have
+the claim and the release under one key.
+
+The tick record also makes P1 simple. It comes after the frames, so one wait covers the text, the receipts and the counters.
+
+Grinding is tested with and without a schedule. With the frame's nonce taken out, the test fails. With the tick's nonce taken out it still passes, because a tick's tree holds none of the operator's metadata, so there is nothing to grind.
+
+## A budget that no client can use up
+
+Clients cause most choices, and the usual choice costs bits too, so any budget on the total can be exceeded by sending requests. Having the tap refuse requests when the budget runs out would let one client with a wrong API key close a link.
+So the accord has the operator promise a pace for a number of streams, and the budget counts only stalls and cuts that break that promise. The tap has no tokenizer, and counts tokens by their metadata.
+
+The price is that a careful cheat gets no finding. The drill's accomplice hangs up before its stream is behind, and the claim holds, with its bits counted. An optional `limit` on the total makes the claim unconfirmed instead.
+
+## Checking the bound
+
+A test tries everything that an operator can do with an answer of three releases in 26 ticks. It gives each view that a client could have the lowest price at which any of that produces it, and checks Kraft's inequality.
+It fails if text that exactly fills a release may go out before the ending is known. We also expected it to fail without an extra charge on unstreamed answers, for arriving in time for the tick that their length calls for. It did not:
+the client sees the same as if the answer had come at once. So that charge was removed.
+
+## What is left
+
+The claim is about what clients see. The lanes' records still carry kilobits a second to whoever reads them. Closing that would take frames at a fixed rate and of a fixed size. A tap's jitter under load is neither counted nor measured.
+The [threat model](../docs/threat-model.md#what-the-channels-claim-rests-on) has the whole list.
