@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,8 +91,24 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 		for _, d := range dialects {
 			check(d, true, joined, pieces...)
 			check(d, false, collated, collated)
+			checkAborted(t, d, scripted(script))
 		}
 	})
+}
+
+// checkAborted checks that a stream is the tap's own if it is aborted with its last text, or in a piece after that.
+func checkAborted(t *testing.T, d dialect, pieces []link.Piece) {
+	later := append(slices.Clone(pieces), link.Piece{Finish: audit.Aborted})
+	pieces[len(pieces)-1].Finish = audit.Aborted
+	for _, body := range [][]byte{respond(d, true, pieces...), respond(d, true, later...)} {
+		if len(body) == 0 { // with no text, the client gets an error status
+			continue
+		}
+		a, err := d.readAnswer(body)
+		if err != nil || !d.isTapsOwn(body, a, newRequest(true), &audit.Receipt{Salt: audit.Salt{1}, Finish: audit.Aborted}) {
+			t.Fatalf("the tap's own aborted stream is refused (%v): %s", err, body)
+		}
+	}
 }
 
 // FuzzReadAnswer holds that whatever is read is a valid answer, and reads the same to another parser.

@@ -52,7 +52,7 @@ func (d chat) isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bo
 		case len(text) > 0 || again.Finish != before.Finish:
 			own = e.part(own, link.Piece{Text: text, Finish: again.Finish, Usage: r.Usage})
 		case cutShort && len(again.Text) == len(a.Text) && bytes.HasPrefix(line, []byte("data: ")):
-			own, cutShort = e.part(own, link.Piece{}), false // the one chunk that may be empty; see Call.Release
+			own, cutShort = e.part(own, link.Piece{Finish: audit.Aborted}), false // the one chunk that may be empty; see Call.Release
 		}
 	}
 	return len(body) > 0 && bytes.HasPrefix(own, body)
