@@ -67,6 +67,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
 | [operator-attacks](operator-attacks.md) | Could a fresh attacker, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |
+| [tap-counts](tap-counts.md) | What could the operator still do at a tap without its being counted? | Refuse, stall, send frames without limit, and rewrite ids. Each is now counted or stopped, at no cost that we can measure |
 | [rations](rations.md) | Can one key exhaust a replica? | Not once it is charged for all that it sent since its oldest open call |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |

@@ -27,9 +27,9 @@ A tap that runs out of memory on a large opening would behave in this way.
 
 With that, the same attack ended with 20 matches after 54 restarts. A tap that dies before it has once stood by is not noticed, so it earns no such time. The vaults then depend on finding another tap.
 
-## What worked, and is left
+## What worked, and was fixed later
 
-All are in the [threat model](../docs/threat-model.md).
+[Counting at the tap](tap-counts.md) says how, and what remains of each.
 
 - **A client overshot the quota.** With a ceiling that covered 60,000 bytes an epoch, 40 requests for 2,000 tokens were all admitted, and one epoch got 167,936 bytes. The bound stayed true and there was no finding,
   but the claim about answers became unconfirmed. Reserving `max_tokens` at admission would stop it, and would refuse much honest traffic, since a token may have 256 bytes.
