@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -149,6 +151,12 @@ func (f *Finding) Number() uint64 {
 // and the version with the later epoch counts.
 func (f *Finding) Supersedes(earlier *Finding) bool {
 	return f.Epoch > earlier.Epoch && (f.Kind() == "concealment" || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven)
+}
+
+// Precedes reports whether f was made before another version of it, which does not supersede it. A liar can erase a
+// finding and have it made again, and this order lets replicas that saved different versions agree on one.
+func (f *Finding) Precedes(other *Finding) bool {
+	return !other.Supersedes(f) && cmp.Or(f.Time.Compare(other.Time), bytes.Compare(f.Signature[:], other.Signature[:])) < 0
 }
 
 func (f *Finding) body(c *canon.Coder) {

@@ -41,6 +41,8 @@ If the finding claims an older epoch and time, the replica signs a copy with tha
 - **The reader was already safe against a short bundle.** It refused one with fewer votes than claimed, but made an exception once every challenge had a verdict. That exception was the attack on third votes.
 - **A bypass is pinned to its probes.** Its lane was not, so old probes could fill the keys of all later findings. It must now be one probe's lane.
 - **One refusal is enough for a complaint.** A receipt's status needed two replicas, but the first to call the complaint invalid ended it.
+- **Each replica can keep the first version of a finding that it sees.** The soak showed the liar erasing a finding and making it again, and readers flipping between two honest replicas' versions, 22 times in two minutes.
+  Replicas now prefer the earliest, but only for five seconds, or a liar could rewrite any finding by signing an earlier date.
 - **A bundle that does not parse is no answer.** With one more replica down, that let a liar block an export, which an existing test caught.
 
 ## What it costs, and what is left

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,17 @@ type savedEvidence struct {
 	revision uint64     // of the ledger
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
+	recent  sync.Map // the keys of the findings that were first saved less than agreeWithin ago
+}
+
+// agreeWithin is for how long a replica gives up its version of a new finding for an earlier one, so that all end up with
+// the same. After that, a liar cannot rewrite the finding by signing an earlier date.
+const agreeWithin = 5 * time.Second
+
+// wants reports whether f should go into the store, provided that it verifies.
+func (e *savedEvidence) wants(state rules.State, f audit.Fact) bool {
+	_, recent := e.recent.Load(f.Key())
+	return state.Lacks(f) || recent && state.PrecedesSaved(f)
 }
 
 func newSavedEvidence() *savedEvidence { return &savedEvidence{run: rand.Uint32()} }
@@ -113,7 +125,7 @@ func (r *replica) addEvidence(encoded [][]byte) error {
 	var verifying errgroup.Group
 	verifying.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for i, data := range encoded {
-		if f, err := audit.ParseFact(data); err == nil && state.Lacks(f) {
+		if f, err := audit.ParseFact(data); err == nil && r.evidence.wants(state, f) {
 			verifying.Go(func() error {
 				if f.Verify(state.Accord) == nil {
 					valid[i] = f
@@ -136,9 +148,14 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 	store.Update(func(draft *kv.View) {
 		state.Saved = draft
 		for _, f := range facts {
-			if f != nil && state.Lacks(f) && !r.options.Forget {
-				draft.Apply(rules.Save(f))
+			if f == nil || !r.evidence.wants(state, f) || r.options.Forget {
+				continue
 			}
+			if key := f.Key(); rules.IsFinding(key) && state.Lacks(f) {
+				r.evidence.recent.Store(key, nil)
+				time.AfterFunc(agreeWithin, func() { r.evidence.recent.Delete(key) })
+			}
+			draft.Apply(rules.Save(f))
 		}
 	})
 	return nil

@@ -256,3 +256,29 @@ func TestABackdatedFindingOfConcealmentGetsItsTrueEpoch(t *testing.T) {
 		})
 	})
 }
+
+// A finding that is erased may be made again, with another time and length, and replicas may see either first.
+func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) {
+	t.Parallel()
+	c := uncreated(t, nodetest.New(t, nil))
+	r := newReplica(c.Self("replica-1"))
+	offer := func(second int64) (kept int64) {
+		f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0)}
+		c.Sign(f, eraser)
+		must(t, r.addVerified(f))
+		e, _ := r.local().Saved.Get(f.Key())
+		must(t, audit.Unmarshal(e.Value, f))
+		return f.Time.Unix()
+	}
+	started := time.Now()
+	if first, later, earlier := offer(5), offer(6), offer(4); first != 5 || later != 5 || earlier != 4 && time.Since(started) < agreeWithin {
+		t.Errorf("it kept the versions %d, %d and %d", first, later, earlier)
+	}
+	c.eventually("the finding is no longer new", func() bool {
+		_, recent := r.evidence.recent.Load((&audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1}).Key())
+		return !recent
+	})
+	if offer(1) == 1 {
+		t.Error("the finding was rewritten")
+	}
+}

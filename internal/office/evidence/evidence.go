@@ -134,26 +134,41 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	return next, nil
 }
 
-// mergeFindings gives r the findings of the last reading, and each further one, or later version, that any
-// replica listed.
+// mergeFindings gives r the findings of the last reading, and each further one that any replica listed. Of several
+// versions of a finding, it takes the one that most replicas list, and of those the earliest. A version that supersedes
+// the others comes before that.
 func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
-	r.Findings, r.cursors = slices.Clip(last.Findings), map[string]uint64{}
+	r.Findings, r.cursors = last.Findings, map[string]uint64{}
 	maps.Copy(r.cursors, last.cursors)
-	var known map[string]int // from a key to its index; made only when there is news, since most readings have none
+	var news []*audit.Finding
+	listedBy := map[audit.Signed]int{} // Each listing has one version of a finding.
 	for _, l := range listings {
 		r.cursors[l.replica] = l.cursor
-		if known == nil && len(l.findings) > 0 {
-			known, r.Findings = map[string]int{}, slices.Clone(r.Findings)
-			for i, f := range r.Findings {
-				known[f.Key()] = i
-			}
+		for i, f := range l.findings {
+			news = append(news, &l.findings[i])
+			listedBy[f.Signed]++
 		}
-		for _, f := range l.findings {
-			if i, ok := known[f.Key()]; !ok {
-				known[f.Key()], r.Findings = len(r.Findings), append(r.Findings, &f)
-			} else if f.Supersedes(r.Findings[i]) {
-				r.Findings[i] = &f
-			}
+	}
+	if len(news) == 0 {
+		return
+	}
+	r.Findings = slices.Clone(last.Findings)
+	at := map[string]int{} // from a key to its index in r.Findings
+	for i, f := range r.Findings {
+		at[f.Key()] = i
+	}
+	for _, f := range news {
+		i, known := at[f.Key()]
+		if !known {
+			at[f.Key()], r.Findings = len(r.Findings), append(r.Findings, f)
+			continue
+		}
+		held := r.Findings[i]
+		lead := listedBy[f.Signed] - listedBy[held.Signed]
+		better := lead > 0 && !held.Supersedes(f) || lead == 0 && f.Precedes(held)
+		// One replica's word does not change what an earlier reading showed.
+		if f.Supersedes(held) || better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
+			r.Findings[i] = f
 		}
 	}
 }

@@ -250,6 +250,17 @@ func TestOfTwoDatesForConcealmentTheLaterCounts(t *testing.T) {
 	}
 }
 
+func TestOneReplicaCannotShowItsOwnVersionOfAFinding(t *testing.T) {
+	honest := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(9, 0), Signed: audit.Signed{Signer: "honest"}}}}
+	liar := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(1, 0), Signed: audit.Signed{Signer: "liar"}}}}
+	var before, after Reading
+	before.mergeFindings(new(Reading), []*listing{liar, honest, honest})
+	after.mergeFindings(&before, []*listing{liar})
+	if len(after.Findings) != 1 || before.Findings[0].Signer != "honest" || after.Findings[0].Signer != "honest" {
+		t.Errorf("got %+v, and then %+v", before.Findings[0], after.Findings[0])
+	}
+}
+
 // An export must not depend on which replica answers first.
 func TestTheFullestBundleIsExported(t *testing.T) {
 	c := nodetest.New(t, nil)

@@ -66,6 +66,12 @@ func (s State) Lacks(f audit.Fact) bool {
 	return !has && IsEvidence(f.Key())
 }
 
+// PrecedesSaved reports whether f is an earlier version of a saved finding.
+func (s State) PrecedesSaved(f audit.Fact) bool {
+	finding, ok := f.(*audit.Finding)
+	return ok && s.HasSaved(f.Key()) && finding.Precedes(keyOf(finding).get(s.saved()))
+}
+
 // hasWholeBundle reports whether this replica has kept a bundle of the epoch that has every checker's every vote.
 func (s State) hasWholeBundle(epoch uint64) bool {
 	summary, kept := summaries.at(epoch).lookup(s.saved())
