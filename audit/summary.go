@@ -159,7 +159,9 @@ func (s *Summary) body(c *canon.Coder) {
 	}
 	codeDuration(c, &s.Service.Unserved)
 	s.Service.Choices.code(c)
-	c.U64(&s.Service.MostOwnBits)
+	if s.Service.Choices != (Choices{}) {
+		c.U64(&s.Service.MostOwnBits)
+	}
 	c.Bool(&s.Drawn)
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)
