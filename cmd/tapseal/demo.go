@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 )
@@ -28,10 +29,11 @@ type demoCmd struct {
 const (
 	demoRate    = 150 // requests a second
 	demoTraffic = 5 * time.Second
+	demoTimeout = 10 * time.Minute // for one act, which usually takes ten seconds
 )
 
 // Run audits one operator twice: while it is honest, and after it has restarted
-// its gateways to cheat.
+// its gateways to cheat. It then audits another, which trains in secret.
 func (c demoCmd) Run(ctx context.Context) error {
 	if c.CheatEngine != "" && len(c.Engine) == 0 {
 		return errors.New("--cheat-engine needs --engine and --replay-engine")
@@ -41,7 +43,7 @@ func (c demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	d := &demo{up: upCmd{Dir: dir, Restart: true, engineFlags: c.engineFlags, New: shapeFlags{
+	d := &demo{up: upCmd{Dir: filepath.Join(dir, "serving"), Restart: true, engineFlags: c.engineFlags, New: shapeFlags{
 		Taps: 2, Replicas: 3, Vaults: 9, Replayers: 1,
 		planFlags: planFlags{
 			Name: "demo", Models: []string{"nano", "small"},
@@ -50,17 +52,7 @@ func (c demoCmd) Run(ctx context.Context) error {
 	}}}
 
 	fmt.Println("1. The operator is honest: it serves the model that it declared.")
-	err = d.whileUp(ctx, func(ctx context.Context) error {
-		verdicts, err := d.audit(ctx)
-		if err != nil {
-			return err
-		}
-		if verdicts.Match == 0 || verdicts.Match != verdicts.Challenges {
-			return verificationError{errors.New("the honest operator did not pass")}
-		}
-		fmt.Printf("   PASSED: all %d samples were replayed bit for bit.\n", verdicts.Match)
-		return d.showStanding(ctx)
-	})
+	err = d.act(ctx, d.passHonest, nil)
 	if err != nil {
 		return err
 	}
@@ -72,31 +64,59 @@ func (c demoCmd) Run(ctx context.Context) error {
 		fmt.Println("2. The operator cheats: one of the stand-in's answers in five comes from another model, under the same name.")
 		d.up.Cheat = []string{"other-model=0.2"}
 	}
-	return d.whileUp(ctx, func(ctx context.Context) error {
-		verdicts, err := d.audit(ctx)
-		if err != nil {
-			return err
-		}
-		if verdicts.Mismatch == 0 {
-			return verificationError{errors.New("the cheating operator was not caught")}
-		}
-		fmt.Printf("   CAUGHT: %d of %d samples did not replay. The office saw only hashes and verdicts.\n", verdicts.Mismatch, verdicts.Challenges)
-		if err := d.showStanding(ctx); err != nil {
-			return err
-		}
-		if !c.Stay {
-			fmt.Println("Stopping and cleaning up. With --stay, the cluster and its console stay up.")
-			return nil
-		}
-		fmt.Printf("The console is at %s. Ctrl-C stops the cluster and cleans up. Meanwhile, try:\n", d.manifest.Console)
-		fmt.Printf("  %s standing --dir %s\n", filepath.Base(os.Args[0]), dir)
-		fmt.Printf(`  curl -i %s/v1/chat/completions -d '{"model":"nano","messages":[{"role":"user","content":"Hello"}]}'`+"\n", d.manifest.Links[0])
-		<-ctx.Done()
-		return nil
-	})
+	if len(c.Engine) > 0 { // only the stand-in has accelerators to declare
+		return d.act(ctx, d.catchOtherModel, c.finish)
+	}
+	err = d.act(ctx, d.catchOtherModel, nil)
+	if err != nil {
+		return err
+	}
+
+	fmt.Printf("3. Another operator gives only true answers, and secretly trains a model with %.0f%% of its accelerators' time.\n", 100*demoTraining)
+	fmt.Println("   Its accord declares those accelerators. They must fill their spare time with idle work, which is sampled like answers.")
+	d = newTrainingDemo(filepath.Join(dir, "training"))
+	return d.act(ctx, d.catchTraining, c.finish)
 }
 
-// A demo is one cluster that is started twice from the same folder.
+// passHonest shows that every sample matches.
+func (d *demo) passHonest(ctx context.Context) error {
+	verdicts, err := d.audit(ctx)
+	if err != nil {
+		return err
+	}
+	if verdicts.Match == 0 || verdicts.Match != verdicts.Challenges {
+		return verificationError{errors.New("the honest operator did not pass")}
+	}
+	fmt.Printf("   PASSED: all %d samples were replayed bit for bit.\n", verdicts.Match)
+	return d.showStanding(ctx)
+}
+
+// catchOtherModel shows that some samples do not match.
+func (d *demo) catchOtherModel(ctx context.Context) error {
+	verdicts, err := d.audit(ctx)
+	if err != nil {
+		return err
+	}
+	if verdicts.Mismatch == 0 {
+		return verificationError{errors.New("the cheating operator was not caught")}
+	}
+	fmt.Printf("   CAUGHT: %d of %d samples did not replay. The office saw only hashes and verdicts.\n", verdicts.Mismatch, verdicts.Challenges)
+	return d.showStanding(ctx)
+}
+
+// finish follows the last act, while its cluster is still up. With --stay, it waits until ctx ends.
+func (c demoCmd) finish(ctx context.Context, d *demo) {
+	if !c.Stay {
+		fmt.Println("Stopping and cleaning up. With --stay, the cluster and its console stay up.")
+		return
+	}
+	fmt.Printf("The console is at %s. Ctrl-C stops the cluster and cleans up. Meanwhile, try:\n", d.manifest.Console)
+	fmt.Printf("  %s standing --dir %s\n", filepath.Base(os.Args[0]), d.up.Dir)
+	fmt.Printf(`  curl -i %s/v1/chat/completions -d '{"model":"nano","messages":[{"role":"user","content":"Hello"}]}'`+"\n", d.manifest.Links[0])
+	<-ctx.Done()
+}
+
+// A demo is one cluster, which each act starts from the same folder.
 type demo struct {
 	up       upCmd
 	manifest cluster.Manifest
@@ -104,8 +124,9 @@ type demo struct {
 	reported uint64 // the last epoch that was shown
 }
 
-// whileUp starts or resumes the cluster, calls do, and stops the cluster.
-func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) error {
+// act starts or resumes the cluster, calls play with a time limit, and stops the cluster. If play succeeds and finish is
+// not nil, it calls that before it stops the cluster.
+func (d *demo) act(ctx context.Context, play func(context.Context) error, finish func(context.Context, *demo)) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	outcome := errors.New("interrupted")
@@ -114,9 +135,15 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 		fmt.Printf("   %d processes are serving; the console is at %s\n", len(m.Nodes), m.Console)
 		d.manifest = m
 		d.self, outcome = (clientFlags{Dir: d.up.Dir}).self()
-		if outcome == nil {
-			defer d.self.Close()
-			outcome = do(ctx)
+		if outcome != nil {
+			return
+		}
+		defer d.self.Close()
+		playing, cancel := context.WithTimeoutCause(ctx, demoTimeout, fmt.Errorf("gave up after %v; if the machine is overloaded, try again later", demoTimeout))
+		defer cancel()
+		outcome = play(playing)
+		if outcome == nil && finish != nil {
+			finish(ctx, d)
 		}
 	})
 	return errors.Join(err, outcome)
@@ -160,14 +187,18 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	if err := d.send(ctx); err != nil {
 		return sum, err
 	}
-	reader := clientFlags{Dir: d.up.Dir}.reader(d.self)
 	status, err := ledger.New(d.self).Status(ctx)
-	for err == nil && d.reported <= status.Sealed {
+	if err != nil {
+		return sum, err
+	}
+	for d.reported <= status.Sealed {
 		var next []*audit.Summary
-		next, err = reader.Epochs(ctx, d.reported+1)
-		if len(next) == 0 || !next[0].Closed() && !overtaken(next) {
-			time.Sleep(100 * time.Millisecond)
-			continue
+		err := d.await(ctx, fmt.Sprintf("the verdicts of epoch %d", d.reported+1), d.reported+1, func(epochs []*audit.Summary) bool {
+			next = epochs
+			return len(next) > 0 && (next[0].Closed() || overtaken(next))
+		})
+		if err != nil {
+			return sum, err
 		}
 		s, v := next[0], next[0].Verdicts()
 		fmt.Printf("   epoch %d: %4d exchanges sealed under root %.12s, %3d drawn: %3d match, %2d mismatch, %d not revealed\n",
@@ -178,7 +209,22 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 		sum = audit.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
 		d.reported++
 	}
-	return sum, err
+	return sum, nil
+}
+
+// await reads the epochs from the given one on, until done accepts them or ctx ends. It tries again after a failed
+// reading, which a busy machine can cause. what names the thing awaited, for the error.
+func (d *demo) await(ctx context.Context, what string, from uint64, done func([]*audit.Summary) bool) error {
+	reader := clientFlags{Dir: d.up.Dir}.reader(d.self)
+	for {
+		epochs, err := reader.Epochs(ctx, from)
+		if err == nil && done(epochs) {
+			return nil
+		}
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return errors.Join(fmt.Errorf("waiting for %s: %w", what, context.Cause(ctx)), err)
+		}
+	}
 }
 
 // overtaken reports whether so many epochs after the first have closed that the first is not just slow. A cheating

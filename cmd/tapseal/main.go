@@ -26,7 +26,7 @@ import (
 )
 
 type commands struct {
-	Demo  demoCmd  `cmd:"" group:"Trying it" help:"Watch an honest operator pass and a cheating one get caught."`
+	Demo  demoCmd  `cmd:"" group:"Trying it" help:"Watch an honest operator pass, a cheating one get caught, and one that trains in secret get caught too."`
 	Up    upCmd    `cmd:"" group:"Trying it" help:"Run a whole cluster on this machine, or one host's nodes in a rehearsal."`
 	Load  loadCmd  `cmd:"" group:"Trying it" help:"Send the reference load, check every answer, and report latency."`
 	Drill drillCmd `cmd:"" group:"Trying it" help:"Run each cheat against a cluster, and compare how often it is caught with the odds."`

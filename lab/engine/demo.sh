@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs "tapseal demo" on five llama-servers: the operator's, one for each checker, and one with quantised weights that
+# Runs two acts of "tapseal demo" on five llama-servers: the operator's, one for each checker, and one with quantised weights that
 # the operator later cheats with. It stops them all when it ends.
 #
 #   lab/engine/demo.sh DIR [more flags of tapseal demo]

@@ -19,9 +19,16 @@ func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	for _, want := range []string{"the console is at http://", "PASSED", "CAUGHT"} {
-		if !strings.Contains(string(out), want) {
-			t.Errorf("the demo does not say %q:\n%s", want, out)
+	rest := string(out)
+	for _, want := range []string{
+		"1. ", "the console is at http://", "PASSED",
+		"\n2. ", "CAUGHT", "Standing: not-compliant",
+		"\n3. ", "samples match, of answers and of idle work", "CAUGHT", "is unexplained, and the accord allows 5%",
+	} {
+		var found bool
+		_, rest, found = strings.Cut(rest, want)
+		if !found {
+			t.Fatalf("the demo does not say %q in its place:\n%s", want, out)
 		}
 	}
 	if left := must(os.ReadDir(scratch)); len(left) > 0 {
