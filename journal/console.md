@@ -26,4 +26,13 @@ it now [counts them from the votes](standing.md). With 8,760 epochs, 64 links an
 epochs 2 ms (`go test -bench . ./internal/office/console`, on a busy 32-core Xeon VM at 2.3 GHz). That is the making of pages from summaries
 already read. Reading a year from the replicas, which happens once at each start, has not been timed.
 
+## The chart of compute
+
+A year has 8,760 epochs and a telephone has room for about 36 bars. Averaging would lose an epoch of training among 240 honest ones, so each bar also counts its epochs that were over budget, and gets a mark for any.
+Epochs with no account never share a bar with accounted ones, and are hatched. With a year of accounts, the default overview takes 210 ms and the whole year 470 ms, on a busy 32-core EPYC VM.
+
+Reading the pages with these cheats in mind found three false statements. Faked idle work was titled "answers did not match". The report of unexplained compute told its reader to verify the epoch's bundle, which says
+`ALL MATCH`. And before the first account, the claim read "at most 100%", as if that had been measured.
+
 The picture in the README comes from a real cluster: `go test ./test/console -run SixtyFour -screenshot $PWD/docs/console.png`.
+So does that of the chart: `go test ./test/console -run Training -screenshot $PWD/docs/compute.png`.

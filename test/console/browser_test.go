@@ -18,7 +18,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-var screenshot = flag.String("screenshot", "", "write a picture of the overview, with 64 links, to this file")
+var screenshot = flag.String("screenshot", "", "write the test's picture for the documentation to this file")
 
 const token = "a-token-for-this-test"
 

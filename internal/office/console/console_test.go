@@ -30,6 +30,7 @@ type world struct {
 	links    []ledger.Link
 	read     time.Time
 	alarm    error
+	compute  audit.Compute
 }
 
 func newWorld(epochs int) *world {
@@ -102,6 +103,7 @@ func (w *world) observed() (o evidence.Observed) {
 func (w *world) console(t testing.TB, o Options) *console {
 	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64}, func(terms *audit.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
+		terms.Policy.Compute = w.compute
 	})
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
 	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
@@ -274,9 +276,9 @@ func TestBadAddressesGetClearErrors(t *testing.T) {
 	}
 }
 
-// year has 8,760 epochs and an outage on every link in every week.
+// year has 8,760 epochs with accounts of compute, and an outage on every link in every week.
 func year() *world {
-	w := newWorld(365 * 24)
+	w := newWorld(365 * 24).withAccelerators()
 	for week := range uint64(52) {
 		for i, l := range w.links {
 			w.find(audit.TapReturned, l.Tap, week+1, time.Duration(52-week)*7*day-time.Duration(i)*time.Hour)

@@ -134,12 +134,14 @@ func signature(s audit.Signed) Signature {
 // EpochDetail is an epoch with a page of its challenges.
 type EpochDetail struct {
 	Epoch
-	Previous     audit.Hash  `json:"previous"`
-	Cosignatures []Signature `json:"cosignatures"`
-	DrawProof    string      `json:"draw_proof,omitempty"`
-	List         []Challenge `json:"challenge_list"`
-	Next         string      `json:"next,omitempty"`
-	Verdict      string      `json:"-"` // the verdict by which List is filtered, if any
+	Compute      *audit.ComputeAccount `json:"compute"`   // nil if the epoch has no account
+	ByCredit     uint64                `json:"by_credit"` // how many of the challenges were drawn by credit
+	Previous     audit.Hash            `json:"previous"`
+	Cosignatures []Signature           `json:"cosignatures"`
+	DrawProof    string                `json:"draw_proof,omitempty"`
+	List         []Challenge           `json:"challenge_list"`
+	Next         string                `json:"next,omitempty"`
+	Verdict      string                `json:"-"` // the verdict by which List is filtered, if any
 }
 
 func (q *query) epoch() (any, error) {
@@ -148,6 +150,7 @@ func (q *query) epoch() (any, error) {
 		return nil, err
 	}
 	d := EpochDetail{Epoch: newEpoch(summary), Previous: summary.Previous, List: []Challenge{}, Verdict: q.FormValue("verdict")}
+	d.Compute, d.ByCredit = q.snapshot.account(summary.Epoch), uint64(summary.ByCredit.Challenges)
 	for _, co := range summary.Cosignatures {
 		d.Cosignatures = append(d.Cosignatures, signature(co.Signed))
 	}

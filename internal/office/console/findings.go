@@ -48,11 +48,17 @@ type Wording struct {
 	Advice   string `json:"advice"`
 }
 
-// wordings has an entry for each audit.Cause, for the two failed verdicts and for unexplained compute, by name.
+// falseCredit is the wording of an epoch's mismatches if they are all among the samples by credit.
+const falseCredit = "false-credit"
+
+// wordings has an entry for each audit.Cause, for the failed verdicts and for unexplained compute, by name.
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "The %s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
 		"Download the evidence, print the report, and ask the operator to explain each challenge."},
+	falseCredit: {Violation, "The %s claimed credit for work that it had not done",
+		"Answers and idle work earn credit for the accelerators' time, and some of that credit was picked at random and computed again. At least two of the three independent checkers got another result. The time may have gone to undeclared work, such as training. Outages and crashes do not cause this.",
+		"Download the evidence, print the report, and ask the operator what its accelerators were doing."},
 	"reveal-missed": {Violation, "The %s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Ask the operator why they were not shown."},
@@ -169,6 +175,9 @@ func listFindings(a *audit.Accord, epochs []*audit.Summary, recorded []*audit.Fi
 				f := newFinding(outcome.String(), "operator", e.Epoch)
 				f.Kind, f.Epoch, f.Time = outcome.String(), e.Epoch, e.Time.UTC()
 				f.Detail = fmt.Sprintf("%s of %s in epoch %d %s.", number(n), count(v.Challenges, "challenge"), e.Epoch, what)
+				if outcome == audit.Mismatch && n == e.ByCredit.Mismatch {
+					f.cause, f.Title = falseCredit, fmt.Sprintf(wordings[falseCredit].title, f.Subject)
+				}
 				all = append(all, f)
 			}
 		}
@@ -254,6 +263,9 @@ func (q *query) report() (any, error) {
 	}
 	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
 	r.Standing = q.console.assess(q.snapshot, time.Time{}, q.now)
+	if f.Kind == audit.UnexplainedCompute {
+		return r, nil
+	}
 	// A finding that was made from verdicts is about the challenges with that verdict. A dissent is about
 	// the challenges on which its checker was outvoted, and a lazy checker's about those that it did not replay.
 	// Other findings are about no challenge.

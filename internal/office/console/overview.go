@@ -37,14 +37,15 @@ type Overview struct {
 	Read   time.Time  `json:"read,omitzero"`
 	Period Period     `json:"period"`
 	audit.Standing
-	Attention []Item    `json:"attention"`
-	Totals    Totals    `json:"totals"`
-	Assurance Assurance `json:"assurance"`
-	Epochs    []Epoch   `json:"latest_epochs"`
-	Links     []Link    `json:"links"`
-	Checkers  []Checker `json:"checkers"`
-	Replicas  []Replica `json:"replicas"`
-	Log       EpochLog  `json:"log"`
+	Attention []Item        `json:"attention"`
+	Totals    Totals        `json:"totals"`
+	Assurance Assurance     `json:"assurance"`
+	Compute   []ComputeStep `json:"compute_history"`
+	Epochs    []Epoch       `json:"latest_epochs"`
+	Links     []Link        `json:"links"`
+	Checkers  []Checker     `json:"checkers"`
+	Replicas  []Replica     `json:"replicas"`
+	Log       EpochLog      `json:"log"`
 }
 
 // An Item is something that needs attention.
@@ -116,9 +117,10 @@ func (q *query) overview() (any, error) {
 	if p.From.IsZero() {
 		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)
 	}
+	due := audit.Due(q.accord, epochs, s.Read)
 	o := &Overview{
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
-		Totals: total(epochs...), Assurance: assurance(audit.Due(q.accord, epochs, s.Read)),
+		Totals: total(epochs...), Assurance: assurance(due), Compute: s.computeHistory(epochs, len(due)),
 		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
 		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}

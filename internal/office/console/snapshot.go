@@ -24,11 +24,12 @@ const (
 // A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
 type snapshot struct {
 	*evidence.Reading
-	findings []*Finding // from listFindings, newest first
+	findings []*Finding             // from listFindings, newest first
+	accounts []audit.ComputeAccount // of each epoch that has one, oldest first
 }
 
 func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
-	return &snapshot{r, listFindings(a, r.Epochs, r.Findings)}
+	return &snapshot{r, listFindings(a, r.Epochs, r.Findings), audit.ComputeAccounts(a, r.Epochs)}
 }
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put

@@ -31,6 +31,8 @@ var helpers = template.FuncMap{
 	"filename":   filename,
 	"curve":      plotCurve,
 	"marks":      plotMarks,
+	"bars":       plotBars,
+	"hours":      audit.FormatHours,
 }
 
 // A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.
@@ -59,6 +61,8 @@ var labels = map[string]label{
 	"lazy":            {"Lazy checker", "warn"},
 	"overdue":         {"Overdue", "warn"},
 	"budget":          {"Over budget", "warn"},
+
+	audit.UnexplainedCompute: {"Unexplained compute", "warn"},
 }
 
 // stateLabel returns the label of a claim's state. The code "unconfirmed" is used both for a claim and
@@ -73,7 +77,7 @@ func stateLabel(state audit.ClaimState) label {
 // reasons explains each audit.Reason to an inspector, by name.
 var reasons = map[string]string{
 	"":                    "Two checkers have not agreed yet.",
-	"replayed":            "The declared model gave exactly the same answer.",
+	"replayed":            "Computing it again gave exactly the same result.",
 	"text-differs":        "The declared model gave a different answer.",
 	"state-differs":       "The text was the same, but the model's inner state, or the reason why the answer ended, was not.",
 	"undeclared-model":    "The answer came from a model that was not declared.",

@@ -1,0 +1,151 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file has the history of accounted compute, and the coordinates of its chart.
+
+// A ComputeStep is some consecutive epochs in the history of accounted compute. Its hours are accelerator-hours, and
+// are the sums of the epochs' own accounts.
+type ComputeStep struct {
+	State      string    `json:"state"`
+	FirstEpoch uint64    `json:"first_epoch"`
+	LastEpoch  uint64    `json:"through_epoch"`
+	From       time.Time `json:"from"`
+	To         time.Time `json:"to"`
+
+	CapacityHours    float64 `json:"capacity_hours"`
+	VerifiedHours    float64 `json:"verified_hours"`
+	UnexplainedHours float64 `json:"unexplained_hours"`
+	Unexplained      float64 `json:"unexplained"` // as a share of the capacity; 1 unless the step is accounted for
+	Budget           float64 `json:"budget"`
+
+	// These keep one bad epoch from being lost in the average of many good ones.
+	EpochsOverBudget int    `json:"epochs_over_budget"`
+	FailedSamples    uint64 `json:"failed_samples"` // mismatches and missed reveals among the samples by credit
+}
+
+// These are the states of a [ComputeStep]. Only an accounted one has hours and a budget.
+const (
+	accounted    = "accounted"
+	beingChecked = "being-checked" // its verdicts are not due yet
+	notAccounted = "not-accounted" // epoch 1, and epochs for which the accord declares no capacity
+)
+
+// computeSteps is about the most steps in a history. That many bars fit a telephone's screen.
+const computeSteps = 36
+
+// account returns an epoch's account of compute, or nil if it has none.
+func (s *snapshot) account(epoch uint64) *audit.ComputeAccount {
+	i, found := slices.BinarySearchFunc(s.accounts, epoch, func(c audit.ComputeAccount, epoch uint64) int { return cmp.Compare(c.LastEpoch, epoch) })
+	if !found {
+		return nil
+	}
+	return &s.accounts[i]
+}
+
+// computeHistory divides a period's epochs into steps, oldest first. The verdicts of the first due of them are due.
+// Epochs of different states never share a step, so accounted epochs cannot cover for others.
+func (s *snapshot) computeHistory(period []*audit.Summary, due int) []ComputeStep {
+	steps := []ComputeStep{}
+	epochsPerStep := uint64((len(period) + computeSteps - 1) / computeSteps)
+	for i, e := range period {
+		account, state := s.account(e.Epoch), accounted
+		if account == nil {
+			state = notAccounted
+		} else if i >= due {
+			state = beingChecked
+		}
+		// Steps begin at multiples of their size, so that they do not all change whenever the period moves on.
+		if i == 0 || steps[len(steps)-1].State != state || e.Epoch%epochsPerStep == 0 {
+			steps = append(steps, ComputeStep{State: state, FirstEpoch: e.Epoch, From: s.began(e), Unexplained: 1})
+		}
+		step := &steps[len(steps)-1]
+		step.LastEpoch, step.To = e.Epoch, e.Time.UTC()
+		step.FailedSamples += uint64(e.ByCredit.Mismatch + e.ByCredit.Missed)
+		if state == accounted {
+			step.add(account)
+		}
+	}
+	return steps
+}
+
+// began returns the date of the seal before an epoch. For epoch 1, it goes by the epoch's length.
+func (s *snapshot) began(e *audit.Summary) time.Time {
+	if e.Epoch == 1 {
+		return e.Time.Add(-e.Length).UTC()
+	}
+	return s.Epochs[e.Epoch-2].Time.UTC()
+}
+
+func (s *ComputeStep) add(c *audit.ComputeAccount) {
+	toleratedHours := s.Budget*s.CapacityHours + c.Budget*c.CapacityHours
+	s.CapacityHours += c.CapacityHours
+	s.UnexplainedHours += c.UnexplainedHours
+	s.VerifiedHours = s.CapacityHours - s.UnexplainedHours
+	if s.CapacityHours > 0 {
+		s.Unexplained, s.Budget = s.UnexplainedHours/s.CapacityHours, toleratedHours/s.CapacityHours
+	}
+	if c.OverBudget() {
+		s.EpochsOverBudget++
+	}
+}
+
+// The chart's plot area, in pixels from the top of its SVG.
+const barsBottom, barsHeight = 220, 200
+
+// A bar is a step in the coordinates of the chart. X and Width are in percent, and the others in pixels.
+type bar struct {
+	ComputeStep
+	X, Width                                 float64
+	UnexplainedY, UnexplainedHeight, BudgetY float64
+}
+
+// plotBars gives each step a bar of the same width, so that a single epoch with no account shows even among a year's.
+func plotBars(steps []ComputeStep) (bars []bar) {
+	width := 100 / float64(len(steps))
+	for i, s := range steps {
+		height := math.Ceil(barsHeight * s.Unexplained)
+		bars = append(bars, bar{s, float64(i) * width, width, barsBottom - height, height, barsBottom - math.Round(barsHeight*s.Budget)})
+	}
+	return bars
+}
+
+// Accounted reports whether the bar has figures to draw.
+func (b bar) Accounted() bool { return b.State == accounted }
+
+// Mark returns the sign above the bar, which says without colour what is wrong with it.
+func (b bar) Mark() string {
+	switch {
+	case b.FailedSamples > 0:
+		return "×"
+	case b.EpochsOverBudget > 0:
+		return "!"
+	case b.State == notAccounted:
+		return "?"
+	}
+	return ""
+}
+
+// Title describes the bar, for whoever points at it.
+func (b bar) Title() string {
+	epochs := fmt.Sprint("Epoch ", b.LastEpoch)
+	if b.FirstEpoch < b.LastEpoch {
+		epochs = fmt.Sprintf("Epochs %d to %d", b.FirstEpoch, b.LastEpoch)
+	}
+	switch b.State {
+	case notAccounted:
+		return epochs + ": not accounted for"
+	case beingChecked:
+		return epochs + ": being checked"
+	}
+	return fmt.Sprintf("%s, until %s: at most %s of %s accelerator-hours is unexplained, with %s over budget and %s",
+		epochs, date(b.To), percent(b.Unexplained), audit.FormatHours(b.CapacityHours), count(b.EpochsOverBudget, "epoch"), count(b.FailedSamples, "failed sample"))
+}
