@@ -200,6 +200,11 @@ type state struct {
 	sum      audit.Hash // the hash of the previous sum and the latest token
 	scratch  []byte
 
+	// withRunnerUp makes the sum cover the log-probability of the second likeliest token too, as it must if the answer earns
+	// credit. An operator can send itself a prompt whose answer is certain. In 32-bit floats each token's own log-probability is
+	// then exactly 0, which takes no work to know.
+	withRunnerUp bool
+
 	// The trace is what a vote's tags are made from (see [audit.Trace]). It hashes whole log-probabilities, which
 	// cannot be worked out from the metadata. Only replayers compute it.
 	trace       hash.Hash
@@ -211,6 +216,9 @@ func (s *state) add(metadata []byte, t *token) []byte {
 	b := append(append(s.scratch[:0], "tapseal/v2/engine-state\n"...), s.sum[:]...)
 	b = binary.BigEndian.AppendUint32(b, t.ID)
 	b = binary.BigEndian.AppendUint64(b, math.Float64bits(t.Logprob))
+	if s.withRunnerUp && len(t.Likeliest) > 1 {
+		b = binary.BigEndian.AppendUint64(b, math.Float64bits(t.Likeliest[1].Logprob))
+	}
 	b = append(b, t.Text...)
 	s.sum, s.scratch = sha256.Sum256(b), b
 	s.tokens++

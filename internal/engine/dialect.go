@@ -34,7 +34,7 @@ type dialect struct {
 	owner     string // what it calls itself in /v1/models
 	aboutPath string // where it gives its version
 	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
-	// the server's flags or the model's files could otherwise switch on.
+	// the server's flags or the model's files could otherwise switch on. Its one verb is for how many of the likeliest tokens to report.
 	pinned string
 	// rejectsWith500 says that the engine uses that status for errors that an input can cause, such as an exception in
 	// the chat template, or an answer that is not UTF-8.
@@ -51,17 +51,17 @@ var dialects = map[string]*dialect{
 	LlamaCpp: {
 		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnSomeSchemas: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
-		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
+		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
 			`"n_cache_reuse":0,"n_indent":0,"t_max_predict_ms":0,"reasoning_format":"deepseek"`,
 	},
 	VLLM: {
 		owner: "vllm", aboutPath: "/version",
-		pinned: `"logprobs":true,"top_logprobs":1,"return_tokens_as_token_ids":true,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
 	},
 	SGLang: {
 		owner: "sglang", aboutPath: "/server_info",
-		pinned: `"logprobs":true,"top_logprobs":1,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+		pinned: `"logprobs":true,"top_logprobs":%d,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
 	},
 }
 
@@ -82,8 +82,9 @@ const minTemperature = 0.01
 // "pick one at random", so any client could get an answer that does not replay.
 func foldSeed(seed uint64) uint32 { return uint32(seed^seed>>31^seed>>62) & (1<<31 - 1) }
 
-// request returns the body of the chat completion that answers an exchange.
-func (d *dialect) request(x *link.Exchange, modelID string) ([]byte, error) {
+// request returns the body of the chat completion that answers an exchange. It asks for the log-probabilities of so many
+// of the likeliest tokens.
+func (d *dialect) request(x *link.Exchange, modelID string, likeliest int) ([]byte, error) {
 	prompt, err := d.prompt(x)
 	if err != nil {
 		return nil, err
@@ -96,7 +97,7 @@ func (d *dialect) request(x *link.Exchange, modelID string) ([]byte, error) {
 	body, _ = jsontext.AppendQuote(body, modelID) // it came from JSON, so it is UTF-8
 	body = fmt.Appendf(body, `,"stream":true,"stream_options":{"include_usage":true},"n":1,"max_tokens":%d,"seed":%d,`+
 		`"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"ignore_eos":%t,%s,`,
-		x.MaxTokens, foldSeed(x.SamplingSeed()), temperature, topP, x.FrequencyPenalty, x.PresencePenalty, x.IgnoreEOS, d.pinned)
+		x.MaxTokens, foldSeed(x.SamplingSeed()), temperature, topP, x.FrequencyPenalty, x.PresencePenalty, x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest))
 
 	// Chat templates know today's date by these names. Some call strftime_now instead, which reads the server's
 	// clock. Hiding that function makes such a template fail at once, where it would have failed to replay tomorrow.

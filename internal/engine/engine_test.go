@@ -282,7 +282,7 @@ func FuzzRequest(f *testing.F) {
 		x := exchange(true)
 		x.Seed, x.Prompt = &seed, prompt
 		for name, d := range dialects {
-			body, err := d.request(x, "id")
+			body, err := d.request(x, "id", 1)
 			if err == nil && json.Valid(prompt) && (!json.Valid(body) || !bytes.Contains(body, fmt.Appendf(nil, `"seed":%d,`, foldSeed(seed)))) {
 				t.Errorf("%s gets %s", name, body)
 			}

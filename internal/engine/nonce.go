@@ -17,12 +17,18 @@ import (
 // the only way into such a server is the prompt. So the nonce becomes the first line of the system message. Every
 // later token attends to it, so no state that was cached for another request fits.
 
-// withNonce returns x as the server must get it. That is x itself unless the profile declares its work and x has a nonce.
+// earns reports whether the answer to x can earn credit: the profile declares its work, and x has a nonce.
+func earns(x *link.Exchange, p *audit.Profile) bool {
+	_, ok := x.Nonce()
+	return ok && p.TokenWork > 0
+}
+
+// withNonce returns x as the server must get it. That is x itself unless it earns.
 func withNonce(x *link.Exchange, p *audit.Profile) (*link.Exchange, error) {
-	nonce, ok := x.Nonce()
-	if p.TokenWork == 0 || !ok {
+	if !earns(x, p) {
 		return x, nil
 	}
+	nonce, _ := x.Nonce()
 	var members struct {
 		Messages jsontext.Value `json:"messages"`
 	}

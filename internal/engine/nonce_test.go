@@ -3,6 +3,9 @@ package engine
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -34,6 +37,28 @@ func TestTheNonceLeadsThePromptOnlyIfTheAnswerEarns(t *testing.T) {
 		if undeclared != x || seeded != x {
 			t.Error("a request that earns nothing was changed")
 		}
+	}
+}
+
+// The model is certain of its answer, whatever the nonce. If the metadata were the same too, an operator could commit it
+// from a cache, and earn for the whole prompt.
+func TestACertainAnswerThatEarnsStillDependsOnTheNonce(t *testing.T) {
+	server := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		likeliest := `{"logprob":0}`
+		if bytes.Contains(body, []byte(`"top_logprobs":2`)) {
+			likeliest += fmt.Sprintf(`,{"logprob":-25.%d}`, bytes.Count(body, []byte("Request 01")))
+		}
+		fmt.Fprintf(w, `data: {"choices":[{"delta":{"content":"a"},"logprobs":{"content":[{"token":"a","logprob":0,"top_logprobs":[%s]}]}}]}`, likeliest)
+		io.WriteString(w, "\n\n"+ending("stop", 1))
+	})
+	m, x := declared(VLLM), exchange(true)
+	m.TokenWork = 1
+	cached := serve(t, m, x, nil, server)
+	x.TextSalt[8] = 1
+	fresh := serve(t, m, x, nil, server)
+	if fresh.Finish != audit.Stop || bytes.Equal(cached.Metadata, fresh.Metadata) {
+		t.Errorf("an answer from a cache would match %+v", fresh)
 	}
 }
 

@@ -26,7 +26,7 @@ func TestSchemasThatHangLlamaCppDoNotReachIt(t *testing.T) {
 		} {
 			x := exchange(true)
 			x.Prompt = []byte(`{` + member + `,` + string(x.Prompt[1:]))
-			_, err := dialects[LlamaCpp].request(x, "m")
+			_, err := dialects[LlamaCpp].request(x, "m", 1)
 			if hangs && !IsRejection(err) || !hangs && err != nil {
 				t.Errorf("%s: got %v", member, err)
 			}

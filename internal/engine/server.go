@@ -206,11 +206,15 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 	if d == nil || t.model.MetadataPerToken == 0 {
 		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
 	}
+	likeliest := 1
+	if earns(x, &t.model.Profile) {
+		likeliest, a.state.withRunnerUp = 2, true
+	}
 	x, err := withNonce(x, &t.model.Profile)
 	if err != nil {
 		return err
 	}
-	body, err := d.request(x, t.modelID)
+	body, err := d.request(x, t.modelID, likeliest)
 	if err != nil {
 		return err
 	}
