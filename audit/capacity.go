@@ -56,6 +56,16 @@ func (a *Accord) AccountsForCompute() bool {
 	return a != nil && (a.Policy.Compute.Declared() || a.previous.AccountsForCompute())
 }
 
+// HighestRate returns the highest [Compute.Rate] that applies to any epoch from first to last.
+func (a *Accord) HighestRate(first, last uint64) uint64 {
+	a = a.At(last)
+	rate := a.Policy.Compute.Rate
+	if a.amendment != nil && a.amendment.From > first {
+		rate = max(rate, a.previous.HighestRate(first, last))
+	}
+	return rate
+}
+
 // ServedCredit returns what a complete answer earns if it cannot have been cached.
 func (c Compute) ServedCredit(p *Profile, u Usage) uint64 {
 	if p.TokenWork == 0 || uint64(u.Prompt)+uint64(u.Completion) > uint64(p.Context) {

@@ -15,13 +15,22 @@ import (
 // A seed is an exchange that has no client (see [link.IdleWork]). It earns once, because an exchange ends once. Nobody can
 // work ahead on it, because it is its own random salt. The tap checks no result: that is for the checkers' samples.
 
-// compute returns the terms under which work earns now. A record may still fall in the next epoch, so if an amendment
-// raises the accelerators' rate from then, the higher rate already applies. That can only lower the credit.
+// compute returns the terms under which work earns now.
 func (t *tap) compute() audit.Compute {
-	a, epoch := t.self.Accord(), t.self.Epoch()
-	terms := a.At(epoch).Policy.Compute
+	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load())
+}
+
+// computeTerms returns the open epoch's terms on compute, with the highest rate under which a record could be sealed. That
+// can only lower the credit. seal is the last that the tap has verified, or nil.
+//
+// A record may still fall in the next epoch. And the open epoch is one replica's word, so it could as well be the one after the seal.
+func computeTerms(a *audit.Accord, epoch uint64, seal *audit.Seal) audit.Compute {
+	terms, begun := a.At(epoch).Policy.Compute, uint64(1)
+	if seal != nil && a.CheckVersion(seal) == nil {
+		begun = seal.Epoch + 1
+	}
 	if terms.Declared() {
-		terms.Rate = max(terms.Rate, a.At(epoch+1).Policy.Compute.Rate)
+		terms.Rate = a.HighestRate(begun, max(epoch, begun)+1)
 	}
 	return terms
 }
