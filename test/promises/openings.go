@@ -179,6 +179,9 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 		if c.ByByte {
 			r.history.sawLeaves(name, c, o.Sizes)
 		}
+		if o.Results != nil && !c.ByCredit {
+			r.violate("openings", "%s is of a seed, and takes the place of a sample of the answers", name)
+		}
 		if !o.Declared && o.Results == nil && c.Verdict.Outcome() == "match" {
 			r.violate("openings", "%s is of an undeclared model", name)
 		}

@@ -61,6 +61,7 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	if ending.Finish == worked {
 		n := len(metadata)
 		r.require(len(text) == 0 && profile == Hash{} && 0 < n && n <= 1024*16 && n%16 == 0 && slices.Max(metadata[n-16:]) > 0, "results: they are malformed")
+		r.require(model == "(idle)", "results: they are not those of a seed")
 		o.Results = metadata
 	} else {
 		r.require(ending.Size(len(text)) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
