@@ -91,3 +91,7 @@ Rounding at random to a coarser step would have hidden more and lost nothing on 
 ## What we got wrong
 
 At first the known answers all had seeds, so none had a nonce. A replayer that ignored the nonce would have passed them, and then accused an honest operator of every answer. A profile that earns must now have a *salted* known answer.
+
+A review found two ways to earn without the work. An outside engine committed only each chosen token's log-probability, which is exactly 0 when the model is certain, so such an answer could come from a cache in spite of the nonce.
+That was shown with a scripted server, and not with a real model. And a tap took the open epoch, and so the rate, from one replica's word. Both are fixed.
+The review also tried to skip the start of a long prompt, in the hope that the stand-in's cell forgets it. It does not: reading only the last 16 to 4,096 of 8,000 or more blocks never gave the same state.

@@ -55,6 +55,13 @@ A test tries everything that an operator can do with an answer of three releases
 It fails if text that exactly fills a release may go out before the ending is known. We also expected it to fail without an extra charge on unstreamed answers, for arriving in time for the tick that their length calls for. It did not:
 the client sees the same as if the answer had come at once. So that charge was removed.
 
+## What a review found
+
+A tap's readiness followed its gateway's heartbeats. Behind a load balancer, the operator could so choose the link of each request, which the receipt shows, and nothing counted that. Readiness now lags by a minute.
+The cost is that a link whose gateways are dead refuses its clients for that minute.
+
+A client could also spend an honest operator's budget. It asks again for an answer that it knows, with 255 bytes of that answer in a stop string, and the engine must hold them back. Only plain requests' stalls now count as the operator's own.
+
 ## What is left
 
 The claim is about what clients see. The lanes' records still carry kilobits a second to whoever reads them. Closing that would take frames at a fixed rate and of a fixed size. A tap's jitter under load is neither counted nor measured.

@@ -23,6 +23,7 @@
 package link
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
@@ -65,6 +66,9 @@ func UserPrompt(text string) []byte {
 	prompt, _ := jsontext.AppendQuote([]byte(`{"messages":[{"role":"user","content":`), text)
 	return append(prompt, "}]}"...)
 }
+
+// PlainPrompt reports whether a prompt has only messages, and so no tools, response format or stop strings.
+func PlainPrompt(prompt []byte) bool { return bytes.HasPrefix(prompt, []byte(`{"messages":`)) }
 
 // codeSettings encodes or decodes every field but the prompt.
 func (r *Request) codeSettings(c *canon.Coder) {

@@ -126,7 +126,7 @@ func (e *Engine) Capacity() int { return int(e.maxStreams) }
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	pool := e.pools[x.Model]
 	refusal, unread := audit.Unavailable, 0
-	if len(x.Prompt) > longPrompt || !isPlain(x.Prompt) {
+	if len(x.Prompt) > longPrompt || !link.PlainPrompt(x.Prompt) {
 		unread = len(x.Prompt)
 	}
 	switch {

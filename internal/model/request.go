@@ -31,9 +31,6 @@ var reasoningBytes = map[string]int{"": 0, "none": 0, "minimal": 16, "low": 32, 
 // prompt.
 var errRejected = errors.New("the stand-in cannot answer this request")
 
-// isPlain reports whether a prompt has only messages. Such a prompt is never parsed.
-func isPlain(prompt []byte) bool { return bytes.HasPrefix(prompt, []byte(`{"messages":`)) }
-
 // A request is the members of a prompt that decide the form of its answer. See [link.Request].
 type request struct {
 	Tools          []tool         `json:"tools"`
@@ -63,7 +60,7 @@ var lenient = jsontext.AllowDuplicateNames(true)
 // parseRequest returns what a prompt asks for, and the bytes of it that the network reads. It returns nil for
 // a prompt that is plain, or that no tap would have written: the model answers both with plain text.
 func parseRequest(prompt []byte) (r *request, read []byte) {
-	if isPlain(prompt) {
+	if link.PlainPrompt(prompt) { // such a prompt is never parsed
 		return nil, prompt
 	}
 	r = new(request)

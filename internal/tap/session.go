@@ -130,7 +130,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Prof
 	}
 	c.begin(x, request)
 	if x.scheduled != nil {
-		s.enqueue(x, profile)
+		s.enqueue(x, &request.Request, profile)
 	}
 	return nil
 }
@@ -199,6 +199,9 @@ func (s *session) ready() error {
 	defer s.mu.Unlock()
 	if c := s.pick(); c == nil || c.refusing.Load() {
 		return errNoGateway
+	}
+	if s.ticker != nil {
+		s.ticker.served = time.Now()
 	}
 	return nil
 }

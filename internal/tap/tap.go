@@ -171,7 +171,11 @@ func (t *tap) ready() error {
 	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
-	return cmp.Or(s.ready(), t.models().err)
+	err := s.ready()
+	if errors.Is(err, errNoGateway) && s.hidesRefusal() {
+		err = nil
+	}
+	return cmp.Or(err, t.models().err)
 }
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its

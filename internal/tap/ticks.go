@@ -25,6 +25,10 @@ import (
 // promptPerStream is how many bytes of new prompts in one tick count as one more stream, towards [audit.Schedule.Streams].
 const promptPerStream = 1024
 
+// readyWithoutGateway is for how long a tap under a schedule still says that it is ready when no gateway is serving. A load
+// balancer passes a tap's readiness on to clients, and a gateway can say that it is refusing whenever it likes.
+const readyWithoutGateway = time.Minute
+
 // A ticker is a session's state under a schedule. It is guarded by session.mu.
 type ticker struct {
 	schedule.Clock
@@ -32,6 +36,7 @@ type ticker struct {
 	answers       []*exchange // whose clients have more to get, oldest first
 	admittedBytes uint64      // the lane's counter, at the latest tick
 	held          time.Time   // when the quota had last held a frame back, likewise
+	served        time.Time   // when a gateway was last seen to be serving
 	stopped       bool
 }
 
@@ -47,8 +52,8 @@ type scheduled struct {
 
 // enqueue puts an exchange on the schedule. profile is nil for a request that is turned away.
 // The caller holds s.mu.
-func (s *session) enqueue(x *exchange, profile *audit.Profile) {
-	x.scheduled.answer = s.ticker.NewAnswer(x.call.Request.Stream, profile)
+func (s *session) enqueue(x *exchange, r *link.Request, profile *audit.Profile) {
+	x.scheduled.answer = s.ticker.NewAnswer(r, profile)
 	s.ticker.answers = append(s.ticker.answers, x)
 }
 
@@ -62,9 +67,16 @@ func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel fun
 	}
 	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
 	call.Request.Prompt = nil
-	s.enqueue(x, nil)
+	s.enqueue(x, &call.Request, nil)
 	x.scheduled.answer.Add(&link.Piece{Finish: audit.Unavailable})
 	return x.cancel, nil
+}
+
+// hidesRefusal reports whether the tap's readiness must not yet show that no gateway is serving.
+func (s *session) hidesRefusal() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ticker != nil && time.Since(s.ticker.served) < readyWithoutGateway
 }
 
 // runTicks releases answers on the schedule until ctx ends, and then fails those that are left.

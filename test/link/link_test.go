@@ -51,6 +51,7 @@ type rig struct {
 	seeds        chan exchange // those of the started exchanges that are idle work
 	cancelled    chan uint64
 	capacity     atomic.Uint32 // what the gateway tells the tap
+	refusing     atomic.Bool   // likewise
 }
 
 // An exchange is a request as the gateway got it, with the connection on which to answer it.
@@ -66,12 +67,13 @@ type conn struct {
 	stream   linkpb.Link_ConnectServer
 	frames   uint64
 	capacity *atomic.Uint32
+	refusing *atomic.Bool
 }
 
 func (c *conn) send(data []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stream.Send(&linkpb.Message{Data: data, Capacity: c.capacity.Load()})
+	return c.stream.Send(&linkpb.Message{Data: data, Capacity: c.capacity.Load(), Refusing: c.refusing.Load()})
 }
 
 func (c *conn) frame(pieces ...link.Piece) []byte {
@@ -95,7 +97,7 @@ func (x exchange) answer(text string, finish audit.FinishReason) {
 
 // Connect implements the gateway's side of the link. It sends heartbeats, and leaves all frames to the test.
 func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
-	c := &conn{stream: stream, capacity: &r.capacity}
+	c := &conn{stream: stream, capacity: &r.capacity, refusing: &r.refusing}
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}

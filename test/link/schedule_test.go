@@ -201,6 +201,18 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 	}
 }
 
+// A load balancer sends clients only to taps that are ready. If that followed the gateway, the operator could choose which
+// link serves each request, which the receipt shows, and nothing would count it.
+func TestUnderAScheduleAGatewayCannotSwitchItsTapsReadiness(t *testing.T) {
+	r := newRig(t, withSchedule)
+	r.chat(func(x exchange) { x.answer("Hello", audit.Stop) })
+	nodetest.Eventually(t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
+	r.refusing.Store(true)
+	r.reconnect(0) // so that the tap has heard it by the next refusal
+	r.chat(nil)
+	nodetest.Eventually(t, "the tap to be ready while its gateway refuses", func() bool { return r.nodes["tap-0"].Ready() == nil })
+}
+
 // P1 holds under a schedule.
 func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
 	r := newRig(t, withSchedule)

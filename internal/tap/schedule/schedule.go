@@ -43,6 +43,7 @@ type Answer struct {
 	clock   *Clock
 	profile *audit.Profile // nil for a request that was never admitted
 	stream  bool
+	plain   bool // its request has only messages
 
 	rest     link.Piece // the buffered text, and the ending once it has come
 	metadata uint64     // bytes so far, which give the number of tokens
@@ -55,8 +56,11 @@ type Answer struct {
 }
 
 // NewAnswer begins the answer to a request that has just come.
-func (c *Clock) NewAnswer(stream bool, profile *audit.Profile) *Answer {
-	return &Answer{clock: c, profile: profile, stream: stream, admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold}
+func (c *Clock) NewAnswer(r *link.Request, profile *audit.Profile) *Answer {
+	return &Answer{
+		clock: c, profile: profile, stream: r.Stream, plain: link.PlainPrompt(r.Prompt),
+		admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold,
+	}
 }
 
 // Add buffers the next piece, which must be valid. The last may have one of the tap's own finish reasons.
@@ -148,7 +152,8 @@ func (a *Answer) stall() {
 	}
 	// A client can ask for tokens so short that they do not fill the releases. So a stall is the operator's own only if the
 	// tokens, too, are behind. The two ticks allow for the moment between ticks at which the first came, and for their way here.
-	if a.promised() && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
+	// An engine must hold back what may be a stop string or the name of a tool, and its tokens with it, so only plain requests count.
+	if a.promised() && a.plain && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
 		c.Choices.OwnBits += uint64(c.StallBits)
 	}
 	a.due, a.hold = c.Now+a.hold, min(2*a.hold, MaxHold)

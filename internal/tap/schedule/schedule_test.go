@@ -30,8 +30,12 @@ func (s script) send(after uint64, text string, finish audit.FinishReason) scrip
 
 // play returns what the client sees, as "tick:text" for each release and then the finish reason, and what the tap counts.
 func (s script) play(terms audit.Schedule, stream bool, crowded uint64) (view string, counted audit.Choices) {
+	return s.playFor(&link.Request{Stream: stream, Prompt: link.UserPrompt("hi")}, terms, crowded)
+}
+
+func (s script) playFor(r *link.Request, terms audit.Schedule, crowded uint64) (view string, counted audit.Choices) {
 	clock := &Clock{Schedule: terms, Choices: &counted, Crowded: crowded}
-	a := clock.NewAnswer(stream, profile)
+	a := clock.NewAnswer(r, profile)
 	for {
 		for _, p := range s[clock.Now] {
 			a.Add(&p)
@@ -179,7 +183,7 @@ func TestOnlyBreakingThePaceIsTheOperatorsOwn(t *testing.T) {
 
 func TestSteeringIsCountedBeforeItsTextIsReleased(t *testing.T) {
 	var counted audit.Choices
-	a := (&Clock{Schedule: terms, Choices: &counted}).NewAnswer(true, profile)
+	a := (&Clock{Schedule: terms, Choices: &counted}).NewAnswer(&link.Request{Stream: true}, profile)
 	a.Add(&link.Piece{Text: []byte(strings.Repeat("word", 10)), Metadata: make([]byte, 10)})
 	if counted.SteeringBits != 20 {
 		t.Errorf("ten tokens were charged %d bits", counted.SteeringBits)
@@ -187,5 +191,25 @@ func TestSteeringIsCountedBeforeItsTextIsReleased(t *testing.T) {
 	a.Add(&link.Piece{Text: []byte("."), Metadata: make([]byte, 1+32), Finish: audit.Stop, Usage: audit.Usage{Completion: 11}})
 	if counted.SteeringBits != 22 {
 		t.Errorf("eleven tokens and the final hash were charged %d bits", counted.SteeringBits)
+	}
+}
+
+// A client that has seen the answer to a seed can ask again with 255 bytes of it, and one more, as a stop string. An honest
+// engine that keeps its pace must then hold those 64 tokens back.
+func TestTextThatAStopStringHoldsBackIsNotTheOperatorsOwnStall(t *testing.T) {
+	s := script{}
+	for i := range uint64(100) {
+		after := i / 5
+		if 10 <= i && i < 10+64 {
+			after = (10 + 64) / 5
+		}
+		s.send(after, "word", audit.Open)
+	}
+	s.send(20, "", audit.Stop)
+	for prompt, own := range map[string]bool{`{"messages":[]}`: true, `{"stop":["wordword"],"messages":[]}`: false} {
+		_, counted := s.playFor(&link.Request{Stream: true, Prompt: []byte(prompt)}, terms, 0)
+		if counted.Stalls == 0 || (counted.OwnBits > 0) != own {
+			t.Errorf("%s: %+v", prompt, counted)
+		}
 	}
 }
