@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -134,17 +136,17 @@ func (s *Summary) body(c *canon.Coder) {
 	codeTime(c, &s.Time)
 	codeDuration(c, &s.Length)
 	s.Totals.code(c)
-	c.U64(&s.Unfinished.Unended)
-	c.U64(&s.Unfinished.Open)
-	c.U64(&s.Service.Delivered)
+	codeCount(c, &s.Unfinished.Unended)
+	codeCount(c, &s.Unfinished.Open)
+	codeCount(c, &s.Service.Delivered)
 	for _, counts := range [...]*[Parties]uint64{&s.Service.Refused, &s.Service.CutShort} {
 		for i := range counts {
-			c.U64(&counts[i])
+			codeCount(c, &counts[i])
 		}
 	}
-	c.U64(&s.Service.OverAge)
+	codeCount(c, &s.Service.OverAge)
 	for i := range s.Service.TurnedAway {
-		c.U64(&s.Service.TurnedAway[i])
+		codeCount(c, &s.Service.TurnedAway[i])
 	}
 	codeDuration(c, &s.Service.Unserved)
 	c.Bool(&s.Drawn)
@@ -157,6 +159,23 @@ func (s *Summary) body(c *canon.Coder) {
 		c.U32(&t.Dissents)
 	})
 	s.Bundle.code(c)
+}
+
+// codeCount encodes or decodes a number that is usually small: a byte that gives its length, and then its big-endian bytes
+// with no leading zeros. A summary has many of these, and is kept for ever.
+func codeCount(c *canon.Coder, n *uint64) {
+	var digits [8]byte
+	binary.BigEndian.PutUint64(digits[:], *n)
+	length := uint8((bits.Len64(*n) + 7) / 8)
+	c.U8(&length)
+	c.Require(length <= 8, "a count is too long")
+	start := 8 - min(length, 8)
+	c.Fixed(digits[start:])
+	c.Require(length == 0 || digits[start] != 0, "a count has a leading zero")
+	if c.Reading() {
+		clear(digits[:start])
+		*n = binary.BigEndian.Uint64(digits[:])
+	}
 }
 
 // codeTime encodes or decodes a time as a signed number of milliseconds since 1970.

@@ -64,7 +64,6 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"count time while an opening waits", "lapse.go", " && !w.openingWaits(epoch, now)", ""},
 		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
-		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
@@ -73,16 +72,27 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	}
 }
 
-// An honest replica signs no lapse that a majority does not bear out, so the simulation's liar gains nothing by this fault alone.
-func TestAMissOnHalfOfTheLapsesIsCaught(t *testing.T) {
+// The simulation's liar gains nothing by either of these faults alone, because an honest replica signs no lapse that a majority
+// does not bear out, and counts no vote that it has not verified. So a test of the verifier must catch each.
+func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
-	path, err := filepath.Abs("../../../audit/lapse.go")
-	must(t, err)
-	overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1")})
-	out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestOneLyingReplicaCannotMakeAMiss$", ".").CombinedOutput()
-	if !bytes.Contains(out, []byte("a reveal with one lapse verifies")) {
-		t.Errorf("not caught:\n%s", out)
+	const audit = "../../../audit/"
+	for _, p := range []struct{ name, file, right, wrong, folder, test, message string }{
+		{"miss on half of the lapses", "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1",
+			".", "TestOneLyingReplicaCannotMakeAMiss", "a reveal with one lapse verifies"},
+		{"blame a count that is not final", "lies.go", "if !s.Archived() {", "if false {",
+			audit, "TestOnlyAReplicasOwnFalseStatementNamesItALiar", "a count that is not final"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(audit + p.file)
+			must(t, err)
+			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+p.test+"$", p.folder).CombinedOutput()
+			if !bytes.Contains(out, []byte(p.message)) || !bytes.Contains(out, []byte("--- FAIL")) {
+				t.Errorf("not caught:\n%s", out)
+			}
+		})
 	}
 }
 
