@@ -104,7 +104,7 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 }
 
 func (r *Rig) hardware(parts ...string) string {
-	return filepath.Join(r.Dir, "hardware", filepath.Join(parts...))
+	return filepath.Join(r.Dir, "rig", filepath.Join(parts...))
 }
 
 // Scratch returns a path in memory, which vanishes with the rig.
