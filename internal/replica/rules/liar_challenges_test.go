@@ -382,8 +382,10 @@ func (s *trial) forgeAVerdict(c *trialChallenge) {
 // frameAReplica asks an honest replica for its count of an epoch, and tries to disprove that with the true votes.
 func (s *trial) frameAReplica(of *trialChallenge) {
 	r := oneOf(s, s.honest...)
-	f := &audit.Finding{Cause: audit.Miscounted, Subject: r.name, Epoch: of.Epoch, Summary: new(audit.Summary)}
-	must(s.T, audit.Unmarshal(s.stateAt(r).SignedSummary(of.Epoch, new(rules.VoteCountCache)), f.Summary))
+	// These replicas have no saved evidence, so they count their ledgers' votes, forged ones included.
+	state := s.stateAt(r)
+	f := &audit.Finding{Cause: audit.Miscounted, Subject: r.name, Epoch: of.Epoch, Summary: state.Summary(of.Epoch, state.CountVotes(of.Epoch))}
+	state.Sign(f.Summary)
 	for _, c := range s.challenges {
 		if c.Epoch == of.Epoch && len(c.votes) > 0 {
 			f.Votes = append(f.Votes, c.votes["checker-0"], c.votes["checker-1"])

@@ -64,6 +64,7 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"count time while an opening waits", "lapse.go", " && !w.openingWaits(epoch, now)", ""},
 		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
+		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
@@ -72,7 +73,7 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	}
 }
 
-// The simulation's liar gains nothing by either of these faults alone, because an honest replica signs no lapse that a majority
+// A liar gains nothing by either of these faults alone, because an honest replica signs no lapse that a majority
 // does not bear out, and counts no vote that it has not verified. So a test of the verifier must catch each.
 func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 	longtest.Only(t)
