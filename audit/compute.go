@@ -125,7 +125,7 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 // the inspection, and the accelerators ran all the while. The seals' dates have no such gaps, but a wall clock can be set
 // back. So the longer of the two counts.
 func realLength(before, e *Summary) time.Duration {
-	if before == nil {
+	if before == nil || before.Time.IsZero() { // a reader has no date for an epoch that it could not verify
 		return e.Length
 	}
 	return max(e.Length, e.Time.Sub(before.Time))

@@ -45,7 +45,7 @@ func TestTheDeployedBinariesHoldNoneOfTheModelsCodeForDrills(t *testing.T) {
 
 // The tapseal command holds both the lab and a deployment's tools, with each subcommand in its own file.
 func TestOnlyTheLabsCommandsImportTheLab(t *testing.T) {
-	labCommands := []string{"bench.go", "demo.go", "drill.go", "drill_compute.go", "load.go", "node.go", "rehearse.go", "up.go"}
+	labCommands := []string{"bench.go", "demo.go", "demo_training.go", "drill.go", "drill_compute.go", "load.go", "node.go", "rehearse.go", "up.go"}
 	paths := must(filepath.Glob("../../cmd/tapseal/*.go"))
 	if len(paths) <= len(labCommands) {
 		t.Fatalf("found only %v", paths)

@@ -120,3 +120,13 @@ func TestUnexplainedComputeHasAPageAndAReport(t *testing.T) {
 		}
 	}
 }
+
+// A reader that cannot verify an epoch knows only its number and its root. That must not make the next epoch seem to
+// have lasted since the year 1.
+func TestAnUnverifiedEpochMakesNoFindingAboutTheNext(t *testing.T) {
+	w := newWorld(3).withAccelerators()
+	w.epochs[1] = audit.Summary{Epoch: 2, Root: w.epochs[1].Root, Earlier: w.epochs[1].Earlier}
+	if list := get[FindingList](t, w.console(t, Options{}), "/findings"); list.Total > 0 {
+		t.Errorf("there is the finding %+v", list.Findings[0])
+	}
+}
