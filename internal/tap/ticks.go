@@ -22,8 +22,12 @@ import (
 //
 // Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
 
-// promptPerStream is how many bytes of new prompts in one tick count as one more stream, towards [audit.Schedule.Streams].
-const promptPerStream = 1024
+const (
+	// promptPerStream is how many bytes of new prompts in one tick count as one more stream, towards [audit.Schedule.Streams].
+	promptPerStream = 1024
+	// maxCatchUp is the most ticks that a tap which has fallen behind releases at once.
+	maxCatchUp = 8
+)
 
 // A ticker is a session's state under a schedule. It is guarded by session.mu.
 type ticker struct {
@@ -71,10 +75,15 @@ func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel fun
 func (s *session) runTicks(ctx context.Context) {
 	period, lead := s.ticker.Tick.Duration, s.ticker.Lead.Duration
 	var committing []*commit
+	previous := s.started
 	for at := s.started.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
-		if m := s.tick(); m != nil {
-			committing = append(committing, m)
+		// Make up for ticks that were skipped, or every stream would stay behind by that much.
+		for range min(int(at.Sub(previous)/period), maxCatchUp) {
+			if m := s.tick(); m != nil {
+				committing = append(committing, m)
+			}
 		}
+		previous = at
 		if len(committing) > 0 {
 			at = s.nextTick(at, 0)
 			sleep.Precisely(time.Until(at))
@@ -107,7 +116,9 @@ func (s *session) releaseCommitted(committing []*commit) []*commit {
 		}
 		committing[0].recycle()
 	}
-	s.countLate(len(committing))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.Choices.Stalls += uint64(len(committing))
 	return committing
 }
 
@@ -119,14 +130,13 @@ func (s *session) nextTick(at time.Time, lead time.Duration) time.Time {
 		return at
 	}
 	skipped := late/period + 1
-	s.countLate(int(skipped))
-	return at.Add(skipped * period)
-}
-
-func (s *session) countLate(ticks int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counters.Choices.Stalls += uint64(ticks)
+	s.counters.Choices.Stalls += uint64(skipped)
+	if skipped > 2 { // the tap may not have read the operator's frames either
+		s.ticker.Crowded = s.ticker.Now + 1
+	}
+	return at.Add(skipped * period)
 }
 
 // tick takes what is due from each answer, and appends the tick's record. It returns nil if no answer is open.
