@@ -58,6 +58,7 @@ func TestFillerDoesNotHideBadOutput(t *testing.T) {
 // Clients flood one link of two, and many hang up. That may get them 429s, but must not dilute the draw, starve the other
 // link, or count against the operator, whose budgets here are nothing (P7).
 func TestTapsRefuseTrafficThatTheCeilingDoesNotCover(t *testing.T) {
+	longtest.Variant(t) // package tap tests the quota in one process
 	t.Parallel()
 	c := start(t, "--taps=2", "--epoch=1s", "--samples=10", "--max-samples=40", "--volume-requests=5", "--volume-bytes=1000000",
 		"--policy=abort_budget=0", "--policy=refusal_budget=0", "--policy=unanswered_budget=0")

@@ -39,6 +39,7 @@ func (c *testCluster) throttle(names ...string) (heal func()) {
 // epoch's root to its last verdict before and during a fault of one checker. Afterwards that checker must cast the
 // votes that it missed, and only a liar may be named for dissent.
 func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
+	longtest.Variant(t) // the soak kills and pauses checkers too
 	const victim, replayer = "checker-2", "replayer-2"
 	for name, fault := range map[string]func(*testCluster) (heal func()){
 		"dead":        func(c *testCluster) func() { c.Kill(victim); return func() { c.Restart(victim) } },

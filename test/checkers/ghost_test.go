@@ -13,6 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
@@ -52,6 +53,7 @@ func askFor(name string) string {
 // The poisoned epochs have more challenges than a checker takes on at once, so if it retried them in place, it would never
 // reach the later ones.
 func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
+	longtest.Variant(t) // package checker tests that such replays are set aside
 	t.Parallel()
 	c := start(t, "--no-restart", "--vaults=3", "--samples=1100", "--policy=probe=1000h", "--policy=overdue=10s")
 	var mended atomic.Bool

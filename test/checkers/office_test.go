@@ -23,6 +23,7 @@ import (
 // at random moments of its start, with its disk kept, wiped or restored from an old copy, and then recomputes
 // every draw from the office's key.
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
+	longtest.Variant(t) // the soak kills the office, and computes every draw again
 	t.Parallel()
 	c := start(t, "--epoch=500ms", "--samples=10")
 	office, data, old := c.As("office-0"), c.Node("office-0").Data, filepath.Join(t.TempDir(), "old")
@@ -67,6 +68,7 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 // A published root never changes (P2), even if all the replicas are wiped and begin again under the same accord.
 // The office must notice the second history, raise an alarm, stop the replicas and draw none of its epochs.
 func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
+	longtest.Variant(t) // package office tests this in one process
 	t.Parallel()
 	for name, away := range map[string]bool{"the office is there": false, "the office is away": true} {
 		t.Run(name, func(t *testing.T) {

@@ -122,6 +122,7 @@ func (cost auditCost) want(t *testing.T, openings int, size int64, memory int) {
 // A client must not be able to overload the audit, and so get the operator accused (P7). An epoch that holds one
 // huge request draws it 200 times, which must cost no more than drawing it once.
 func TestARequestThatEverySampleDrawsIsStoredAndReplayedOnce(t *testing.T) {
+	longtest.Variant(t) // the test of a stream, below, has one exchange under many samples too
 	t.Parallel()
 	cost, _ := auditOf(t, []string{largeRequest(50, false)})
 	cost.want(t, 1, largePrompt+4096, 250)

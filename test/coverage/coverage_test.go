@@ -116,6 +116,7 @@ func wantOutageShown(t *testing.T, stop outage) {
 }
 
 func TestAStoppedClusterShowsAtItsRealLength(t *testing.T) {
+	longtest.Variant(t) // the soak checks the length of its outages too
 	t.Parallel()
 	wantOutageShown(t, stopEverything)
 }
@@ -135,6 +136,7 @@ func TestALostMajorityOrAPausedClusterShowsAtItsRealLength(t *testing.T) {
 // until its gaps exceed the budget, and then compares the claim for the last two seconds with the claim for all
 // time.
 func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
+	longtest.Variant(t) // package audit tests this rule
 	t.Parallel()
 	c := harness.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
 	c.Chat(20)
@@ -183,6 +185,7 @@ func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T)
 // unknown to the checkers here. Coverage must stay unconfirmed, the status command, the alert and the log must say
 // why, and a gap must not be explained as an outage while no probe could have seen a bypass.
 func TestCheckersThatDistrustTheLinksCertificateConfirmNothing(t *testing.T) {
+	longtest.Variant(t) // packages checker and audit test probes that fail
 	t.Parallel()
 	cert, key := harness.SelfSigned(t)
 	flags := []string{"--https", "--policy=silence=2s", "--policy=probe=500ms"}

@@ -208,6 +208,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 // One amendment replaces a key of every role, the draw key and the opening key. The audit must stay clean (P7),
 // old bundles must still verify, and a retired key must be good for nothing.
 func TestEveryKindOfKeyIsReplaced(t *testing.T) {
+	longtest.Variant(t) // the test of a replaced host changes keys too
 	t.Parallel()
 	c := startAmendable(t)
 	answers := c.Chat(20)
@@ -306,6 +307,7 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 
 // The operator could declare a model that the checkers have no engine for, and then serve anything under its name.
 func TestAModelThatTheCheckersLackIsNeverServed(t *testing.T) {
+	longtest.Variant(t) // test/checkers stops a model that cannot be replayed too
 	t.Parallel()
 	c := startAmendable(t, "--models=nano", "--vaults=3")
 	c.amend(func(t *audit.Terms) {

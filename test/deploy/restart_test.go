@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -70,6 +71,7 @@ func (tr *traffic) wantAllWhole(t *testing.T) []harness.Answer {
 // Restarting the nodes one at a time, as an upgrade does, fails no request except on a link whose tap is away, and
 // loses no commitment (P1, P7). The model is paced, so every restart happens in the middle of some streams.
 func TestARollingRestartUnderLoadLosesNothing(t *testing.T) {
+	longtest.Variant(t) // the soak restarts every role under load too
 	t.Parallel()
 	c := harness.Start(t, "--taps=2", "--pace=200")
 	roll := func(tr *traffic, roles ...string) {

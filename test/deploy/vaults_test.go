@@ -36,6 +36,7 @@ func (c *amendable) addVault(name string, edit func(*audit.Terms, audit.Node)) s
 // is away must rebuild its own shard, and not the neighbour's. The office is stopped until the end, so that
 // nothing is drawn or pruned meanwhile.
 func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing.T) {
+	longtest.Variant(t) // package vault retires and wipes vaults in one process
 	t.Parallel()
 	c := startAmendable(t, "--policy=probe=1000h")
 	c.Stop("office-0")

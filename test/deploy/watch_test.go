@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -67,6 +68,7 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 // The status command must name exactly the nodes that are unwell, give advice for each, and exit with status 1
 // while there are any.
 func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
+	longtest.Variant(t) // test/retention and package health test the status too
 	t.Parallel()
 	c := harness.Start(t)
 	await := func(want map[string]health.State) {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -31,6 +32,7 @@ func read(t *testing.T, path string) string {
 
 // This test runs the README's shell blocks as a reader would, changing only the paths.
 func TestTheReadmesCommandsWork(t *testing.T) {
+	longtest.Variant(t) // test/e2e runs the same commands
 	harness.Tool(t, "curl")
 	c := harness.New(t)
 	here := strings.NewReplacer("./tapseal", harness.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())

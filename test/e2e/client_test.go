@@ -15,6 +15,7 @@ import (
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -97,6 +98,7 @@ func TestStreamsReallyStream(t *testing.T) {
 // Each kind of bad request gets an error in OpenAI's format, and none leads to an accusation (P7). One upload
 // stalls throughout, and must not hold up the others.
 func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
+	longtest.Variant(t) // internal/openai tests the errors, and the soak sends bad requests
 	t.Parallel()
 	c := harness.Start(t)
 	stalled, err := net.Dial("tcp", strings.TrimPrefix(c.Links[0], "http://"))

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
+	longtest.Variant(t) // audit_test.go has an honest operator and a cheating one too
 	t.Parallel()
 	harness.New(t) // waits for a slot in which to run a cluster
 	scratch := t.TempDir()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/proto/checkerpb"
@@ -87,6 +88,7 @@ func junk(random *rand.Rand) (message []byte) {
 // No message may crash a node or cause a finding. The test calls every gRPC method as a stranger, who must fail
 // the handshake, as the office, which must be denied, and then with junk under a real key of each role.
 func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
+	longtest.Variant(t) // test/privacy calls every method with the wrong key, and the decoders have fuzz tests
 	t.Parallel()
 	c := harness.Start(t)
 	answers := c.Chat(20)

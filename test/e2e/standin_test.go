@@ -5,12 +5,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
 // Whatever form a client asks the stand-in for, the answer must pass the tap, have a receipt and replay (P7).
 // Only these requests are made, so that the draw falls on them.
 func TestEveryFormOfAnswerReplays(t *testing.T) {
+	longtest.Variant(t) // the soak asks for each form too
 	t.Parallel()
 	const (
 		schema = `{"type":"object","properties":{"city":{"type":"string"},"unit":{"enum":["°C","°F"]}},"required":["city","unit"]}`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
@@ -48,6 +49,7 @@ func explains(tokens, frames []uint32, recorded func(uint32) uint32) bool {
 // plays an office that has the weights and a list of guesses, and looks for those that explain the records'
 // sizes. Many must remain (P5).
 func TestRecordedSizesDoNotSingleOutAPrompt(t *testing.T) {
+	longtest.Variant(t) // the soak checks that sizes are padded
 	t.Parallel()
 	const guesses, secret, tokens = 2000, 1351, 60
 	c := harness.Start(t, "--vaults=3", "--pace=40", "--samples=1000", "--policy=probe=1000h")

@@ -17,6 +17,7 @@ import (
 // With a minority of the replicas dead, a survivor that restarts has too few others to catch up from. If it was
 // stopped cleanly, it must resume all the same, with no commitment lost (P1).
 func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
+	longtest.Variant(t) // the ledger's tests and the lanes' simulation have this too
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2})
 		dead, survivors := c.replicas[:n/2], c.replicas[n/2:]

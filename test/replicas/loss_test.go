@@ -54,6 +54,7 @@ func (c *testCluster) waitReason(name, words string) {
 // If the only replicas that had the latest roots lose their disks, going on could publish a second root for an
 // epoch (P2). The cluster must refuse all requests, through any restarts, until both parties accept the loss.
 func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing.T) {
+	longtest.Variant(t) // package replica tests the refusal in one process
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 1})
 		tr := c.startTraffic()

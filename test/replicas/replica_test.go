@@ -145,6 +145,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 
 // With four replicas, which is what the deployment guide recommends, losing one fails no request either.
 func TestLosingOneReplicaOfFourFailsNoRequest(t *testing.T) {
+	longtest.Variant(t) // the lanes' simulation has four replicas too
 	t.Parallel()
 	c := start(t, shape{replicas: 4, taps: 2})
 	tr := c.startTraffic()

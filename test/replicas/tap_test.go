@@ -38,6 +38,7 @@ func (c *testCluster) released(tr traffic) (bytes int) {
 // The test kills a tap with many streams open, and compares the bytes that clients received with the bytes that
 // were sealed.
 func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
+	longtest.Variant(t) // the soak and test/coverage kill taps too
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		// At this pace most of the output is in streams that never end.
 		c := start(t, shape{replicas: n, taps: 1}, "--pace=20", "--policy=gap_budget=1s")

@@ -56,6 +56,7 @@ func readyz(t *testing.T, c *harness.Cluster, name string) string {
 }
 
 func TestWipingVaultsInTurnByReadinessAloneLosesNothing(t *testing.T) {
+	longtest.Variant(t) // package vault loses every vault in turn too
 	t.Parallel()
 	c, folders := startUndrawn(t)
 	answers := c.Chat(100)

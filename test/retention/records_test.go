@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -27,6 +28,7 @@ import (
 // The test is the office, and draws only when all the faults are over. Before each
 // draw, and after the vaults have pruned the epoch before, it challenges every record.
 func TestEveryRecordMatchesThroughFaults(t *testing.T) {
+	longtest.Variant(t) // package vault opens every record in one process
 	t.Parallel()
 	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
 	c.Stop("office-0")

@@ -54,6 +54,7 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 // The gateways die with segments open, and no request or probe follows that would move the lane on.
 // One is outlived by another gateway; the other by none, until a gateway starts.
 func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
+	longtest.Variant(t) // package vault tests when files are pruned
 	t.Parallel()
 	c := harness.Start(t, "--pace=20", "--policy=probe=1000h")
 	for _, step := range []func(){

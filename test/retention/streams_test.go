@@ -54,6 +54,7 @@ func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 // The gateways die in the middle of long answers, whose copies then have no end. The office comes
 // back only afterwards, so every sample is opened from what the dead gateways left behind.
 func TestLongAnswersOfAKilledGatewayAreRevealedAndThenFreed(t *testing.T) {
+	longtest.Variant(t) // package retention tests the copies of long answers
 	t.Parallel()
 	c := harness.Start(t, "--pace=500", "--policy=probe=1000h")
 	c.Stop("office-0")

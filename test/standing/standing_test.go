@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -88,6 +89,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 // Stopping the checkers must not freeze the standing at compliant (P10). With two checkers dead, the answers that
 // nobody judged count as bad, and the webhook hears of each change.
 func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
+	longtest.Variant(t) // package audit tests the rule, and test/console the webhook
 	t.Parallel()
 	var mu sync.Mutex
 	var posted harness.Standing
