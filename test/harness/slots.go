@@ -34,7 +34,7 @@ func slots() int {
 	case longtest.On() || longtest.Race(): // a small machine races the test, though not the nodes
 		return max(1, cores/coresPerCluster)
 	}
-	return max(min(cores+1, 3), cores/coresPerCluster) // an ordinary test mostly waits for epochs
+	return max(min(cores, 3), cores/coresPerCluster) // an ordinary test needs about one core
 }
 
 // holders records the names of the tests that hold a slot.
