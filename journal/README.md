@@ -73,7 +73,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
-| [test-time](test-time.md) | Why did the tests take nine minutes on two cores? | Processor time as much as waiting; they now take a little over five |
+| [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side |
 
 ## Where the system departs from the first plan
 

@@ -23,3 +23,41 @@ run with three clusters, on a starved machine, [missed honest reveals](reveal-fa
 
 **A trap.** If the shell that started the tests in the background exits while a test has a node paused, the kernel sends that node SIGHUP, and the soak reports a crash.
 Use `setsid`, or keep the shell.
+
+## Again, with twice the tests
+
+The ordinary tests grew to seventeen minutes on two cores, and `.ci/run` to over an hour on 32: 17 minutes for `race`, 13 for the simulations, 34 for `clusters` (with a failure in it) and 13 for `timed`.
+We timed every test with `go test -json`, and added up its nodes' processor time, on otherwise idle AMD EPYC VMs of two and eight cores. Such VMs differ in speed, and each figure is from one run.
+
+### Two cores
+
+| `go test -count=1 ./...`, with no JavaScript clients, browser or real engine | Wall | Processor |
+|---|---|---|
+| Before (f1f7b48), empty build cache | stopped after 23 min, with two tests failed and the soak still running | |
+| After, empty build cache | 16:20 | 1,751 s |
+| After, warm build cache | 10:37 | 1,054 s |
+
+We wanted a few minutes, and **missed by far**. The cores are busy nearly all the time, so only doing less would help. An empty cache costs 700 s of processor time,
+partly because the soak builds the product again on a changed standard library.
+
+- **The soak now has a small machine to itself.** Alone it takes 110 s and nearly both cores. Beside three other clusters it had not ended after seven minutes, the load average was 114, and a test of the standing gave up waiting.
+- **Two clusters run at once, not three.** Last time we thought that a cluster mostly waits. But a slow cluster has more epochs to audit, and so gets slower still. With three, `test/cheats` used 65 s of processor time, and with two 48 s. `test/checkers` used 66 and 49.
+- **Twenty-nine more tests are variants.** Each names what still covers it, and every promise keeps a test on a real cluster. One of them, the rolling restart, had failed on the two starved cores: 496 of 1,871 requests were refused.
+
+### Thirty-two cores
+
+| What | Measured on eight cores | What we did with it |
+|---|---|---|
+| The long tests of the replica and the vault | 5,800 s of processor time in all, which is three minutes of 32 cores. The rest was chains on one core, such as the year of epochs (377 s) | They run beside `race`. The seeded simulations, which have no real deadlines, run at the lowest priority |
+| A cluster under the race detector | Three at once: three tests failed. Two at once: the four heaviest packages passed, at 3.5 cores a cluster | Four at once instead of two, so each has eight cores |
+| A soak | About four cores | Four at a time from start to end, the planted bugs among them. Before, the bugs went first, and then five soaks at once |
+| `test/cheats` | 5,600 s, and its hundred thousand challenges do not fit in eight cores | It starts at once. `test/retention` starts late, so that its heavy tests come afterwards. Three packages run at a time instead of two |
+| `test/replicas` | Four clusters at once passed, at 1.6 cores each | Six at once instead of four |
+
+From these we expect about 10 minutes for `race+packages+simulations`, 17 for `clusters` and 10 for `timed`. That is an estimate: we had no quiet machine of 32 cores. `.ci/run` prints each stage's time.
+
+**What we left.** The long stages run the ordinary tests again. That is CI's only run of them without the race detector, and several grow under `TAPSEAL_LONG`. Half of the
+year of epochs is Ed25519 verification by the real rules, so we hid its time instead of cutting it. Nothing runs beside `timed`.
+
+**A test that was wrong.** The search for the marker read the console's first hundred pages, and required a challenge among them. Once, on a starved machine, it found none.
+We think that the epochs and findings of so slow a run filled the hundred. It now reads at least as many, and goes on until it reaches a challenge.
