@@ -101,6 +101,9 @@ func TestOneBadEpochShowsInAYearOfCompute(t *testing.T) {
 	if next != 8761 || marked != 1 || len(bars) > computeSteps+2 {
 		t.Errorf("%d bars end before epoch %d, and %d are marked", len(bars), next, marked)
 	}
+	if first := bars[0]; first.State != notAccounted || first.LastEpoch != 1 {
+		t.Errorf("epoch 1 has no account, and should have a bar of its own: %+v", first)
+	}
 	if day := get[Overview](t, c, "/overview?period=day").Compute; len(day) != 24 || day[23].LastEpoch != 8760 {
 		t.Errorf("the last day has the steps %+v", day)
 	}
