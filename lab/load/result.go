@@ -52,7 +52,8 @@ type GroupResult struct {
 // A Second is one second of a GroupResult.
 type Second struct {
 	Counts
-	Total Latency `json:"total"`
+	FirstToken Latency `json:"first_token"`
+	Total      Latency `json:"total"`
 }
 
 type outcome uint8
@@ -135,6 +136,7 @@ func (t *GroupResult) record(second int, s *sample) {
 	at.Total.record(s.total)
 	if s.stream {
 		t.FirstToken.record(s.first)
+		at.FirstToken.record(s.first)
 		t.Gap.record(s.gap)
 	}
 }
@@ -185,6 +187,7 @@ func (r *Result) Merge(other *Result) error {
 		for i, s := range from.Timeline {
 			if s != nil {
 				t.second(i).add(s.Counts)
+				t.second(i).FirstToken.merge(s.FirstToken)
 				t.second(i).Total.merge(s.Total)
 			}
 		}
