@@ -447,3 +447,44 @@ Mistakes in catching up alone are left to the planted faults of the lanes' simul
 `slow-last-copy` did not hold up. On a busy machine of 32 cores, `skip-catch-up` survived 32 rounds of it, so catching it was a matter of timing. The fault is deleted again.
 The bug, in its original form, is now planted in the lanes' seeded simulation as "skip catching up", where the ledger cannot cover for it and the seeds are fixed.
 What is lost is that the soak on real processes no longer has a planted bug in catching up. It still runs `last-copy` against the real code.
+
+## A lying replica among the faults
+
+Until now only the simulations had a liar and other faults at once. Someone who wrote none of the product compared the promises with what the soak checks, and added
+[`--liar`](../docs/promises.md#with-a-lying-replica), `--up`, a check that no seal hides an exchange, and a test with a record that is lost with a wiped disk.
+
+**The liar starts late.** One that hides or frames halts the audit at its first seal, so a run that began with it would check nothing. It is honest for a round,
+and a halted cluster is replaced. Even so, such a cluster audits only an epoch or two after the first lie. What it shows is that the halt destroys nothing.
+
+**What counts as hidden.** Our first idea was that a record must be sealed within two epochs of the last one that was published. That is wrong, because seals can run ahead
+of their cosignatures. The time in a seal is no use either, since the soak makes clocks jump. The check goes by cause and effect instead, as `hidden.go` explains, and is on in every run.
+
+**The mode can fail.** We planted a bug by hand in `Seal.checkEntry`, so that replicas cosign a lane that is cut short and closed without a fence. Under `framing-replica` the soak refused
+four bundles, in the first round with a lie. It also reported 1,457 violations of P6 and P9, but at least some of those only follow from the bundles that it had refused.
+Our first version of that bug still required the fence. The replicas refused the seal for that reason, and the soak rightly reported nothing.
+
+**The runs** shared a machine of 32 cores with other work, at load averages of 10 to 310. Each kept four to six cores busy. In brackets is what came after the first lie.
+
+| Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|---|
+| f1f7b48 | `--seed 9101 --replicas 4 --liar hiding-replica` | 2 | 68 (32) | 10,335 | 401 (20) | 0 |
+| f1f7b48 | `--seed 9111 --replicas 4 --liar miscounting-replica --cheat` | 4 | 84 (60) | 19,292 | 1,505 (1,126) | 0 |
+| f791a00 | `--seed 9131 --amend --up=--policy=overdue=20s` | 5 | 116 | 26,918 | 2,324 | 0 |
+| adce8fc | `--seed 9141 --replicas 4 --liar erasing-replica --cheat` | 4 | 88 (60) | 20,325 | 1,965 (1,536) | **139** |
+| b82dfab | `--seed 3` | 4 | 84 | 20,461 | 1,530 | 0 |
+| 3b9d9d1 | `--seed 5 --replicas 5 --cheat` | 5 | 119 | 29,490 | 2,506 | 0 |
+| 8142567 | `--seed 9151 --replicas 4 --up=--accelerators=2 --up=--release-tick=100ms --up=--pace=100` | 2 | 39 | 9,284 | 2,312 | 0 |
+| 895428e | `--seed 9141 --replicas 4 --liar erasing-replica --cheat` | 4 | 102 (74) | 22,466 | 2,231 (1,845) | **2** |
+
+**One finding had two values.** The liar erased a finding, the coordinator made it again with another time and length, and replicas saved different versions. Readers flipped between them 22 times in two minutes.
+Replicas now settle on one version. **That is not a whole fix:** in the later run two findings of an outage that had been listed were each replaced, once, by a version of the next epoch.
+Their lanes and lengths were the same. The check is unchanged, so this mode still fails. No root, vote, verdict or count of verdicts changed or was lost in either run.
+
+**The other 117 violations were the soak's mistake.** It required `epochs --replica replica-0`, which asks the liar alone, to know all that was known before. The liar can always tell too little.
+Its answers must now only contradict nothing.
+
+**An honest checker is called absent.** The liar erases one checker's votes, and that checker got 44 and 49 findings of `checker-absent`. The other two got none.
+Such findings carry no evidence, and the soak does not judge them.
+
+**With compute and a schedule,** the claim about compute was always unconfirmed, and 41 epochs of 47 had `unexplained-compute`. Twenty samples are too few to bound the share below its budget,
+so give such a run `--samples 200`. The first try did not start, because the rig's folder had the name of a file that `up` now makes.
