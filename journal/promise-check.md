@@ -454,7 +454,7 @@ Until now only the simulations had a liar and other faults at once. Someone who 
 [`--liar`](../docs/promises.md#with-a-lying-replica), `--up`, a check that no seal hides an exchange, and a test with a record that is lost with a wiped disk.
 
 **The liar starts late.** One that hides or frames halts the audit at its first seal, so a run that began with it would check nothing. It is honest for a round,
-and a halted cluster is replaced. Even so, such a cluster audits only an epoch or two after the first lie. What it shows is that the halt destroys nothing.
+and a halted cluster is replaced. Even so, such a cluster audits only a few epochs after the first lie. What it shows is that the halt destroys nothing.
 
 **What counts as hidden.** Our first idea was that a record must be sealed within two epochs of the last one that was published. That is wrong, because seals can run ahead
 of their cosignatures. The time in a seal is no use either, since the soak makes clocks jump. The check goes by cause and effect instead, as `hidden.go` explains, and is on in every run.
@@ -475,6 +475,7 @@ Our first version of that bug still required the fence. The replicas refused the
 | 3b9d9d1 | `--seed 5 --replicas 5 --cheat` | 5 | 119 | 29,490 | 2,506 | 0 |
 | 8142567 | `--seed 9151 --replicas 4 --up=--accelerators=2 --up=--release-tick=100ms --up=--pace=100` | 2 | 39 | 9,284 | 2,312 | 0 |
 | 895428e | `--seed 9141 --replicas 4 --liar erasing-replica --cheat` | 4 | 102 (74) | 22,466 | 2,231 (1,845) | **2** |
+| 895428e | `--seed 9161 --replicas 6 --liar framing-replica` | 2 | 61 (26) | 9,414 | 445 (145) | 0 |
 
 **One finding had two values.** The liar erased a finding, the coordinator made it again with another time and length, and replicas saved different versions. Readers flipped between them 22 times in two minutes.
 Replicas now settle on one version. **That is not a whole fix:** in the later run two findings of an outage that had been listed were each replaced, once, by a version of the next epoch.
