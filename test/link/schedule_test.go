@@ -34,7 +34,7 @@ type served struct {
 }
 
 // serve sends a request that asks for every receipt, and has the gateway answer it. On a slow machine the tap may not be
-// ready, or may give up on its replicas for a moment. serve then starts again.
+// ready, may not yet have the checkers' attestations, or may give up on its replicas for a moment. serve then starts again.
 func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 	r.t.Helper()
 	var resp *http.Response
@@ -59,7 +59,7 @@ func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 		c.response <- resp
 		_, got.body = c.rest()
 		got.status, got.took = resp.StatusCode, time.Since(asked)
-		return !strings.Contains(got.body, `"code":"unavailable"`)
+		return got.status != http.StatusServiceUnavailable && !strings.Contains(got.body, `"code":"unavailable"`)
 	})
 	var received []byte
 	var before int
