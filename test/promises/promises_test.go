@@ -69,7 +69,8 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 
 // turns limits the soaks that run beside the two of ten minutes, which start at once. A soak keeps about four cores
 // busy, so together they take half of a machine with 32, and leave the rest to the other packages.
-var turns = make(chan struct{}, max(1, runtime.NumCPU()/16))
+// With only one turn, the package would come close to its time limit.
+var turns = make(chan struct{}, max(2, runtime.NumCPU()/16))
 
 // takeTurn makes the test a parallel one, and waits until there is room for its soak.
 func takeTurn(t *testing.T) {
