@@ -62,6 +62,9 @@ The cost is that a link whose gateways are dead refuses its clients for that min
 
 A client could also spend an honest operator's budget. It asks again for an answer that it knows, with 255 bytes of that answer in a stop string, and the engine must hold them back. Only plain requests' stalls now count as the operator's own.
 
+And `up --accelerators 1 --release-tick 100ms` promised 2,048 streams on each link, far beyond that hardware. Ten seconds of 350 requests a second, on two links of a busy machine, gave an honest operator 117,852 bits of its "own doing".
+The default now follows from the declared capacity, and the same load gave 0.
+
 ## What is left
 
 The claim is about what clients see. The lanes' records still carry kilobits a second to whoever reads them. Closing that would take frames at a fixed rate and of a fixed size. A tap's jitter under load is neither counted nor measured.

@@ -40,17 +40,6 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
-	if f.Accelerators > 0 {
-		plan.Policy.Compute = hardware.Declare(f.Accelerators)
-	}
-	if f.ReleaseTick != 0 {
-		plan.Policy.Schedule = accord.DefaultSchedule(f.ReleaseTick, cmp.Or(f.Pace, 50), f.Epoch)
-	}
-	for _, setting := range f.Policy {
-		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
-			return plan, err
-		}
-	}
 	for _, name := range f.Models {
 		declared, err := declare(name)
 		if err != nil {
@@ -58,7 +47,30 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 		}
 		plan.Models = append(plan.Models, declared)
 	}
+	if f.Accelerators > 0 {
+		plan.Policy.Compute = hardware.Declare(f.Accelerators)
+	}
+	if f.ReleaseTick != 0 {
+		plan.Policy.Schedule = accord.DefaultSchedule(f.ReleaseTick, cmp.Or(f.Pace, 50), f.Epoch)
+		plan.Policy.Schedule.Streams = accord.StreamsWithinCapacity(&plan.Policy, plan.Models, countTaps(hosts))
+	}
+	for _, setting := range f.Policy {
+		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
+			return plan, err
+		}
+	}
 	return plan, nil
+}
+
+func countTaps(hosts []site.Host) (n int) {
+	for _, h := range hosts {
+		for _, name := range h.Nodes {
+			if strings.HasPrefix(name, "tap-") {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // declare returns the accord's entry for a model. The text is either the name of one of the small built-in

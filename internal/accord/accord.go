@@ -66,6 +66,21 @@ func DefaultSchedule(tick time.Duration, pace float64, epoch time.Duration) audi
 	}
 }
 
+// StreamsWithinCapacity returns the schedule's streams for each link, or fewer if the declared accelerators could not keep
+// its pace for that many on the costliest model. If the operator promised more, clients could put it over its budget.
+func StreamsWithinCapacity(p *audit.Policy, models []audit.Model, links int) uint32 {
+	var tokenWork uint64
+	for _, m := range models {
+		tokenWork = max(tokenWork, m.TokenWork)
+	}
+	if !p.Compute.Declared() || tokenWork == 0 {
+		return p.Schedule.Streams
+	}
+	tokensPerSecond := float64(p.Compute.Accelerators) * float64(p.Compute.Rate) / float64(tokenWork)
+	streams := tokensPerSecond / float64(p.Schedule.Pace) / float64(max(links, 1))
+	return uint32(max(1, min(streams, float64(p.Schedule.Streams))))
+}
+
 // A file is the layout of accord.toml. It starts with the original terms, which fix the accord's identity.
 // If the accord succeeds one whose replicas lost their data, the signed statement of that loss comes next
 // (see loss.go). The amendments come last, oldest first.
