@@ -226,11 +226,21 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	c.wantFindings(audit.Dissented)
 }
 
+// eraseEpoch erases an epoch's draw, reveals and votes, once the coordinator has noted the reveals. If that note came after
+// the erasure, the epoch would look drawn but have no draw. That crashes the replicas, which docs/threat-model.md says a liar can do.
+func (c *cluster) eraseEpoch(epoch uint64) {
+	c.eventually("the coordinator has noted the reveals", func() bool {
+		_, noted := c.replicas[eraser].local().View.Get(audit.EpochPrefix(epoch) + "pace")
+		return noted
+	})
+	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+}
+
 func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
 	epoch, _ := c.mismatchedEpoch()
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+	c.eraseEpoch(epoch)
 	for _, name := range honestReplicas {
 		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
 			t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
