@@ -26,7 +26,7 @@ A checker submits to one replica as before, and then to all, until a majority ha
 An honest replica copies from a majority before every answer about votes or findings. So its answer has all that was saved, and the reader need only take the fullest of a majority's.
 The same step refills an empty disk, so that recovery code runs at every read.
 
-Every replica also makes the findings that follow from its saved probes, votes and complaints, in case the coordinator does not (`safeguard.go`). It offers them to the ledger first, so that honest replicas agree on one version.
+Every replica also makes the findings that follow from its saved probes, votes and complaints, in case the coordinator does not (`safeguard.go`). It offers them to the ledger first, so that honest replicas agree on one version. At first a replica signed its own version as soon as that offer failed, so an outage alone could give a finding two versions. It now waits until the ledger has gone on without the finding for five seconds.
 
 Once a replica has its own copy of an epoch's bundle, it drops the votes that the bundle holds, and notes which blobs those are. Without that note, a liar could wait for the pruning and then swap the bundle.
 What stays for each epoch with samples is that note and the summary. Votes that a bundle leaves out stay too, and the replica adds them whenever it serves the bundle.

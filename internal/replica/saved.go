@@ -43,6 +43,7 @@ type savedEvidence struct {
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
 	recent  sync.Map // the keys of the findings that were first saved less than agreeWithin ago
+	refused sync.Map // from the key of a finding that the ledger has not taken, to the ledger time at which it first did not
 }
 
 // agreeWithin is for how long a replica gives up its version of a new finding for an earlier one, so that all end up with
@@ -300,7 +301,8 @@ func (r *replica) saveOwnFindings(txns []kv.Txn, results []kv.Result) error {
 }
 
 // report makes a finding that carries its own proof. It tries the ledger first, so that replicas which make the same
-// finding agree on one version. It saves the finding even if the ledger does not take it.
+// finding agree on one version. If the ledger does not take it, it returns an error, and the caller tries again. Only when
+// the ledger has gone on without the finding for a while does it save a version of its own.
 func (r *replica) report(ctx context.Context, state rules.State, f *audit.Finding) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readLimit)
 	defer cancel()
@@ -309,11 +311,24 @@ func (r *replica) report(ctx context.Context, state rules.State, f *audit.Findin
 		return err
 	}
 	state = r.local()
-	if !state.HasSaved(f.Key()) {
-		state.SignFinding(f)
-		return errors.Join(committing, r.saveFinding(f))
+	if state.HasSaved(f.Key()) {
+		r.evidence.refused.Delete(f.Key())
+		return errors.Join(committing, r.syncEvidence())
 	}
-	return errors.Join(committing, r.syncEvidence())
+	if committing != nil && !r.evidence.longRefused(f.Key(), state.Now()) {
+		return committing
+	}
+	r.evidence.refused.Delete(f.Key())
+	state.SignFinding(f)
+	return errors.Join(committing, r.saveFinding(f))
+}
+
+// longRefused notes that the ledger has not taken a finding, and reports whether it first failed to more than agreeWithin
+// ago, in ledger time. That time stands still for a replica that is cut off, and for all of them during an outage. So it is
+// a liar's refusals that lead to a second version of a finding, and an honest fault does not.
+func (e *savedEvidence) longRefused(key string, now time.Duration) bool {
+	first, _ := e.refused.LoadOrStore(key, now)
+	return now-first.(time.Duration) > agreeWithin
 }
 
 // saveFinding saves a finding that this replica has signed.

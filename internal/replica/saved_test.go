@@ -282,3 +282,22 @@ func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) 
 		t.Error("the finding was rewritten")
 	}
 }
+
+// Replicas that each signed a version of their own during an outage would list different ones afterwards.
+func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	c.pass(time.Second)
+	c.ledgerDown.Store(true)
+	r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
+	if err := r.report(c.ctx, r.local(), f); err == nil || r.local().HasSaved(f.Key()) {
+		t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
+	}
+
+	// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
+	r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
+	_ = r.report(c.ctx, r.local(), f)
+	if !r.local().HasSaved(f.Key()) {
+		t.Error("a finding that the ledger keeps refusing was not saved")
+	}
+}
