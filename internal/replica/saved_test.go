@@ -226,11 +226,21 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	c.wantFindings(audit.Dissented)
 }
 
+// eraseEpoch erases an epoch's draw, reveals and votes, once the coordinator has noted the reveals. If that note came after
+// the erasure, the epoch would look drawn but have no draw. That crashes the replicas, which docs/threat-model.md says a liar can do.
+func (c *cluster) eraseEpoch(epoch uint64) {
+	c.eventually("the coordinator has noted the reveals", func() bool {
+		_, noted := c.replicas[eraser].local().View.Get(audit.EpochPrefix(epoch) + "pace")
+		return noted
+	})
+	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+}
+
 func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
 	t.Parallel()
 	c := newErasedCluster(t)
 	epoch, _ := c.mismatchedEpoch()
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+	c.eraseEpoch(epoch)
 	for _, name := range honestReplicas {
 		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
 			t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
@@ -280,5 +290,24 @@ func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) 
 	})
 	if offer(1) == 1 {
 		t.Error("the finding was rewritten")
+	}
+}
+
+// Replicas that each signed a version of their own during an outage would list different ones afterwards.
+func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	c.pass(time.Second)
+	c.ledgerDown.Store(true)
+	r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
+	if err := r.report(c.ctx, r.local(), f); err == nil || r.local().HasSaved(f.Key()) {
+		t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
+	}
+
+	// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
+	r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
+	_ = r.report(c.ctx, r.local(), f)
+	if !r.local().HasSaved(f.Key()) {
+		t.Error("a finding that the ledger keeps refusing was not saved")
 	}
 }
