@@ -54,7 +54,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer earns if the tap's nonce entered its arithmetic |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |
 | [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
-| [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by |
+| [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by. At 40,000 requests a second, 3,000 verdicts take 23 s |
 | [signalling](signalling.md) | How much can correct answers spell out? | Only the choices that the tap counts, once it releases on its own clock |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
 | [attestation](attestation.md) | What if the checkers cannot replay a model, or one input to it? | Taps wait for three attestations; a failed replay is set aside |

@@ -64,4 +64,41 @@ Each ran once, on a 32-core machine that other work kept very busy, with a load 
 | From the root until the epoch is frozen, with `tapseal up --epoch 10s --samples 3000` and `tapseal load --rate 3000`, at a load average of 90 | 11.7, 8.7 and 6.3 s. A cluster without the relay, run at the same time, took 11.8, 9.6 and 5.7 s |
 | The same at 5,000 requests/s, beside three other clusters | 22 s, and then 30 s: with a draw every 10 s, the audit fell behind |
 
-The reference load was not run, and nor was the cost to serving measured.
+## Under the reference load
+
+3,000 openings should get their verdicts within 30 s at 40,000 requests a second. One overloaded machine had taken [38 to 53 s](tap-counts.md#what-it-cost). **On separate machines it takes 23 s.**
+
+There was one run, at `8a31205`, with a load generator that also kept each second's time to the first token. It had 64 links over HTTPS, four replicas, and the stand-in model unpaced.
+[experiments/scale](../experiments/scale/README.md) has the steps, and the accord came from `tapseal rehearse --https --epoch 60s --samples 3000 --deadline 120s`.
+The 33 machines were virtual, with 153 AMD EPYC cores of family 26, of which their hosts stole 4. Their traffic went through tunnels that use their own cores, with round trips of about 2 ms.
+
+In 255 s, all 10,330,817 requests were answered, which is 40,513 a second. None was refused, failed or wrong, and there were no findings.
+
+| Epoch | Exchanges | From the root to the last verdict | Matches | First token at p99, in the 37 s before the root | In the 23 s after it |
+|---|---|---|---|---|---|
+| 1, loaded for its last 45 s | 1,830,509 | 22.1 s | 3,000 of 3,000 | 51 ms | 62 ms |
+| 2 | 2,437,077 | 22.9 s | 3,000 of 3,000 | 47 ms | 60 ms |
+| 3 | 2,435,775 | 22.6 s | 3,000 of 3,000 | 50 ms | 62 ms |
+| 4 | 2,434,833 | 22.7 s | 3,000 of 3,000 | 53 ms | 63 ms |
+
+Each time ends when a loop of `tapseal epochs` had verified all the votes and showed the epoch closed. That command took up to 1.5 s, so the times are a little too long.
+
+**No stage fell behind.** The draw took about 3 s. The vaults then spread their openings over 18 s, as they are meant to, at 6 ms a sample. A checker's votes followed about a second behind,
+and in readings a second apart no checker had more than 17 replays waiting. No attempt at an opening failed.
+
+| Role | Machines | Cores in use between reveals | During them |
+|---|---|---|---|
+| Taps | 16 of 6 cores, with four taps each | 15.6 | 15.3 |
+| Gateways, with the model | one on each of the same | 23.8 | 22.3 |
+| Vaults | 9 of 3 cores | 4.8 | 7.6 |
+| Replicas | 4 of 4 cores | 5.9 | 6.2 |
+| Checkers, replayers and the office | 3 of 4 cores, and 1 of 2 | 0.4 | 0.9 |
+
+The load generators took 6.7 cores more, on the taps' machines.
+
+**This cluster misses the target of 25 ms for latency**, between reveals too. Over the whole run the first token took 29 ms at the median and 58 at p99. The p99 was 62 ms during reveals, with 145 in the worst second,
+and 53 outside them, with 336 in the load's first second. We did not run the bare server here, but its p99 has been 2 to 4 ms on such machines.
+On average a frame waited 8.0 ms for the vaults and 15.9 for the replicas, against 5.4 and 3.6 in [an earlier run](runs-on-many-machines.md#one-real-epoch) with three replicas of 8 cores and 28 vaults.
+These replicas had half the [advised](../docs/deployment.md#sizing) cores, and their machines were 64 to 75% busy. That may be the whole reason, but one run cannot separate it from the fourth replica, or from changes to the code.
+
+**Not measured:** a paced model, and an epoch of an hour, whose samples are scattered over 60 times as much data. Replays cost next to nothing here, and a real model's will not.

@@ -68,5 +68,6 @@ The versions are 196 commits apart, of which three are these. The host had other
 The taps' CPU in cleartext is above all three of the earlier version's runs. It is 2% above the one of those that was not starved, and the likely reason is that a starved cluster makes fewer and larger frames, which are cheaper.
 Only one run of the twelve at 20,000 a second kept within 25 ms.
 
-**The target of 30 s for the verdicts is missed.** Those runs are in cleartext, and the machine could not carry the reference load even so: it refused 11 to 15% of the requests. Over HTTPS it is already behind at half of that load.
+**On this one machine, the target of 30 s for the verdicts is missed.** [On separate machines it is met](one-way-out.md#under-the-reference-load), with 23 s.
+The runs above are in cleartext, and the machine could not carry the reference load even so: it refused 11 to 15% of the requests. Over HTTPS it is already behind at half of that load.
 The load ended about 32 s after the seal, or later as it drained, and the second epoch was sealed at about that time. Every verdict was a match. The times come from polling `tapseal epochs` twice a second.
