@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -63,4 +65,68 @@ func TestAVoteLeavesOnlyIfAMajoritySawItsRevealFirst(t *testing.T) {
 			t.Errorf("the checker voted %s on challenge %d of epoch %d", vote.Reason, vote.Index, vote.Epoch)
 		}
 	}
+}
+
+// A linkingReplica lists the links that it is given, and passes on the probes that it is sent.
+type linkingReplica struct {
+	pb.UnimplementedReplicaServer
+	links []*pb.Link
+	lanes *sync.Map // that any probe has named
+}
+
+func (r linkingReplica) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
+	return new(pb.Facts), nil
+}
+
+func (r linkingReplica) Links(context.Context, *pb.Empty) (*pb.LinkList, error) {
+	return &pb.LinkList{Links: r.links}, nil
+}
+
+func (r linkingReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results, error) {
+	var probe audit.Probe
+	_ = audit.Unmarshal(req.Facts[0], &probe)
+	r.lanes.Store(probe.Lane.Number, nil)
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, nil
+}
+
+// replica-0 lists no links, or says that tap-0 is on a lane which the others would refuse a probe of (P9).
+func TestALyingReplicaCannotKeepABypassFromBeingReported(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = "http://" + listener.Addr().String()
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	noReceipt, lanes := func(audit.Salt) string { return "" }, new(sync.Map)
+	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, &noReceipt}, openai.Options{})
+	for _, name := range nodes.Accord.Names(audit.Replica) {
+		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
+		if name == "replica-0" {
+			replica.links = nil
+		}
+		srv := self.RPC.Server(rpc.Access{
+			pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Submit_FullMethodName: audit.Roles,
+		})
+		pb.RegisterReplicaServer(srv, replica)
+		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
+	}
+
+	self := nodes.Self("checker-0")
+	misled := newProber(self, ledger.New(self).Pinned("replica-0"), nil)
+	running.Go(func() { misled.watch(t.Context()) })
+	nodetest.Eventually(t, "the link is among those to probe", func() bool {
+		return slices.ContainsFunc(misled.links.Load().links, func(l ledger.Link) bool { return l.Tap == "tap-0" })
+	})
+
+	self = nodes.Self("checker-1")
+	p := newProber(self, ledger.New(self), nil)
+	nodetest.Eventually(t, "a probe names the true lane", func() bool {
+		p.probe(t.Context(), ledger.Link{Tap: "tap-0", Lane: 99})
+		_, named := lanes.Load(uint64(2))
+		return named
+	})
 }

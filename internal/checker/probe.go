@@ -147,10 +147,25 @@ func (p *prober) watch(ctx context.Context) {
 		links, err := p.ledger.Links(ctx)
 		p.heard.Store(err == nil)
 		if err == nil {
-			p.links.Store(&linkStatus{links, asked})
+			p.links.Store(&linkStatus{everyLink(p.self.Accord(), links), asked})
 		}
 		sleep.For(ctx, watchEvery)
 	}
+}
+
+// everyLink returns one link for each of the accord's taps, so that a lying replica cannot keep a link from being probed
+// by leaving it out, or by listing another many times.
+func everyLink(a *audit.Accord, listed []ledger.Link) (links []ledger.Link) {
+	byTap := map[string]ledger.Link{}
+	for _, l := range listed {
+		byTap[l.Tap] = l
+	}
+	for _, tap := range a.Names(audit.Tap) {
+		link := byTap[tap]
+		link.Tap = tap
+		links = append(links, link)
+	}
+	return links
 }
 
 // probe sends one request to a link, counts the result, and gives the ledger any evidence.
@@ -208,8 +223,17 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
+		save := func() error { return p.ledger.Save(ctx, fact) }
 		p.retry(ctx, keptBypasses, report)
-		p.retry(ctx, keptBypasses, func() error { return p.ledger.Save(ctx, fact) })
+		p.retry(ctx, keptBypasses, save)
+		// The lane was one replica's word, and the others refuse a probe of a lane that was never opened.
+		latest, err := p.ledger.LatestLane(ctx, link.Tap)
+		if err == nil && latest < fact.Lane.Number {
+			fact = new(*fact) // Save may still be sending the first to the slower replicas.
+			fact.Lane.Number = latest
+			p.retry(ctx, keptBypasses, report)
+			p.retry(ctx, keptBypasses, save)
+		}
 	case link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = audit.ProbeDark
 		report() // dark probes are only counted, so this one is not worth retrying

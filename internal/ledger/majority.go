@@ -70,6 +70,23 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 	return err
 }
 
+// LatestLane returns the number of a tap's latest lane: the highest that two of a majority of replicas have reached, so that
+// one liar can neither raise nor lower it.
+func (c *Client) LatestLane(ctx context.Context, tap string) (uint64, error) {
+	lanes, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (uint64, error) {
+		links, err := replica.Links(ctx)
+		if i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == tap }); i >= 0 {
+			return links[i].Lane, err
+		}
+		return 0, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(lanes)
+	return lanes[max(0, len(lanes)-2)], nil
+}
+
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the one with the most reveals and
 // votes that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [audit.Bundle.Verify] would fail.
