@@ -194,6 +194,20 @@ func TestOneLyingReplicaChangesNoCount(t *testing.T) {
 	}
 }
 
+// A liar has got two honest replicas to keep bundles that lack different third votes.
+func TestTheVotesOfTwoShortBundlesAreAllCounted(t *testing.T) {
+	c := nodetest.New(t, nil)
+	for i, f := range serve(t, c, nil) {
+		f.bundle.Challenges[i].Votes = f.bundle.Challenges[i].Votes[:2]
+		name := c.Accord.Names(audit.Replica)[i]
+		c.Sign(f.bundle, name)
+		f.summary = f.bundle.Count(c.Accord)
+		f.summary.Bundle = sha256.Sum256(audit.Marshal(f.bundle))
+		c.Sign(f.summary, name)
+	}
+	wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+}
+
 func TestCountsThatNobodyCanProveAreAnError(t *testing.T) {
 	c := nodetest.New(t, nil)
 	serve(t, c, func(f *fake) { callThemMatches(f.summary); dropVotes(f.bundle) })
