@@ -140,6 +140,10 @@ type Evidence struct {
 	// miscounted.
 	Epochs []*Summary
 
+	// Salvaged are counts, made in the same way, of epochs whose verdicts may be missing from Epochs because the ledger could
+	// not be read. Only their mismatches and missed reveals are used.
+	Salvaged []*Summary
+
 	// Probes returns an upper bound on how many exchanges in the epochs from first to last were the
 	// checkers' own probes: see [ProbesIn]. If it is nil, all traffic counts as customers'.
 	Probes func(first, last uint64) uint64
@@ -230,6 +234,12 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
+	for _, epoch := range e.Salvaged {
+		counted := slices.ContainsFunc(due, func(d *Summary) bool { return d.Epoch == epoch.Epoch && d.Failures() > 0 })
+		if v := epoch.Verdicts(); !counted && epoch.Time.After(e.From) {
+			mismatch, missed = mismatch+uint64(v.Mismatch), missed+uint64(v.Missed)
+		}
+	}
 	var failures []string
 	if mismatch > 0 {
 		failures = append(failures, countChallenges(mismatch)+" did not match the declared model")

@@ -246,6 +246,9 @@ func (s *Summary) Verdicts() Verdicts {
 	return Verdicts{r.Challenges + b.Challenges, r.Match + b.Match, r.Mismatch + b.Mismatch, r.Missed + b.Missed}
 }
 
+// Failures returns how many of the epoch's verdicts are mismatches or missed reveals.
+func (s *Summary) Failures() uint32 { return s.Verdicts().Mismatch + s.Verdicts().Missed }
+
 // Facts returns the number of the epoch's facts: its draw, reveals and votes. For any one epoch, the true number never falls.
 func (s *Summary) Facts() uint64 {
 	if !s.Drawn {

@@ -21,6 +21,7 @@ type exportCmd struct {
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
 	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
 	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
+	Saved      bool   `help:"Write the evidence of a mismatch or missed reveal that the replicas have saved outside the ledger. It may lack some votes. For when the ledger cannot be read."`
 }
 
 func (c exportCmd) Run(ctx context.Context) error {
@@ -42,6 +43,13 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 		return published.Checkpoint(self.Accord())
+	}
+	if c.Saved {
+		bundle, err := ledger.New(self).Failure(ctx, c.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		return audit.Marshal(bundle), nil
 	}
 	bundle, err := ledger.New(self).Bundle(ctx, c.Epoch)
 	if err != nil {
@@ -112,10 +120,14 @@ func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
 }
 
 func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure error) {
-	if err := bundle.Verify(a); err != nil {
+	seal, counts := &bundle.Published.Seal, outcomes(bundle)
+	verify := bundle.Verify
+	if counts[audit.Mismatch]+counts[audit.RevealMissed] > 0 {
+		verify = bundle.VerifySoFar // One failed verdict is a violation, even if other challenges never got theirs.
+	}
+	if err := verify(a); err != nil {
 		return c.unsound(err)
 	}
-	seal, counts := &bundle.Published.Seal, outcomes(bundle)
 	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {
 	case mismatch+missed > 0:
 		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",

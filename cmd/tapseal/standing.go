@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // standingCmd prints the standing, which is the office's overall judgement of the operator, and the four
@@ -26,15 +27,10 @@ func (c standingCmd) Run(ctx context.Context) error {
 	if c.Last < 0 {
 		return errors.New("--last must not be negative")
 	}
-	a, reading, err := c.read(ctx)
+	s, err := c.standing(ctx)
 	if err != nil {
 		return err
 	}
-	var from time.Time
-	if c.Last > 0 {
-		from = reading.Read.Add(-c.Last) // Read is the time of the reading
-	}
-	s := reading.Standing(a, from, reading.Doubt(time.Now()))
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(s)
 	}
@@ -47,6 +43,32 @@ func (c standingCmd) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// standing reads the ledger and judges it. If the ledger cannot be read, that is an error, unless what the replicas have
+// saved outside it proves a violation.
+func (c standingCmd) standing(ctx context.Context) (audit.Standing, error) {
+	self, err := c.self()
+	if err != nil {
+		return audit.Standing{}, err
+	}
+	var from time.Time
+	if c.Last > 0 {
+		from = time.Now().Add(-c.Last)
+	}
+	reader := c.reader(self)
+	reading, err := reader.Next(ctx, new(evidence.Reading))
+	if err != nil {
+		reading = new(evidence.Reading)
+	}
+	if err != nil || reading.Trouble != nil {
+		reading = reader.Salvage(ctx, reading)
+	}
+	s := reading.Standing(self.Accord(), from, reading.Doubt(time.Now()))
+	if s.Overall == audit.NotCompliant {
+		return s, nil
+	}
+	return s, err
 }
 
 // capitals turns a code such as "not-checked" into "NOT CHECKED".

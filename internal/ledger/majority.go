@@ -100,6 +100,11 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	if err != nil {
 		return nil, err
 	}
+	return c.fullestBundle(epoch, answers)
+}
+
+// fullestBundle returns, of some encoded bundles, the epoch's with the most reveals and votes that verifies.
+func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
 	var bundles []*audit.Bundle
 	for _, data := range answers {
 		if b := new(audit.Bundle); audit.Unmarshal(data, b) == nil && b.Published.Seal.Epoch == epoch {
@@ -108,7 +113,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	}
 	a := c.self.Accord()
 	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return cmp.Compare(y.Count(a).Facts(), x.Count(a).Facts()) })
-	err = errors.New("every answer is malformed, or of another epoch")
+	err := errors.New("every answer is malformed, or of another epoch")
 	for _, b := range bundles {
 		err = b.VerifySoFar(a)
 		if err == nil {

@@ -44,6 +44,9 @@ func (r *replica) archive(ctx context.Context, state rules.State) error {
 // assemble builds the bundle of a drawn epoch whose facts are still in the ledger. build is [rules.State.Bundle] or
 // [rules.State.SavedBundle].
 func (r *replica) assemble(ctx context.Context, state rules.State, epoch uint64, build func(uint64, []audit.Proof) *audit.Bundle) (*audit.Bundle, error) {
+	if state.CosignedSeal(epoch) == nil || state.Draw(epoch) == nil {
+		return nil, rules.Erased(epoch)
+	}
 	data, err := r.proofs(ctx, state, epoch)
 	if err != nil {
 		return nil, err
@@ -93,6 +96,9 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 
 // summary returns the encoded summary of a published epoch, which counts every vote that this replica has saved.
 func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) ([]byte, error) {
+	if _, summed := state.ArchivedSummary(epoch); !summed && state.CosignedSeal(epoch) == nil {
+		return nil, rules.Erased(epoch)
+	}
 	stored, archived := state.BundleChunks(epoch)
 	if !archived || !state.HasSavedVotes(epoch) {
 		return state.SignedSummary(epoch, &r.savedCounts), nil

@@ -38,6 +38,7 @@ type cluster struct {
 	replicas map[string]*replica
 	stops    map[string]func()
 
+	options    Options     // of each replica, from its next start
 	deaf       string      // a replica that, from its next start, takes no appends
 	ledgerDown atomic.Bool // no Raft message arrives
 }
@@ -73,6 +74,7 @@ func (c *cluster) start(name string) {
 		delete(lanes, lanepb.Lanes_Append_FullMethodName)
 	}
 	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes)
+	r.options = c.options
 	r.ledger.Register(blockable{srv, &c.ledgerDown})
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup

@@ -56,6 +56,9 @@ func (r *replica) cosign() task {
 		if err := r.holdRecords(ctx, seal, state.Seal(seal.Epoch-1)); err != nil {
 			return fmt.Errorf("the records of epoch %d: %w", seal.Epoch, err)
 		}
+		if err := r.reportBudgets(ctx, state, seal); err != nil {
+			return fmt.Errorf("the budget findings of epoch %d: %w", seal.Epoch, err)
+		}
 		// Memory changes first, because a save that fails may still have reached the disk.
 		*last = last.After(seal)
 		if err := saveCosigned(r.self, *last); err != nil {
@@ -64,6 +67,17 @@ func (r *replica) cosign() task {
 		failpoint.At("cosign")
 		return r.commit(ctx, state.Cosign(seal))
 	}
+}
+
+// reportBudgets returns nil once the saved evidence has the findings that a seal's counters call for, which a lying
+// coordinator may have left out. They need not be synced yet, so that a full disk does not stop the audit.
+func (r *replica) reportBudgets(ctx context.Context, state rules.State, seal *audit.Seal) error {
+	found := state.BudgetFindings(seal)
+	err := r.reportMissing(ctx, state, found)
+	if slices.ContainsFunc(found, func(f *audit.Finding) bool { return !r.local().HasSaved(f.Key()) }) {
+		return err
+	}
+	return nil
 }
 
 // holdRecords returns nil once this replica has synced every record that seal covers, and has checked that they extend

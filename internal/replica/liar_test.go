@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,4 +101,25 @@ func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Whichever replica seals the epoch is the first to sign the finding, and writes another in its place (P9).
+func TestABudgetFindingThatTheSealerLeavesOutIsMadeByTheCosigners(t *testing.T) {
+	t.Parallel()
+	c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration, terms.Policy.RestartBudget = 500*time.Millisecond, time.Minute, 0
+	}))
+	var once sync.Once
+	c.options.BeforeSigning = func(s audit.Statement) {
+		if f, ok := s.(*audit.Finding); ok && f.Cause == audit.RestartsOverBudget {
+			once.Do(func() { f.Subject = "tap-9" })
+		}
+	}
+	for _, name := range c.Accord.Names(audit.Replica) {
+		must(t, Create(c.Self(name)))
+		c.start(name)
+	}
+	c.tap("tap-0").serve(1)
+	c.tap("tap-0").serve(1)
+	c.finding(audit.RestartsOverBudget, "tap-0")
 }

@@ -35,7 +35,7 @@ func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
 	return func(ctx context.Context, _ rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(s.copy(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(s.copy(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 
@@ -73,10 +73,11 @@ func (s *safeguard) reportProved(ctx context.Context) error {
 	return s.reportMissing(ctx, state, found)
 }
 
-func (s *safeguard) reportMissing(ctx context.Context, state rules.State, found []*audit.Finding) (err error) {
+// reportMissing makes those of some findings that are not saved yet.
+func (r *replica) reportMissing(ctx context.Context, state rules.State, found []*audit.Finding) (err error) {
 	for _, f := range found {
 		if !state.HasSaved(f.Key()) {
-			err = errors.Join(err, s.report(ctx, state, f))
+			err = errors.Join(err, r.report(ctx, state, f))
 		}
 	}
 	return err
@@ -130,7 +131,8 @@ func (s *safeguard) prune(ctx context.Context) error {
 	for epoch := range state.SavedEpochs() {
 		stored, archived := state.BundleChunks(epoch)
 		elsewhere := slices.ContainsFunc(stored, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
-		if !archived || epoch > s.proved.Load().Archived || elsewhere || state.SavedCount(epoch) == s.leftOut[epoch] {
+		_, unwritten := s.evidence.failures.due.Load(epoch)
+		if !archived || unwritten || epoch > s.proved.Load().Archived || elsewhere || state.SavedCount(epoch) == s.leftOut[epoch] {
 			continue
 		}
 		bundle, _, err := s.archivedBundle(ctx, epoch, stored)

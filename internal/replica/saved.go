@@ -44,6 +44,8 @@ type savedEvidence struct {
 	cursors sync.Map // from another replica's name to the cursor of its last reply
 	recent  sync.Map // the keys of the findings that were first saved less than agreeWithin ago
 	refused sync.Map // from the key of a finding that the ledger has not taken, to the ledger time at which it first did not
+
+	failures savedFailures
 }
 
 // agreeWithin is for how long a replica gives up its version of a new finding for an earlier one, so that all end up with
@@ -88,6 +90,9 @@ func (r *replica) openEvidence() (*saved.Store, error) {
 	}
 	if damaged {
 		r.self.Log.Warn("the saved evidence is damaged; copying the rest from the other replicas", "file", saved.FileName)
+	}
+	for epoch := range (rules.State{Saved: store.View()}).SavedEpochs() {
+		r.evidence.failures.due.Store(epoch, new(byte)) // The last process may have died before it wrote the file.
 	}
 	r.evidence.store.Store(store)
 	return store, nil
@@ -146,6 +151,7 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 		return err
 	}
 	state := r.local()
+	var added []audit.Fact
 	store.Update(func(draft *kv.View) {
 		state.Saved = draft
 		for _, f := range facts {
@@ -157,8 +163,12 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 				time.AfterFunc(agreeWithin, func() { r.evidence.recent.Delete(key) })
 			}
 			draft.Apply(rules.Save(f))
+			added = append(added, f)
 		}
 	})
+	for _, f := range added {
+		r.evidence.failures.note(f)
+	}
 	return nil
 }
 
@@ -238,16 +248,22 @@ func (r *replica) copyPeers(ctx context.Context) error {
 	return nil
 }
 
+// copyEvidence adds all that the ledger holds, and all that a majority has saved.
+func (r *replica) copyEvidence(ctx context.Context) error {
+	if err := r.copyLedger(); err != nil {
+		return err
+	}
+	return r.copyPeers(ctx)
+}
+
 // readEvidence returns a state whose saved evidence has all that a majority had saved, and all that the ledger held, before
 // the call. The caller must have made a quorum read.
 func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
-	if err := r.copyLedger(); err != nil {
-		return rules.State{}, err
-	}
-	if err := r.copyPeers(ctx); err != nil {
+	if err := r.copyEvidence(ctx); err != nil {
 		return rules.State{}, err
 	}
 	state := r.local()
+	_ = r.saveFailures(ctx) // A full disk must not hide a verdict. The task safeguard logs the failure, and tries again.
 	if state.CheckNothingErased() == nil {
 		return state, nil
 	}
@@ -309,6 +325,9 @@ func (r *replica) report(ctx context.Context, state rules.State, f *audit.Findin
 	committing := r.commit(ctx, state.Report(f)...)
 	if err := r.copyLedger(); err != nil {
 		return err
+	}
+	if e, ok := state.View.Get(f.Key()); ok { // A liar may have erased this version since.
+		committing = errors.Join(committing, r.addEvidence([][]byte{e.Value}))
 	}
 	state = r.local()
 	if state.HasSaved(f.Key()) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 )
@@ -300,4 +301,34 @@ func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
 	if !r.local().HasSaved(f.Key()) {
 		t.Error("a finding that the ledger keeps refusing was not saved")
 	}
+}
+
+func TestAMismatchOutlivesTheErasureOfItsEpoch(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch, n := c.mismatchedEpoch()
+	c.reportBypass()
+	c.finding(audit.Bypassed, "tap-0")
+	exported := func(client *ledger.Client) bool {
+		bundle, err := client.Failure(c.ctx, epoch)
+		return err == nil && bundle.Count(c.Accord).Verdicts().Mismatch == n
+	}
+	for _, name := range honestReplicas {
+		c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
+	}
+	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+
+	reader := evidence.NewReader(c.Self("office-0"), "")
+	c.eventually("a new reader sees the mismatches and the bypass", func() bool {
+		reading := reader.Salvage(c.ctx, new(evidence.Reading))
+		claims := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())).Claims
+		return claims.Answers.State == audit.Violated && claims.Coverage.State == audit.Violated
+	})
+
+	// The evidence needs no quorum.
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.start("replica-1")
+	c.eventually("the evidence is exported", func() bool { return exported(c.office) })
 }

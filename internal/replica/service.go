@@ -33,6 +33,8 @@ var access = rpc.Access{
 	pb.Replica_StandBy_FullMethodName:    {audit.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,
+	pb.Replica_Failures_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Failure_FullMethodName:    {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Findings_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Saved_FullMethodName:      {audit.Replica},
@@ -204,7 +206,11 @@ func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context
 	if err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(*data, chunkSize) {
+	return sendChunks(out, *data)
+}
+
+func sendChunks(out grpc.ServerStreamingServer[pb.Data], data []byte) error {
+	for chunk := range slices.Chunk(data, chunkSize) {
 		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
 			return toStatus(err)
 		}
@@ -295,8 +301,12 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 }
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		page := s.evidence.page(state, req.After, rules.State.SavedFindingsPage)
+	return answerQueued(ctx, s, func(rules.State) (*pb.Facts, error) {
+		// Findings stand by themselves, so they are listed even if an epoch has been erased.
+		if err := s.copyEvidence(ctx); err != nil {
+			return nil, err
+		}
+		page := s.evidence.page(s.local(), req.After, rules.State.SavedFindingsPage)
 		if len(page.Facts) > 0 {
 			// What a reader has seen should outlive a crash. But a full disk must not hide it, and the task safeguard
 			// logs the failure and tries again.

@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Empty struct {
@@ -255,6 +255,50 @@ func (x *Epoch) GetEpoch() uint64 {
 	return 0
 }
 
+type EpochList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochList) Reset() {
+	*x = EpochList{}
+	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochList) ProtoMessage() {}
+
+func (x *EpochList) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochList.ProtoReflect.Descriptor instead.
+func (*EpochList) Descriptor() ([]byte, []int) {
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EpochList) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type StandByReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -267,7 +311,7 @@ type StandByReply struct {
 
 func (x *StandByReply) Reset() {
 	*x = StandByReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +323,7 @@ func (x *StandByReply) String() string {
 func (*StandByReply) ProtoMessage() {}
 
 func (x *StandByReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +336,7 @@ func (x *StandByReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandByReply.ProtoReflect.Descriptor instead.
 func (*StandByReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StandByReply) GetProgress() *Progress {
@@ -336,7 +380,7 @@ type RevealsReply struct {
 
 func (x *RevealsReply) Reset() {
 	*x = RevealsReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +392,7 @@ func (x *RevealsReply) String() string {
 func (*RevealsReply) ProtoMessage() {}
 
 func (x *RevealsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +405,7 @@ func (x *RevealsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsReply.ProtoReflect.Descriptor instead.
 func (*RevealsReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevealsReply) GetArchived() uint64 {
@@ -402,7 +446,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +458,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +471,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -455,7 +499,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +511,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +524,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -521,7 +565,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +577,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +590,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -614,7 +658,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +670,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +683,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -661,7 +705,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +717,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +730,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetTap() string {
@@ -726,7 +770,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +782,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +795,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -771,7 +815,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +827,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +840,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -823,7 +867,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +879,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +892,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -874,7 +918,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +930,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +943,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -921,7 +965,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +977,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +990,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -987,7 +1031,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1043,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1056,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1039,7 +1083,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1095,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1108,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1091,7 +1135,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1147,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1160,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1142,7 +1186,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1198,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1211,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1186,7 +1230,9 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Data\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
 	"\x05Epoch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xf9\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"#\n" +
+	"\tEpochList\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\xf9\x01\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
@@ -1275,7 +1321,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf5\t\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf1\n" +
+	"\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1293,7 +1340,9 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
 	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
-	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
+	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
+	"\bFailures\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.EpochList\x12:\n" +
+	"\aFailure\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
@@ -1312,86 +1361,91 @@ func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
 	(*Empty)(nil),            // 2: tapseal.replica.Empty
 	(*Data)(nil),             // 3: tapseal.replica.Data
 	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
-	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
-	(*RevealsReply)(nil),     // 6: tapseal.replica.RevealsReply
-	(*Cursor)(nil),           // 7: tapseal.replica.Cursor
-	(*Facts)(nil),            // 8: tapseal.replica.Facts
-	(*Progress)(nil),         // 9: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 10: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 11: tapseal.replica.Link
-	(*LinkList)(nil),         // 12: tapseal.replica.LinkList
-	(*Submission)(nil),       // 13: tapseal.replica.Submission
-	(*Result)(nil),           // 14: tapseal.replica.Result
-	(*Results)(nil),          // 15: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 16: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 17: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 18: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 19: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 20: tapseal.replica.ReleaseStatuses
-	nil,                      // 21: tapseal.replica.StandByReply.RevealedEntry
-	nil,                      // 22: tapseal.replica.RevealsReply.LaterEntry
-	nil,                      // 23: tapseal.replica.RevealsReply.MissedEntry
+	(*EpochList)(nil),        // 5: tapseal.replica.EpochList
+	(*StandByReply)(nil),     // 6: tapseal.replica.StandByReply
+	(*RevealsReply)(nil),     // 7: tapseal.replica.RevealsReply
+	(*Cursor)(nil),           // 8: tapseal.replica.Cursor
+	(*Facts)(nil),            // 9: tapseal.replica.Facts
+	(*Progress)(nil),         // 10: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 11: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 12: tapseal.replica.Link
+	(*LinkList)(nil),         // 13: tapseal.replica.LinkList
+	(*Submission)(nil),       // 14: tapseal.replica.Submission
+	(*Result)(nil),           // 15: tapseal.replica.Result
+	(*Results)(nil),          // 16: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 17: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 18: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 19: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 20: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 21: tapseal.replica.ReleaseStatuses
+	nil,                      // 22: tapseal.replica.StandByReply.RevealedEntry
+	nil,                      // 23: tapseal.replica.RevealsReply.LaterEntry
+	nil,                      // 24: tapseal.replica.RevealsReply.MissedEntry
 }
 var file_proto_replicapb_replica_proto_depIdxs = []int32{
-	9,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	21, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	22, // 2: tapseal.replica.RevealsReply.later:type_name -> tapseal.replica.RevealsReply.LaterEntry
-	23, // 3: tapseal.replica.RevealsReply.missed:type_name -> tapseal.replica.RevealsReply.MissedEntry
-	9,  // 4: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	11, // 5: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	10, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	22, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	23, // 2: tapseal.replica.RevealsReply.later:type_name -> tapseal.replica.RevealsReply.LaterEntry
+	24, // 3: tapseal.replica.RevealsReply.missed:type_name -> tapseal.replica.RevealsReply.MissedEntry
+	10, // 4: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	12, // 5: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
 	0,  // 6: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	14, // 7: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	15, // 7: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
 	1,  // 8: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	19, // 9: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	10, // 10: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	20, // 9: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	11, // 10: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 11: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 12: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	13, // 13: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	14, // 13: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
 	3,  // 14: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
 	3,  // 15: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
 	4,  // 16: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
 	4,  // 17: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
 	3,  // 18: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
 	2,  // 19: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
-	7,  // 20: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	16, // 21: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	7,  // 22: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	8,  // 20: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	17, // 21: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	8,  // 22: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
 	4,  // 23: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	7,  // 24: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	7,  // 25: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	7,  // 26: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 27: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	7,  // 28: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	18, // 29: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	9,  // 30: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	12, // 31: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	8,  // 32: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	15, // 33: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	8,  // 34: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 35: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	8,  // 36: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 37: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 38: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	6,  // 39: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
-	8,  // 40: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	17, // 41: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	8,  // 42: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 43: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	8,  // 44: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	8,  // 45: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	8,  // 46: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	8,  // 47: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	8,  // 48: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	20, // 49: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	30, // [30:50] is the sub-list for method output_type
-	10, // [10:30] is the sub-list for method input_type
+	8,  // 24: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
+	8,  // 25: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	2,  // 26: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
+	4,  // 27: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
+	8,  // 28: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 29: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	8,  // 30: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	19, // 31: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	10, // 32: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	13, // 33: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	9,  // 34: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	16, // 35: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	9,  // 36: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 37: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	9,  // 38: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 39: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 40: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	7,  // 41: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
+	9,  // 42: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	18, // 43: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	9,  // 44: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 45: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	9,  // 46: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	9,  // 47: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	5,  // 48: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
+	3,  // 49: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
+	9,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	9,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	9,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	21, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	32, // [32:54] is the sub-list for method output_type
+	10, // [10:32] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1408,7 +1462,7 @@ func file_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,8 @@ const (
 	Replica_Bundle_FullMethodName       = "/tapseal.replica.Replica/Bundle"
 	Replica_Findings_FullMethodName     = "/tapseal.replica.Replica/Findings"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
+	Replica_Failures_FullMethodName     = "/tapseal.replica.Replica/Failures"
+	Replica_Failure_FullMethodName      = "/tapseal.replica.Replica/Failure"
 	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
@@ -88,6 +90,11 @@ type ReplicaClient interface {
 	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
+	// It is answered without a quorum, as is Failure.
+	Failures(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EpochList, error)
+	// Failure returns one of those bundles, in chunks. It may lack votes that came after its last failed verdict.
+	Failure(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -285,6 +292,35 @@ func (c *replicaClient) Saved(ctx context.Context, in *Cursor, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *replicaClient) Failures(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EpochList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EpochList)
+	err := c.cc.Invoke(ctx, Replica_Failures_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Failure(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[2], Replica_Failure_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Epoch, Data]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_FailureClient = grpc.ServerStreamingClient[Data]
+
 func (c *replicaClient) Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -372,6 +408,11 @@ type ReplicaServer interface {
 	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(context.Context, *Cursor) (*Facts, error)
+	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
+	// It is answered without a quorum, as is Failure.
+	Failures(context.Context, *Empty) (*EpochList, error)
+	// Failure returns one of those bundles, in chunks. It may lack votes that came after its last failed verdict.
+	Failure(*Epoch, grpc.ServerStreamingServer[Data]) error
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(context.Context, *Cursor) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -438,6 +479,12 @@ func (UnimplementedReplicaServer) Findings(context.Context, *Cursor) (*Facts, er
 }
 func (UnimplementedReplicaServer) Saved(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Saved not implemented")
+}
+func (UnimplementedReplicaServer) Failures(context.Context, *Empty) (*EpochList, error) {
+	return nil, status.Error(codes.Unimplemented, "method Failures not implemented")
+}
+func (UnimplementedReplicaServer) Failure(*Epoch, grpc.ServerStreamingServer[Data]) error {
+	return status.Error(codes.Unimplemented, "method Failure not implemented")
 }
 func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Observations not implemented")
@@ -746,6 +793,35 @@ func _Replica_Saved_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Failures_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Failures(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Failures_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Failures(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Failure_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(Epoch)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicaServer).Failure(m, &grpc.GenericServerStream[Epoch, Data]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_FailureServer = grpc.ServerStreamingServer[Data]
+
 func _Replica_Observations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -882,6 +958,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_Saved_Handler,
 		},
 		{
+			MethodName: "Failures",
+			Handler:    _Replica_Failures_Handler,
+		},
+		{
 			MethodName: "Observations",
 			Handler:    _Replica_Observations_Handler,
 		},
@@ -907,6 +987,11 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Bundle",
 			Handler:       _Replica_Bundle_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Failure",
+			Handler:       _Replica_Failure_Handler,
 			ServerStreams: true,
 		},
 	},

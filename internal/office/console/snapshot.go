@@ -45,6 +45,9 @@ func (c *console) watch(ctx context.Context) {
 			c.snapshot.Store(newSnapshot(next))
 			err = next.Trouble
 		}
+		if err != nil {
+			c.salvage(ctx, reader)
+		}
 		if err != nil && !failing && ctx.Err() == nil {
 			c.self.Log.Warn("the console cannot read the ledger", "error", err)
 		}
@@ -54,6 +57,14 @@ func (c *console) watch(ctx context.Context) {
 			pause = pauseAfter(time.Since(started))
 		}
 		sleep.For(ctx, pause)
+	}
+}
+
+// salvage shows any violation that the replicas have saved, though the ledger cannot be read.
+func (c *console) salvage(ctx context.Context, reader *evidence.Reader) {
+	salvaged := reader.Salvage(ctx, c.snapshot.Load().Reading)
+	if salvaged.Standing(c.self.Accord(), time.Time{}, "").Overall == audit.NotCompliant {
+		c.snapshot.Store(newSnapshot(salvaged))
 	}
 }
 

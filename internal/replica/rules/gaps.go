@@ -249,7 +249,7 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		u.unserved += e.Head.Counters.Unserved - from.Counters.Unserved
 		used[e.Head.Lane.Tap] = u
 	}
-	policy := s.OpenPolicy()
+	policy := s.policy(seal.Epoch)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
 		if limit := policy.GapBudget.Duration; u.gaps > limit && u.gapsCounted <= limit {

@@ -135,21 +135,35 @@ func (s State) HasSavedVotes(epoch uint64) bool {
 	return some
 }
 
+// HasSavedFailure reports whether the saved votes give some challenge of an epoch a verdict other than a match.
+func (s State) HasSavedFailure(epoch uint64) bool {
+	cast := map[uint32][]audit.Vote{}
+	for v := range votes(epoch).values(s.saved()) {
+		cast[v.Index] = append(cast[v.Index], *v)
+		if outcome := audit.Verdict(cast[v.Index]).Outcome(); outcome == audit.Mismatch || outcome == audit.RevealMissed {
+			return true
+		}
+	}
+	return false
+}
+
+// Erased returns the error for an epoch whose seal or draw should be in the ledger, and is not.
+func Erased(epoch uint64) error {
+	return fmt.Errorf("a replica has erased the draw of epoch %d, or its seal, from the ledger; see \"A lying replica\" in docs/runbook.md", epoch)
+}
+
 // CheckNothingErased returns an error if the ledger lacks a challenge that the saved evidence has a vote on, or an epoch
 // whose bundle this replica has kept. A replica must then tell readers nothing, or it would show too few verdicts. The
 // ledger must have been read from a quorum after the saved evidence was.
 func (s State) CheckNothingErased() error {
-	erased := func(epoch uint64) error {
-		return fmt.Errorf("a replica has erased the draw of epoch %d from the ledger; see \"A lying replica\" in docs/runbook.md", epoch)
-	}
 	if kept := s.saved().LastArchived(); kept > s.LastArchived() {
-		return erased(kept)
+		return Erased(kept)
 	}
 	published := s.LastPublished()
 	for epoch := range s.SavedEpochs() {
 		_, archived := s.BundleChunks(epoch)
 		if voted := s.VotedChallenges(epoch); voted > 0 && (epoch > published || !archived && voted > s.ChallengeCount(epoch)) {
-			return erased(epoch)
+			return Erased(epoch)
 		}
 	}
 	return nil

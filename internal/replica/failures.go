@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// Votes prove nothing without their epoch's seal, draw and proofs, which a liar can erase from the ledger. So as soon as an
+// epoch has a failed verdict, which is a mismatch or a missed reveal, each replica writes the epoch's whole bundle to a file
+// of its own, and keeps that for ever. Reading it takes neither the ledger nor another replica.
+//
+// A replica writes the file before it shows the verdict to a reader, and otherwise within a second.
+
+// failureFile is the format of the name of an epoch's saved bundle.
+const failureFile = "failed-%010d.bundle"
+
+// savedFailures is the state of the files of bundles.
+type savedFailures struct {
+	writing sync.Mutex
+	due     sync.Map // the epochs whose files may lack a saved vote that is not for a match
+}
+
+// note takes note of a fact that has gone into the saved evidence.
+func (s *savedFailures) note(f audit.Fact) {
+	if v, ok := f.(*audit.Vote); ok && v.Reason.Outcome() != audit.Match {
+		s.due.Store(v.Epoch, new(byte))
+	}
+}
+
+// saveFailures brings the files up to date with the saved votes. It costs nothing while every vote is for a match.
+func (r *replica) saveFailures(ctx context.Context) (errs error) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	r.evidence.failures.writing.Lock()
+	defer r.evidence.failures.writing.Unlock()
+	for epoch, mark := range r.evidence.failures.due.Range {
+		err := r.saveFailure(ctx, r.local(), epoch.(uint64))
+		if err == nil {
+			r.evidence.failures.due.CompareAndDelete(epoch, mark) // A vote that came meanwhile has left another mark.
+		}
+		errs = errors.Join(errs, err)
+	}
+	return errs
+}
+
+func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint64) error {
+	if !state.HasSavedFailure(epoch) {
+		return nil
+	}
+	folder, name, bundle := disk.Folder(r.self.Dir), fmt.Sprintf(failureFile, epoch), new(audit.Bundle)
+	data, err := disk.ReadFile(folder, name)
+	if err != nil && !disk.Classify(err).NeedsRepair() {
+		return err
+	}
+	if audit.Unmarshal(data, bundle) != nil {
+		bundle, err = r.bundleWithoutVotes(ctx, state, epoch)
+		if err != nil {
+			return fmt.Errorf("saving the evidence of a failed verdict in epoch %d: %w", epoch, err)
+		}
+	}
+	if !state.AddSaved(epoch, bundle.Challenges) {
+		return nil
+	}
+	bundle.Amendments = state.Accord.Amendments()
+	r.sign(bundle)
+	return disk.Replace(folder, name, audit.Marshal(bundle))
+}
+
+// bundleWithoutVotes returns an epoch's verified seal, draw and proofs. The saved votes have been verified already.
+func (r *replica) bundleWithoutVotes(ctx context.Context, state rules.State, epoch uint64) (*audit.Bundle, error) {
+	data, err := r.bundle(ctx, state, epoch)
+	if err != nil {
+		return nil, err
+	}
+	bundle := new(audit.Bundle)
+	if audit.Unmarshal(data, bundle) != nil || bundle.Published.Seal.Epoch != epoch {
+		return nil, rules.Erased(epoch)
+	}
+	for i, ch := range bundle.Challenges {
+		bundle.Challenges[i] = audit.Challenge{Proof: ch.Proof}
+	}
+	bundle.Amendments = state.Accord.Amendments()
+	r.sign(bundle)
+	return bundle, bundle.VerifySoFar(state.Accord)
+}
+
+func (s service) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
+	names, err := disk.Folder(s.self.Dir).List()
+	reply := new(pb.EpochList)
+	for _, name := range names {
+		var epoch uint64
+		if _, err := fmt.Sscanf(name, "failed-%d.bundle", &epoch); err == nil && name == fmt.Sprintf(failureFile, epoch) {
+			reply.Epochs = append(reply.Epochs, epoch)
+		}
+	}
+	return reply, toStatus(err)
+}
+
+func (s service) Failure(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	data, err := inQueue(out.Context(), &s.queue, s.local(), func(rules.State) (*[]byte, error) {
+		data, err := disk.ReadFile(disk.Folder(s.self.Dir), fmt.Sprintf(failureFile, req.Epoch))
+		if err != nil && disk.Classify(err) == disk.Absent {
+			err = fmt.Errorf("%w: no failed verdict of epoch %d is saved", rules.ErrNotYet, req.Epoch)
+		}
+		return &data, err
+	})
+	if err != nil {
+		return toStatus(err)
+	}
+	return sendChunks(out, *data)
+}
