@@ -34,6 +34,18 @@ What stays for each epoch with samples is that note and the summary. Votes that 
 The evidence of concealment has no date, and a receipt or a fork could not be given one. But a replica knows that a finding which is new to it did not exist at its last round, a second ago.
 If the finding claims an older epoch and time, the replica signs a copy with that round's, and the later epoch counts.
 
+## When the whole epoch is erased
+
+Saved votes prove nothing without their seal, draw and proofs, and at first a replica that missed those refused every reader. That turned not-compliant into unconfirmed, and hid the findings too.
+
+Saving every epoch's pointer to its bundle was rejected on paper. An epoch that is not archived has none, and a reader's list of epochs has no holes, so erasing any earlier epoch would have done as well.
+So a failed verdict has a path of its own, which does not touch the ledger (`internal/replica/failures.go`). Each replica writes the epoch's bundle to a plain file, which is of use even if the replica cannot start.
+An honest operator's epochs cost nothing. A cheat's are stored twice.
+
+Such a file may lack later votes, so it never stands in for the ledger's answer. Readers use it only to show a violation, and an export must ask for it with `--saved`. A replica that loses its disk does not get these files back.
+
+A first test also erased all seals and archives. In two of three stress runs that crashed the coordinator, whose rules take a whole ledger for granted. That is still so, and the files must then be read from the folders.
+
 ## Wrong guesses
 
 - **Save first, and submit second.** Then a vote that came after the freeze would be saved, and among honest replicas an archived epoch's count could still change.
