@@ -171,7 +171,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	}
 
 	const innocent = " Training would look like this, but so would a dead accelerator, a crashed node or an outage of the inspection."
-	switch failures, stalled := describeFailures(period, "found credit for work that was not done", ByCredit), Stalled(a, e.Epochs, e.Read); {
+	switch failures, stalled := describeFailures(e.withSalvaged(period), "found credit for work that was not done", ByCredit), Stalled(a, e.Epochs, e.Read); {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
 	case stalled != "":

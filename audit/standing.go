@@ -127,6 +127,10 @@ type Evidence struct {
 	// miscounted.
 	Epochs []*Summary
 
+	// Salvaged are counts, made in the same way, of epochs whose verdicts may be missing from Epochs because the ledger could
+	// not be read. Only their mismatches and missed reveals are used.
+	Salvaged []*Summary
+
 	// Probes returns an upper bound on how many exchanges in the epochs from first to last were the
 	// checkers' own probes: see [ProbesIn]. If it is nil, all traffic counts as customers'.
 	Probes func(first, last uint64) uint64
@@ -218,7 +222,7 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
-	switch failures, stalled := describeFailures(due, "did not match the declared model", ByRequest, ByByte), Stalled(a, e.Epochs, e.Read); {
+	switch failures, stalled := describeFailures(e.withSalvaged(due), "did not match the declared model", ByRequest, ByByte), Stalled(a, e.Epochs, e.Read); {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
 	case stalled != "":
@@ -236,6 +240,18 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		}
 	}
 	return c
+}
+
+// withSalvaged returns the given epochs, followed by the period's salvaged ones whose failures they do not already show.
+func (e Evidence) withSalvaged(epochs []*Summary) []*Summary {
+	all := slices.Clone(epochs)
+	for _, epoch := range e.Salvaged {
+		counted := slices.ContainsFunc(epochs, func(d *Summary) bool { return d.Epoch == epoch.Epoch && d.Failures() > 0 })
+		if !counted && epoch.Time.After(e.From) {
+			all = append(all, epoch)
+		}
+	}
+	return all
 }
 
 // describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on

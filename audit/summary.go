@@ -267,6 +267,9 @@ func (s *Summary) Verdicts() (sum Verdicts) {
 	return sum
 }
 
+// Failures returns how many of the epoch's verdicts are mismatches or missed reveals.
+func (s *Summary) Failures() uint32 { return s.Verdicts().Mismatch + s.Verdicts().Missed }
+
 // Facts returns the number of the epoch's facts: its draw, reveals and votes. For any one epoch, the true number never falls.
 func (s *Summary) Facts() uint64 {
 	if !s.Drawn {

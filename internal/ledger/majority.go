@@ -70,6 +70,23 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 	return err
 }
 
+// LatestLane returns the number of a tap's latest lane: the highest that two of a majority of replicas have reached, so that
+// one liar can neither raise nor lower it.
+func (c *Client) LatestLane(ctx context.Context, tap string) (uint64, error) {
+	lanes, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (uint64, error) {
+		links, err := replica.Links(ctx)
+		if i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == tap }); i >= 0 {
+			return links[i].Lane, err
+		}
+		return 0, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(lanes)
+	return lanes[max(0, len(lanes)-2)], nil
+}
+
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the one with the most reveals and
 // votes that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [audit.Bundle.Verify] would fail.
@@ -83,6 +100,11 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	if err != nil {
 		return nil, err
 	}
+	return c.fullestBundle(epoch, answers)
+}
+
+// fullestBundle returns, of some encoded bundles, the epoch's with the most reveals and votes that verifies.
+func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
 	var bundles []*audit.Bundle
 	for _, data := range answers {
 		if b := new(audit.Bundle); audit.Unmarshal(data, b) == nil && b.Published.Seal.Epoch == epoch {
@@ -91,7 +113,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	}
 	a := c.self.Accord()
 	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return cmp.Compare(y.Count(a).Facts(), x.Count(a).Facts()) })
-	err = errors.New("every answer is malformed, or of another epoch")
+	err := errors.New("every answer is malformed, or of another epoch")
 	for _, b := range bundles {
 		err = b.VerifySoFar(a)
 		if err == nil {
