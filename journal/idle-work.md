@@ -58,6 +58,11 @@ Holding back gains an operator nothing in the end. The work that it holds is mis
 **A shortfall is never a violation**, so the claim is then unconfirmed. We considered letting any epoch over budget keep a period unconfirmed, as a gap does for coverage. One outage would then spoil the inspection's whole life,
 while the period's own share already bounds the total. But a long honest past would dilute a new training run, so the latest epoch must be within the budget too.
 
+## What the drills showed
+
+[The drills](../docs/drills.md#covert-training) have the figures. Two fall short of what we aimed for. At 93% of full load, the worst of twenty honest epochs had 3.5% unexplained, where the aim was 3%.
+And with one accelerator at half load, queueing makes p99 vary by 13 ms between runs, so they cannot show that idle work adds at most 2 ms. A step that a request waits for also delays all that queue behind it, so the cost there may well be more than one step.
+
 ## What is left
 
 - Only the stand-in has a scheduler that puts requests before idle work. No real engine does.
