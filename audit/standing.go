@@ -178,6 +178,9 @@ func Assess(a *Accord, e Evidence) Standing {
 	switch {
 	case len(violations) > 0:
 		s.Overall, s.Because = NotCompliant, strings.Join(violations, " ")
+		if e.Doubt != "" {
+			s.Because += " There may be more. " + e.Doubt
+		}
 	case e.Doubt != "":
 		s.Overall, s.Because = ComplianceUnconfirmed, e.Doubt
 	case len(doubts) > 0:

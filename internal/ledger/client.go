@@ -304,11 +304,26 @@ func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 	return facts, nil
 }
 
-// readStream returns the concatenated data of a server stream. It takes the results of the call that
-// opened the stream.
-func readStream(stream grpc.ServerStreamingClient[replicapb.Data], err error) ([]byte, error) {
+// streamLimit returns more bytes than any bundle can have under a policy, so that a liar cannot fill a reader's memory with
+// an endless stream. A challenge takes under 3 kB. A very long epoch has 64 times the policy's samples of its answers, and as
+// many of its credit.
+func streamLimit(p audit.Policy) int64 {
+	const spare = 64 << 20 // for the seals and the amendments
+	return spare + 3<<10*(128*int64(p.Samples)+int64(p.MaxSamples))
+}
+
+// An epochStream is a call that streams an epoch's proofs or its bundle.
+type epochStream func(context.Context, *replicapb.Epoch, ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error)
+
+// readEpoch makes such a call, and returns the concatenated data.
+func (c *Client) readEpoch(ctx context.Context, open epochStream, epoch uint64) ([]byte, error) {
+	limit := streamLimit(c.self.Accord().At(epoch).Policy)
+	stream, err := open(ctx, &replicapb.Epoch{Epoch: epoch})
 	var all []byte
 	for err == nil {
+		if int64(len(all)) > limit {
+			return nil, fmt.Errorf("a replica sent more than %d bytes for epoch %d", limit, epoch)
+		}
 		var part *replicapb.Data
 		part, err = stream.Recv()
 		all = append(all, part.GetData()...)

@@ -173,7 +173,7 @@ type Challenges struct {
 // returns ErrNotYet before the draw, and ErrFrozen once the epoch is frozen.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
-		data, err := readStream(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))
+		data, err := c.readEpoch(ctx, r.Proofs, epoch)
 		if err != nil {
 			return nil, err
 		}

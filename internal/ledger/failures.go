@@ -34,7 +34,7 @@ func (c *Client) Failure(ctx context.Context, epoch uint64) (*audit.Bundle, erro
 	var errs []error
 	for _, replica := range c.replicas {
 		data, err := call(ctx, c.Pinned(replica), func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-			return readStream(r.Failure(ctx, &replicapb.Epoch{Epoch: epoch}))
+			return c.readEpoch(ctx, r.Failure, epoch)
 		})
 		if err != nil {
 			errs = append(errs, err)

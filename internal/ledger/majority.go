@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,14 +86,14 @@ func (c *Client) LatestLane(ctx context.Context, tap string) (uint64, error) {
 	return lanes[max(0, len(lanes)-2)], nil
 }
 
-// Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the one with the most reveals and
-// votes that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
+// Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest
+// that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [audit.Bundle.Verify] would fail.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
 	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
 	answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]byte, error) {
 		return call(ctx, replica, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-			return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+			return c.readEpoch(ctx, r.Bundle, epoch)
 		})
 	})
 	if err != nil {
@@ -103,7 +102,25 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	return c.fullestBundle(epoch, answers)
 }
 
-// fullestBundle returns, of some encoded bundles, the epoch's with the most reveals and votes that verifies.
+// fullness ranks a bundle by its failed verdicts, and then by its reveals and votes. Failures come first, or a liar could
+// leave them out and make up the number with later votes. Unlike [audit.Bundle.Count], it is safe on an unverified bundle.
+func fullness(b *audit.Bundle) []int {
+	var failures, facts int
+	for _, ch := range b.Challenges {
+		if len(ch.Votes) > audit.Checkers { // It cannot verify, and comparing so many votes could take hours.
+			return nil
+		}
+		if outcome := ch.Verdict().Outcome(); outcome == audit.Mismatch || outcome == audit.RevealMissed {
+			failures++
+		}
+		if ch.Reveal != nil {
+			facts += 1 + len(ch.Votes)
+		}
+	}
+	return []int{failures, facts}
+}
+
+// fullestBundle returns, of some encoded bundles, the epoch's with the greatest fullness that verifies.
 func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
 	var bundles []*audit.Bundle
 	for _, data := range answers {
@@ -112,7 +129,7 @@ func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, e
 		}
 	}
 	a := c.self.Accord()
-	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return cmp.Compare(y.Count(a).Facts(), x.Count(a).Facts()) })
+	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return slices.Compare(fullness(y), fullness(x)) })
 	err := errors.New("every answer is malformed, or of another epoch")
 	for _, b := range bundles {
 		err = b.VerifySoFar(a)

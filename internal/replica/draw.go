@@ -62,6 +62,7 @@ func (r *replica) prove(ctx context.Context, s *audit.Seal, picked []audit.Sampl
 	g.SetLimit(readers())
 	for i, sample := range picked {
 		g.Go(func() (err error) {
+			defer r.haltOnPanic(&err)
 			if proofs[i], err = r.lanes.Find(ctx, s.Entry(sample.Lane).Head, sample.By, sample.Position); err != nil {
 				return fmt.Errorf("proving challenge %d: %w", i, err)
 			}

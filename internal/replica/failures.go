@@ -18,7 +18,8 @@ import (
 // epoch has a failed verdict, which is a mismatch or a missed reveal, each replica writes the epoch's whole bundle to a file
 // of its own, and keeps that for ever. Reading it takes neither the ledger nor another replica.
 //
-// A replica writes the file before it shows the verdict to a reader, and otherwise within a second.
+// A replica writes the file before it tells a checker that the verdict's second vote is saved, before it shows the verdict
+// to a reader, and otherwise within a second. Once the file is there, later votes can be added without the ledger.
 
 // failureFile is the format of the name of an epoch's saved bundle.
 const failureFile = "failed-%010d.bundle"
@@ -27,13 +28,44 @@ const failureFile = "failed-%010d.bundle"
 type savedFailures struct {
 	writing sync.Mutex
 	due     sync.Map // the epochs whose files may lack a saved vote that is not for a match
+	written sync.Map // the epochs that this process knows to have a file
 }
 
 // note takes note of a fact that has gone into the saved evidence.
 func (s *savedFailures) note(f audit.Fact) {
-	if v, ok := f.(*audit.Vote); ok && v.Reason.Outcome() != audit.Match {
-		s.due.Store(v.Epoch, new(byte))
+	if epoch, failing := failingVote(f); failing {
+		s.due.Store(epoch, new(byte))
 	}
+}
+
+// failingVote reports whether f is a vote that is not for a match, and if so gives its epoch.
+func failingVote(f audit.Fact) (epoch uint64, _ bool) {
+	if v, ok := f.(*audit.Vote); ok && v.Reason.Outcome() != audit.Match {
+		return v.Epoch, true
+	}
+	return 0, false
+}
+
+// saveProof returns nil once each epoch in which one of some saved votes may have completed a failed verdict has its file.
+func (r *replica) saveProof(ctx context.Context, facts []audit.Fact) error {
+	epochs := map[uint64]bool{}
+	for _, f := range facts {
+		epoch, failing := failingVote(f)
+		if _, written := r.evidence.failures.written.Load(epoch); failing && !written {
+			epochs[epoch] = true
+		}
+	}
+	if len(epochs) == 0 {
+		return nil
+	}
+	r.evidence.failures.writing.Lock()
+	defer r.evidence.failures.writing.Unlock()
+	for epoch := range epochs {
+		if err := r.saveFailure(ctx, r.local(), epoch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // saveFailures brings the files up to date with the saved votes. It costs nothing while every vote is for a match.
@@ -52,7 +84,8 @@ func (r *replica) saveFailures(ctx context.Context) (errs error) {
 	return errs
 }
 
-func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint64) error {
+func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint64) (err error) {
+	defer r.haltOnPanic(&err) // One epoch's garbage must not keep the others from being saved.
 	if !state.HasSavedFailure(epoch) {
 		return nil
 	}
@@ -67,12 +100,15 @@ func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint
 			return fmt.Errorf("saving the evidence of a failed verdict in epoch %d: %w", epoch, err)
 		}
 	}
-	if !state.AddSaved(epoch, bundle.Challenges) {
-		return nil
+	if state.AddSaved(epoch, bundle.Challenges) {
+		bundle.Amendments = state.Accord.Amendments()
+		r.sign(bundle)
+		if err := disk.Replace(folder, name, audit.Marshal(bundle)); err != nil {
+			return err
+		}
 	}
-	bundle.Amendments = state.Accord.Amendments()
-	r.sign(bundle)
-	return disk.Replace(folder, name, audit.Marshal(bundle))
+	r.evidence.failures.written.Store(epoch, nil)
+	return nil
 }
 
 // bundleWithoutVotes returns an epoch's verified seal, draw and proofs. The saved votes have been verified already.
@@ -106,7 +142,7 @@ func (s service) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
 }
 
 func (s service) Failure(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	data, err := inQueue(out.Context(), &s.queue, s.local(), func(rules.State) (*[]byte, error) {
+	data, err := inQueue(out.Context(), &s.queue, rules.State{}, func(rules.State) (*[]byte, error) {
 		data, err := disk.ReadFile(disk.Folder(s.self.Dir), fmt.Sprintf(failureFile, req.Epoch))
 		if err != nil && disk.Classify(err) == disk.Absent {
 			err = fmt.Errorf("%w: no failed verdict of epoch %d is saved", rules.ErrNotYet, req.Epoch)

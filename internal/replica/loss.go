@@ -42,7 +42,8 @@ func checkNotRolledBack(state rules.State) error {
 }
 
 // lost returns an error that wraps [ledger.ErrHistoryLost] and says what to do, if this replica knows of a loss.
-func (r *replica) lost() error {
+func (r *replica) lost() (err error) {
+	defer r.haltOnPanic(&err)
 	for _, err := range []error{r.ledger.Err(), r.lanes.Err()} {
 		if errors.Is(err, raftkv.ErrDisksLost) || errors.Is(err, lanes.ErrDisksLost) {
 			return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
@@ -89,6 +90,7 @@ func (r *replica) checkAccepted(ctx context.Context, state rules.State, data []b
 // awaitReminder lets cosigning begin even if no reminder comes. It waits until this replica can answer calls, and then
 // gives the office reminderWait.
 func (r *replica) awaitReminder(ctx context.Context) {
+	defer r.haltOnPanic(nil)
 	for {
 		if _, err := r.read(ctx); err == nil {
 			break

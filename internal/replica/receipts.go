@@ -80,7 +80,10 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		if lookup.Unsealed() {
 			lookup.Head = heads[unsealed[lookup.release.Lane]]
 		}
-		g.Go(func() error { return r.compare(ctx, lookup, published) })
+		g.Go(func() (err error) {
+			defer r.haltOnPanic(&err)
+			return r.compare(ctx, lookup, published)
+		})
 	}
 	return lookups, g.Wait()
 }

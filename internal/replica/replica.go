@@ -67,6 +67,7 @@ type replica struct {
 	latest      atomic.Pointer[progress]        // the last status that was computed
 	stalled     atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
 	refusal     atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
+	halt        atomic.Pointer[error]           // why this replica has halted, or nil (see halt.go)
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	revealed    atomic.Pointer[audit.Revealed]  // what other nodes are told; replaced by watchReveals, and never modified
 	stopwatch   rules.Stopwatch
@@ -141,8 +142,9 @@ func newReplica(self *node.Self) *replica {
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load,
 	})
 	r.registerMetrics()
-	self.SetReady(func() error {
-		if err := r.lost(); err != nil {
+	self.SetReady(func() (err error) {
+		defer r.haltOnPanic(&err)
+		if err := cmp.Or(r.halted(), r.lost()); err != nil {
 			return err
 		}
 		return errors.Join(r.ledger.Err(), r.lanes.Err(), r.lanes.Full(), r.checkServing(r.local()))
@@ -153,7 +155,7 @@ func newReplica(self *node.Self) *replica {
 // run serves and runs the stores and background tasks, until ctx ends or one of them fails.
 func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	r.lanes.Register(srv)
-	replicapb.RegisterReplicaServer(srv, service{replica: r})
+	replicapb.RegisterReplicaServer(guardedRegistrar{srv, r}, service{replica: r})
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.self.RPC.Serve(ctx, srv) })
@@ -168,15 +170,16 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 
 // stateOf returns the state for a view of the ledger. It first adopts any amendments in
 // the view that this node lacks, so that no rule runs under terms older than its facts.
-func (r *replica) stateOf(v *kv.View) rules.State {
-	state := rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
+func (r *replica) stateOf(v *kv.View) (state rules.State) {
+	defer r.haltOnPanic(nil)
+	state = rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
 	if state.AmendmentCount() > uint64(len(state.Accord.Amendments())) {
-		var err error
-		state.Accord, err = ledger.Adopt(r.self, state.Amendments())
+		amended, err := ledger.Adopt(r.self, state.Amendments())
 		if err != nil {
-			// Every amendment was verified before it was written, so this is a bug.
+			// An honest replica verifies an amendment before it writes it.
 			panic(fmt.Sprintf("the ledger's amendments: %v", err))
 		}
+		state.Accord = amended
 	}
 	return state
 }
@@ -194,7 +197,7 @@ func (r *replica) local() rules.State { return r.stateOf(r.ledger.Local()) }
 
 // read returns a state that holds everything committed before the call. It needs a quorum.
 func (r *replica) read(ctx context.Context) (rules.State, error) {
-	if err := cmp.Or(r.lost(), r.lanes.Err()); err != nil {
+	if err := cmp.Or(r.halted(), r.lost(), r.lanes.Err()); err != nil {
 		return rules.State{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
@@ -204,7 +207,7 @@ func (r *replica) read(ctx context.Context) (rules.State, error) {
 		return rules.State{}, err
 	}
 	state := r.stateOf(v)
-	return state, checkNotRolledBack(state)
+	return state, cmp.Or(r.halted(), checkNotRolledBack(state))
 }
 
 // readLimit is the timeout of a read. It is long enough to wait out a Raft election.
@@ -240,7 +243,7 @@ func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error
 	if err := context.Cause(r.self.Current()); err != nil {
 		return nil, err
 	}
-	if err := checkNotRolledBack(r.local()); err != nil {
+	if err := cmp.Or(checkNotRolledBack(r.local()), r.halted()); err != nil {
 		return nil, err
 	}
 	results, err := r.ledger.Commit(ctx, txns...)
@@ -253,7 +256,8 @@ func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error
 var errUnopened = errors.New("this replica has not seen the lane opened")
 
 // admitAppend lets a tap append only to an open lane, and only while the audit is keeping up.
-func (r *replica) admitAppend(id audit.LaneID) error {
+func (r *replica) admitAppend(id audit.LaneID) (err error) {
+	defer r.haltOnPanic(&err)
 	state := r.local()
 	if state.IsOpen(id) {
 		return r.checkServing(state)
@@ -266,7 +270,7 @@ func (r *replica) admitAppend(id audit.LaneID) error {
 
 // checkServing returns an error if taps must not serve, because what they served would not be audited in time.
 func (r *replica) checkServing(state rules.State) error {
-	if err := checkNotRolledBack(state); err != nil {
+	if err := cmp.Or(r.halted(), checkNotRolledBack(state)); err != nil {
 		return err
 	}
 	if err := *r.refusal.Load(); err != nil {

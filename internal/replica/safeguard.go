@@ -39,6 +39,14 @@ func (r *replica) safeguard() task {
 	}
 }
 
+// saveAfterHalt is the task that takes the safeguard's place once this replica has halted.
+func (r *replica) saveAfterHalt(ctx context.Context, _ rules.State) error {
+	if r.halted() == nil {
+		return nil
+	}
+	return errors.Join(r.copyEvidence(ctx), r.saveFailures(ctx), r.syncEvidence())
+}
+
 // copy adds what is new in the ledger and at the other replicas, and corrects the date of any finding among it that is
 // older than the last round.
 func (s *safeguard) copy(ctx context.Context) error {

@@ -225,7 +225,7 @@ func (r *replica) copyPeers(ctx context.Context) error {
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readLimit)
 			defer cancel()
-			results <- r.copyPeer(ctx, name)
+			results <- r.guard(func() error { return r.copyPeer(ctx, name) })
 		}()
 	}
 	var errs []error
@@ -278,7 +278,7 @@ func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
 
 // saveSubmitted syncs the votes and probes among a caller's facts that the ledger has taken, or would have taken if a liar
 // had not filled their keys. A fact whose result is nil or a conflict has been verified.
-func (r *replica) saveSubmitted(facts []audit.Fact, results []error) error {
+func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results []error) error {
 	state := r.local()
 	var taken []audit.Fact
 	for i, f := range facts {
@@ -296,7 +296,7 @@ func (r *replica) saveSubmitted(facts []audit.Fact, results []error) error {
 	if err := errors.Join(r.addVerified(taken...), r.copyLedger()); err != nil { // The ledger has the votes' reveals.
 		return err
 	}
-	return r.syncEvidence()
+	return errors.Join(r.syncEvidence(), r.saveProof(ctx, taken))
 }
 
 // saveOwnFindings adds the findings that this replica has just committed, which a liar may already have erased. It copies
@@ -369,10 +369,19 @@ func answerFromEvidence[T any](ctx context.Context, s service, do func(rules.Sta
 	})
 }
 
+// forListing returns the state from which saved evidence is listed. After a halt it leaves out the ledger, which may be garbage.
+func (r *replica) forListing() rules.State {
+	state := r.local()
+	if r.halted() != nil {
+		state.View = kv.Empty()
+	}
+	return state
+}
+
 // Saved answers from memory, and without a quorum, since the caller asks every replica.
 func (s service) Saved(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	if _, err := s.openEvidence(); err != nil {
 		return nil, toStatus(err)
 	}
-	return s.evidence.page(s.local(), req.After, rules.State.SavedPage), nil
+	return s.evidence.page(s.forListing(), req.After, rules.State.SavedPage), nil
 }

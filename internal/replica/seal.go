@@ -87,10 +87,11 @@ const reportWait = 250 * time.Millisecond
 
 // beginReport is the hook by which the lane store starts a report: see [lanes.Hooks].
 func (r *replica) beginReport(ctx context.Context, epoch uint64) *audit.HeadReport {
+	defer r.haltOnPanic(nil)
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	state, _ := r.await(ctx, r.local(), func(state rules.State) bool { return state.LastSealed()+1 >= epoch })
-	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil {
+	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil || r.halted() != nil {
 		return nil
 	}
 	age, previousAge := r.epochAge(state), time.Duration(0)

@@ -301,19 +301,24 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 }
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(rules.State) (*pb.Facts, error) {
-		// Findings stand by themselves, so they are listed even if an epoch has been erased.
+	// Findings stand by themselves, so they are listed even if an epoch has been erased, or this replica has halted.
+	list := func(rules.State) (*pb.Facts, error) {
 		if err := s.copyEvidence(ctx); err != nil {
 			return nil, err
 		}
-		page := s.evidence.page(s.local(), req.After, rules.State.SavedFindingsPage)
+		page := s.evidence.page(s.forListing(), req.After, rules.State.SavedFindingsPage)
 		if len(page.Facts) > 0 {
 			// What a reader has seen should outlive a crash. But a full disk must not hide it, and the task safeguard
 			// logs the failure and tries again.
 			_ = s.syncEvidence()
 		}
 		return page, nil
-	})
+	}
+	if s.halted() != nil {
+		page, err := inQueue(ctx, &s.queue, rules.State{}, list)
+		return page, toStatus(err)
+	}
+	return answerQueued(ctx, s, list)
 }
 
 func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {

@@ -30,7 +30,10 @@ func (r *replica) progress(state rules.State) ledger.Status {
 // registerMetrics registers a gauge for each stage that an epoch passes, so that a stall shows where it is.
 func (r *replica) registerMetrics() {
 	gauge := func(name, help string, read func(rules.State) float64) {
-		r.self.Gauge("replica_"+name, help, func() float64 { return read(r.local()) })
+		r.self.Gauge("replica_"+name, help, func() float64 {
+			defer r.haltOnPanic(nil)
+			return read(r.local())
+		})
 	}
 	stage := func(name string, last func(rules.State) uint64) {
 		gauge(name+"_epoch", "The last epoch that is "+name+".", func(state rules.State) float64 { return float64(last(state)) })

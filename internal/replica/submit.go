@@ -112,7 +112,7 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 	if err != nil {
 		return results, err
 	}
-	return results, r.saveSubmitted(facts, results)
+	return results, r.saveSubmitted(ctx, facts, results)
 }
 
 // storedOpenings says how a set of openings was stored. If their epoch has been swept, each blob is the opening with

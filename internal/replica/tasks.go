@@ -28,7 +28,10 @@ func (r *replica) runTasks(ctx context.Context) error {
 		return fmt.Errorf("the ledger has format %s and this program knows %s: run a later one", format, rules.Format)
 	}
 	var wg sync.WaitGroup
-	repeat := func(name string, pause time.Duration, do task) { wg.Go(func() { r.repeat(ctx, name, pause, do) }) }
+	repeat := func(name string, pause time.Duration, do task) {
+		wg.Go(func() { r.repeat(ctx, name, pause, r.untilHalted(do)) })
+	}
+	wg.Go(func() { r.repeat(ctx, "saving evidence after a halt", safeguardEvery, r.saveAfterHalt) }) // safeguard.go
 	// A task whose pause is 0 does its own waiting. A task that is built by a call, such as r.keepTime(), keeps
 	// something in memory from one round to the next.
 	repeat("keeping time", 0, r.keepTime())                                             // clock.go
@@ -66,7 +69,7 @@ const roundLimit = time.Minute
 func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, do task) {
 	for failing := false; ctx.Err() == nil; {
 		round, cancel := context.WithTimeout(ctx, roundLimit)
-		err := do(round, r.local())
+		err := r.guard(func() error { return do(round, r.local()) })
 		cancel()
 		switch {
 		case ctx.Err() != nil:
@@ -80,6 +83,16 @@ func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, 
 			sleep.For(ctx, rules.TickEvery/2)
 		}
 		sleep.For(ctx, pause)
+	}
+}
+
+// untilHalted makes a task do nothing once this replica has halted.
+func (r *replica) untilHalted(do task) task {
+	return func(ctx context.Context, state rules.State) error {
+		if err := r.halted(); err != nil {
+			return err
+		}
+		return do(ctx, state)
 	}
 }
 

@@ -20,57 +20,6 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// mismatchedEpoch returns the bundle of an epoch 1 that has one answer, and in which every challenge is a mismatch.
-func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
-	records := []audit.Record{{Kind: audit.FrameRecord, Size: 100}, {Kind: audit.ExchangeRecord, Size: 100}}
-	var totals audit.Totals
-	var leaves []audit.Hash
-	for i := range records {
-		totals = totals.After(&records[i])
-		records[i].Totals = totals
-		leaves = append(leaves, audit.LeafHash(records[i].Append(nil)))
-	}
-	tree := audit.NewTree(leaves)
-	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Counters: audit.Counters{Totals: totals}}
-	c.Sign(&head, "tap-0")
-	b := new(audit.Bundle)
-	seal := &b.Published.Seal
-	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
-	c.Justify(seal, nil)
-	c.Sign(seal, "replica-1")
-	for _, replica := range []string{"replica-1", "replica-2"} {
-		cosignature := *seal.Cosignature()
-		c.Sign(&cosignature, replica)
-		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
-	}
-	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Sign(draw, "replica-1")
-	b.Draw = *draw
-	samples, err := draw.Samples(c.Accord, seal)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, sample := range samples {
-		at := slices.IndexFunc(records, func(r audit.Record) bool { return sample.Holds(&r) })
-		challenge := audit.Challenge{
-			Proof:  audit.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
-			Reveal: &audit.Reveal{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}},
-		}
-		c.Sign(challenge.Reveal, "tap-0")
-		for _, checker := range c.Accord.Names(audit.Checker) {
-			vote := audit.Vote{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}, Reason: audit.TextDiffers}
-			c.Sign(&vote, checker)
-			challenge.Votes = append(challenge.Votes, vote)
-		}
-		b.Challenges = append(b.Challenges, challenge)
-	}
-	c.Sign(b, "replica-1")
-	return b
-}
-
 // A fake is a replica with one archived epoch, which it may lie about.
 type fake struct {
 	pb.UnimplementedReplicaServer
@@ -105,7 +54,7 @@ func (f *fake) Bundle(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) erro
 // serve runs replica-0, which answers first and which the edit may turn into a liar, and an honest replica-1.
 // The third replica is down, so a reader always hears those two.
 func serve(t testing.TB, c *nodetest.Cluster, edit func(*fake)) (fakes []*fake) {
-	truth := audit.Marshal(mismatchedEpoch(t, c))
+	truth := audit.Marshal(c.MismatchedEpoch())
 	for i, name := range []string{"replica-0", "replica-1"} {
 		f := &fake{bundle: new(audit.Bundle), delay: time.Duration(i) * 20 * time.Millisecond}
 		if err := audit.Unmarshal(truth, f.bundle); err != nil {

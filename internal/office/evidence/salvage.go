@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -32,8 +31,9 @@ func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 }
 
 // savedFailures returns last.Failed, with the count of each saved bundle of an epoch in which last shows no failed verdict.
+// It waits for every replica, since only one may have written a bundle before its epoch was erased.
 func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*audit.Summary {
-	var mu sync.Mutex // guards found, since a survey does not wait for every replica
+	var mu sync.Mutex // guards found
 	found := map[uint64]*audit.Summary{}
 	maps.Copy(found, last.Failed)
 	ctx, cancel := context.WithTimeout(ctx, salvageFailuresLimit)
@@ -51,7 +51,11 @@ func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*a
 			if err != nil {
 				return err
 			}
-			count := bundle.Count(r.self.Accord())
+			a, err := r.self.Accord().Merge(bundle.Amendments) // The reader may have had no ledger to learn them from.
+			if err != nil {
+				return err
+			}
+			count := bundle.Count(a)
 			mu.Lock()
 			if count.Failures() > 0 && (found[epoch] == nil || count.Failures() > found[epoch].Failures()) {
 				found[epoch] = count
@@ -60,16 +64,12 @@ func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*a
 		}
 		return nil
 	}
-	// Whatever was fetched counts, so the survey's own result is of no use.
-	_, _ = r.survey(ctx, func(ctx context.Context, l *listing) error {
-		if err := fetch(ctx, l.replica); err != nil {
-			return fmt.Errorf("%v", err) // not wrapped, so that the replica is not asked again
-		}
-		return nil
-	})
-	mu.Lock()
-	defer mu.Unlock()
-	return maps.Clone(found)
+	var fetching sync.WaitGroup
+	for _, replica := range r.replicas {
+		fetching.Go(func() { _ = fetch(ctx, replica) }) // Whatever was fetched counts, and the reading has its doubt already.
+	}
+	fetching.Wait()
+	return found
 }
 
 func (r *Reading) showsFailure(epoch uint64) bool {

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {
+	c, dir := nodetest.New(t, nil), site.Dir(t.TempDir())
+	key := dir.Key("office-0")
+	err := errors.Join(os.MkdirAll(filepath.Dir(key), 0o700), c.Secrets["office-0"].Save(key), accord.Save(dir.Accord(), c.Accord.Terms))
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := standingCmd{clientFlags: clientFlags{Dir: string(dir)}}
+	var saved atomic.Bool
+	bundle := nodetest.Chunks(c.MismatchedEpoch())
+	c.ServeSaved("replica-0", nil)
+	c.ServeSaved("replica-1", nil)
+	c.ServeSaved("replica-2", func(send func([]byte) bool) {
+		if saved.Load() {
+			bundle(send)
+		}
+	})
+	s, err := command.standing(t.Context())
+	if err == nil {
+		t.Errorf("with nothing saved, the standing is %s", s.Overall)
+	}
+
+	saved.Store(true)
+	nodetest.Eventually(t, "there is a standing", func() bool {
+		s, err = command.standing(t.Context())
+		return err == nil
+	})
+	if s.Overall != audit.NotCompliant || !strings.Contains(s.Because, "20 challenges did not match") || !strings.Contains(s.Because, "There may be more") {
+		t.Errorf("%s: %s", s.Overall, s.Because)
+	}
+}

@@ -1,0 +1,105 @@
+package evidence
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// In these tests replica-0 lies about its saved bundle (P9).
+
+// revote has some checkers vote again on a challenge.
+func revote(c *nodetest.Cluster, ch *audit.Challenge, reason audit.Reason, checkers int) {
+	ch.Votes = ch.Votes[:checkers]
+	for i := range ch.Votes {
+		ch.Votes[i].Reason = reason
+		c.Sign(&ch.Votes[i], ch.Votes[i].Signer)
+	}
+}
+
+// matchedEpoch is the mismatched epoch as it would be if the operator were honest.
+func matchedEpoch(c *nodetest.Cluster) *audit.Bundle {
+	b := c.MismatchedEpoch()
+	for i := range b.Challenges {
+		revote(c, &b.Challenges[i], audit.Replayed, audit.Checkers)
+	}
+	return b
+}
+
+func signedBy(c *nodetest.Cluster, name string, b *audit.Bundle) iter.Seq[[]byte] {
+	c.Sign(b, name)
+	return nodetest.Chunks(b)
+}
+
+func TestALiarCannotSpoilTheExportOfASavedBundle(t *testing.T) {
+	for name, lie := range map[string]func(*audit.Bundle){
+		"later matches in place of the mismatch": func(b *audit.Bundle) { b.Challenges[0].Votes = nil },
+		"more challenges than were drawn":        func(b *audit.Bundle) { b.Challenges = append(b.Challenges, b.Challenges...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, nil)
+			early, late := c.MismatchedEpoch(), matchedEpoch(c)
+			for i := range early.Challenges[1:] {
+				early.Challenges[1+i].Votes = nil
+			}
+			lie(late)
+			c.ServeSaved("replica-0", signedBy(c, "replica-0", late))
+			c.ServeSaved("replica-1", signedBy(c, "replica-1", early))
+			c.ServeSaved("replica-2", nil)
+			b, err := ledger.New(c.Self("office-0")).Failure(t.Context(), 1)
+			if err != nil || b.Count(c.Accord).Failures() != 1 {
+				t.Errorf("the export lacks the mismatch; the error is %v", err)
+			}
+		})
+	}
+}
+
+func TestALiarsSavedBundleCannotFrameTheOperator(t *testing.T) {
+	for name, lie := range map[string]func(*nodetest.Cluster, *audit.Challenge){
+		"votes with another reason": func(_ *nodetest.Cluster, ch *audit.Challenge) {
+			ch.Votes[0].Reason, ch.Votes[1].Reason = audit.TextDiffers, audit.TextDiffers
+		},
+		"votes that it signed itself": func(c *nodetest.Cluster, ch *audit.Challenge) {
+			revote(c, ch, audit.TextDiffers, 2)
+			c.Sign(&ch.Votes[1], "replica-0")
+		},
+		"one checker's dissent, alone": func(c *nodetest.Cluster, ch *audit.Challenge) { revote(c, ch, audit.TextDiffers, 1) },
+		"one checker's dissent, twice": func(c *nodetest.Cluster, ch *audit.Challenge) {
+			revote(c, ch, audit.TextDiffers, 1)
+			ch.Votes = slices.Repeat(ch.Votes, 2)
+		},
+		"the votes on another challenge": func(c *nodetest.Cluster, ch *audit.Challenge) { ch.Votes = c.MismatchedEpoch().Challenges[1].Votes },
+		"a miss with no lapses": func(c *nodetest.Cluster, ch *audit.Challenge) {
+			ch.Reveal.Blob, ch.Votes = audit.Hash{}, nil
+			c.Sign(ch.Reveal, "replica-0")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, nil)
+			b := matchedEpoch(c)
+			lie(c, &b.Challenges[0])
+			c.ServeSaved("replica-0", signedBy(c, "replica-0", b))
+			c.ServeSaved("replica-1", nil)
+			c.ServeSaved("replica-2", nil)
+			reading := NewReader(c.Self("office-0"), "").Salvage(t.Context(), new(Reading))
+			if s := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())); s.Overall != audit.ComplianceUnconfirmed {
+				t.Errorf("the standing is %s: %s", s.Overall, s.Because)
+			}
+		})
+	}
+}
+
+func TestAReaderStopsReadingAnEndlessBundle(t *testing.T) {
+	c := nodetest.New(t, nil)
+	c.ServeSaved("replica-0", slices.Values(slices.Repeat([][]byte{make([]byte, 1<<20)}, 100)))
+	_, err := ledger.New(c.Self("office-0")).Pinned("replica-0").Failure(t.Context(), 1)
+	if err == nil || !strings.Contains(err.Error(), "sent more than") {
+		t.Errorf("the error is %v", err)
+	}
+}
