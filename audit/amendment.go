@@ -82,8 +82,9 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 // that a published seal names the version.
 func (a *Accord) Version() Hash { return a.version }
 
-// CheckVersion checks that a seal names this accord, or an earlier version that lacks only amendments which could still
-// come after that seal. So whoever verifies a seal has the true terms of its epoch, and of the next.
+// CheckVersion checks that a seal names this version of the accord. It may also name an earlier one, provided that none of
+// the amendments since then applies to the seal's epoch or to the next. So whoever verifies a seal has the true terms of
+// both those epochs.
 func (a *Accord) CheckVersion(s *Seal) error {
 	for ; a.version != s.Version; a = a.previous {
 		if a.amendment == nil {
@@ -96,8 +97,8 @@ func (a *Accord) CheckVersion(s *Seal) error {
 	return nil
 }
 
-// CheckAmendedInTime checks that each amendment which s is the first seal to name leaves the notice that [Accord.Earliest]
-// asks for. s must have been verified. prev is the seal before, or nil.
+// CheckAmendedInTime checks the amendments that s names, and that prev did not. Each must leave the notice that
+// [Accord.Earliest] asks for. s must have been verified. prev is the seal before, or nil.
 func (a *Accord) CheckAmendedInTime(prev, s *Seal) error {
 	before := a.id
 	if prev != nil {

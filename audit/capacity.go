@@ -30,7 +30,7 @@ type Compute struct {
 // Declared reports whether the accord accounts for compute.
 func (c Compute) Declared() bool { return c.Accelerators > 0 }
 
-// Credit returns the accelerator-microseconds that count jobs of so many multiply-adds each are worth, rounded down.
+// Credit returns what count × multiplyAdds multiply-adds are worth, in accelerator-microseconds, rounded down.
 // It returns 0 if no capacity is declared, or if the result is more than [MaxCredit].
 func (c Compute) Credit(count uint32, multiplyAdds uint64) uint64 {
 	hi, lo := bits.Mul64(uint64(count)*uint64(time.Second/time.Microsecond), multiplyAdds)
@@ -66,7 +66,8 @@ func (a *Accord) HighestRate(first, last uint64) uint64 {
 	return rate
 }
 
-// ServedCredit returns what a complete answer earns if it cannot have been cached.
+// ServedCredit returns what a complete answer earns, given its token counts. The caller must know that the tap's nonce
+// went into the answer, so that none of it can have come from a cache.
 func (c Compute) ServedCredit(p *Profile, u Usage) uint64 {
 	if p.TokenWork == 0 || uint64(u.Prompt)+uint64(u.Completion) > uint64(p.Context) {
 		return 0

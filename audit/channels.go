@@ -20,7 +20,7 @@ type ChannelsClaim struct {
 
 	// OwnBits is the part of ChoiceBits that no client could have caused. The schedule's budget is on these.
 	OwnBits uint64 `json:"own_bits"`
-	// Through is the last epoch that the bound covers, or 0, and Seconds is the length of all that it covers.
+	// Through is the last epoch that the bound covers, or 0. Seconds is the total length of the epochs that it covers.
 	Through uint64  `json:"through_epoch"`
 	Seconds float64 `json:"seconds"`
 }
@@ -29,9 +29,13 @@ type ChannelsClaim struct {
 // choose the moment more finely than this.
 const PostInterval = 250 * time.Millisecond
 
-// openingBits returns what the vaults can signal while they answer an epoch's challenges. For each one they choose: a
-// moment, before the service is stopped for lateness; which taps get the opening, and at which of about three posts
-// before all refuse it; and which other challenge shares the opening.
+// openingBits returns what the vaults can signal while they answer an epoch's challenges. For each challenge they choose
+// three things, which are the three terms of the sum:
+//
+//   - When to hand the opening in. That can be any [PostInterval] before the service is stopped for lateness.
+//   - For each tap, whether it gets the opening too, and if so in which of the next three or so intervals. After those,
+//     every tap knows that the challenge is revealed, and refuses the opening.
+//   - Which other challenge shares the opening.
 func openingBits(a *Accord, epoch *Summary) float64 {
 	challenges := float64(epoch.Verdicts().Challenges)
 	if challenges == 0 {
@@ -59,8 +63,12 @@ func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 		}
 		s, n := a.At(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
 		chosen, steered, opened := s.Bits(n), float64(n.SteeringBits), openingBits(a, epoch)
-		choices, steering, openings, own = choices+chosen, steering+steered, openings+opened, own+float64(n.OwnBits)
-		c.Through, c.Seconds = epoch.Epoch, c.Seconds+epoch.Length.Seconds()
+		choices += chosen
+		steering += steered
+		openings += opened
+		own += float64(n.OwnBits)
+		c.Seconds += epoch.Length.Seconds()
+		c.Through = epoch.Epoch
 		if worst := epoch.Service.MostOwnBits; worst > s.Budget {
 			doubt = fmt.Sprintf("In epoch %d, the operator's own stalls and cuts on one link could have signalled %d bits, and its budget is %d. A fault can cause that too.", epoch.Epoch, worst, s.Budget)
 		} else if all := roundUpBits(chosen + steered + opened); s.Limit > 0 && all > s.Limit {
@@ -81,5 +89,5 @@ func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 	return c
 }
 
-// roundUpBits rounds up, to at most a number of which three can be added without overflow.
+// roundUpBits rounds up. It caps the result at 2⁶², so that the sum of three results cannot overflow.
 func roundUpBits(bits float64) uint64 { return uint64(min(math.Ceil(bits), 1<<62)) }

@@ -16,8 +16,8 @@ import (
 //
 // Work earns its credit when it is committed, which is never before it was done. So an operator can make its training show
 // in an earlier epoch than it happened in, by holding finished work back over a seal. It cannot make it show later, or not
-// at all. Every account allows for what an honest gateway holds back, and [ComputeClaim.OtherWorkHours] for the most that
-// any can.
+// at all. Every account allows for the work that an honest gateway holds back. [ComputeClaim.OtherWorkHours] also allows
+// for the most that a dishonest one can hold back.
 
 // IdleHold returns for how long an honest gateway gathers results of idle work before it returns them. A longer time would
 // move more credit from one epoch to the next, and a shorter one would make more frames.
@@ -87,8 +87,8 @@ func ComputeFindings(a *Accord, epochs []*Summary) []ComputeAccount {
 	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.OverBudget() })
 }
 
-// account returns the account of those of some consecutive epochs for which a capacity is declared. before is the epoch
-// before the first, or nil.
+// account returns one account for a run of consecutive epochs. It skips any epoch for which no capacity is declared.
+// before is the epoch before the run, or nil.
 func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
 	c := ComputeAccount{Unexplained: 1, Closed: true}
@@ -137,8 +137,8 @@ type ComputeClaim struct {
 	Claim
 	ComputeAccount // of the period, as far as the verdicts are due
 
-	// OtherWorkHours is an upper bound on all the work in those epochs that earned no credit. It is UnexplainedHours, and also
-	// as much of their credit as can be for work that was done before they began.
+	// OtherWorkHours is an upper bound on all the work in those epochs that earned no credit. It is UnexplainedHours, plus
+	// the most of their credit that can be for work which was done before they began.
 	OtherWorkHours float64 `json:"other_work_hours"`
 	// EpochsOverBudget counts the period's [UnexplainedCompute] findings.
 	EpochsOverBudget int `json:"epochs_over_budget"`
@@ -171,7 +171,9 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	}
 
 	const innocent = " Training would look like this, but so would a dead accelerator, a crashed node or an outage of the inspection."
-	switch failures, stalled := describeFailures(e.withSalvaged(period), "found credit for work that was not done", ByCredit), Stalled(a, e.Epochs, e.Read); {
+	failures := describeFailures(e.withSalvaged(period), "found credit for work that was not done", ByCredit)
+	stalled := Stalled(a, e.Epochs, e.Read)
+	switch {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
 	case stalled != "":

@@ -21,6 +21,10 @@
 //   - [Assess] turns the verdicts and each [Finding] into the office's overall judgement, the
 //     [Standing].
 //
+// An accord may set two further terms. [Compute] declares the operator's accelerators, so that a [ComputeClaim] can
+// bound the time that they had for other work. A [Schedule] has taps release answers on their own clocks, so that a
+// [ChannelsClaim] can bound what correct answers could have signalled.
+//
 // To check an epoch, decode its bundle with [Unmarshal] and call [Bundle.Verify]. Decoding never checks
 // a signature: every [Statement] has a Verify method for that.
 //

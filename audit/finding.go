@@ -157,7 +157,7 @@ func (f *Finding) Supersedes(earlier *Finding) bool {
 	return f.Epoch > earlier.Epoch && (f.Kind() == "concealment" || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven)
 }
 
-// Precedes reports whether f was made before another version of it, which does not supersede it. A liar can erase a
+// Precedes reports whether f was made before other, a version of the same finding, and other does not supersede f. A liar can erase a
 // finding and have it made again, and this order lets replicas that saved different versions agree on one.
 func (f *Finding) Precedes(other *Finding) bool {
 	return !other.Supersedes(f) && cmp.Or(f.Time.Compare(other.Time), bytes.Compare(f.Signature[:], other.Signature[:])) < 0

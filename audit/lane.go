@@ -48,8 +48,8 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 type LaneClaim struct {
 	Lane  LaneID
 	Nonce Hash // random, so that two processes with the same key never make the same claim
-	// Mask hides the index of a record in a receipt: see [Release.MaskIndex]. Neither clients nor the operator are shown a
-	// claim. A tap derives the mask from its key and the lane, so that all its claims of one lane have the same.
+	// Mask hides the index of a record in a receipt: see [Release.MaskIndex]. It is secret, because neither clients nor
+	// the operator are shown a lane claim. A tap derives it from its key and the lane, so a repeated claim has the same mask.
 	Mask Hash
 	Signed
 }
@@ -87,7 +87,7 @@ const (
 	SlowReader   // the client did not read the answer fast enough
 	Uncommitted  // no majority of replicas took a piece in time
 	OverAge      // the exchange ran for longer than Policy.MaxAge
-	WentSilent   // so did this stream, which had begun, and then got no piece for half of that time
+	WentSilent   // like OverAge, for a stream that had begun, and then got no piece for half of Policy.MaxAge
 
 	// Worked ends a seed of idle work whose results the gateway has returned.
 	Worked
@@ -288,8 +288,8 @@ type Counters struct {
 	CutShort     [Parties]uint64 // the number of answers that had output
 	AbortedBytes uint64          // the sum of the padded sizes of those answers that the operator ended
 
-	// OverAge counts those among them that ran until Policy.MaxAge. The operator may have stalled any of them. But
-	// it is to blame only for one that [WentSilent], since clients can make answers long, and queues too.
+	// OverAge counts the refused requests and cut answers that ran until Policy.MaxAge. The operator may have stalled any
+	// of them. But it is to blame only for one that [WentSilent], since clients can cause long answers and long queues.
 	OverAge uint64
 
 	// TurnedAway counts the requests that the tap refused itself, which have no record, by the reason:

@@ -120,9 +120,9 @@ func (s ChallengeSet) Within(other ChallengeSet) bool {
 // checker votes only on the one that a majority remembers. Two majorities of four or six share an honest replica, so
 // no challenge gets votes on both.
 type Revealed struct {
-	Archived uint64            // it no longer knows which challenges up to this epoch were missed
-	Settled  uint64            // it has seen a reveal for all the challenges up to this epoch,
-	Later    map[uint64][]byte // and in each later epoch for those in this ChallengeSet
+	Archived uint64            // up to this epoch, the replica no longer knows which challenges were missed
+	Settled  uint64            // up to this epoch, it has seen a reveal for every challenge
+	Later    map[uint64][]byte // for each epoch after Settled, the ChallengeSet of those for which it has seen one
 	Missed   map[uint64][]byte // for each epoch after Archived, the ChallengeSet of those whose first reveal was a miss
 }
 

@@ -31,7 +31,7 @@ type Schedule struct {
 	Pace    uint32 `toml:"pace"`
 	Streams uint32 `toml:"streams"`
 
-	// Budget is how many bits of its own doing the operator may spend on one link in one epoch. More is a finding.
+	// Budget is how many own bits, which are the price of such stalls and cuts, one link may have in one epoch. More is a finding.
 	Budget uint64 `toml:"budget"`
 	// Limit is how many bits an epoch may have in all, whoever caused them, or 0 for no limit. More accuses nobody, but
 	// leaves the claim unconfirmed.
@@ -94,13 +94,13 @@ func (s Schedule) withoutBudgets() Schedule {
 	return s
 }
 
-// Choices count what the operator could choose of what clients saw. Whenever an answer is due, exactly one of the
-// first five is counted.
+// Choices count the decisions by which the operator could affect what clients saw. Whenever an answer is due, exactly
+// one of the first five counters goes up.
 type Choices struct {
 	Begins uint64 // an answer was ready to begin
-	Waits  uint64 // it was not
+	Waits  uint64 // an answer was not ready to begin
 	OnTime uint64 // a stream was ready to go on; or a link's tick as a whole was on time
-	Stalls uint64 // it was not
+	Stalls uint64 // a stream was not ready to go on; or a tick was late
 	Errors uint64 // a request was refused, an answer was cut short, or a lane ended
 
 	SteeringBits uint64 // the tokens, each times its profile's [Profile.SteeringBits]
@@ -142,7 +142,7 @@ func (s Schedule) Bits(n Choices) float64 {
 		float64(n.Errors)*float64(s.ErrorBits+ErrorKindBits)
 }
 
-// OwnBits returns, for each link, the bits of the operator's own doing between prev, the seal before s, and s. For the
+// OwnBits returns, for each link, how much [Choices.OwnBits] grew between prev, the seal before s, and s. For the
 // first epoch, pass nil.
 func (s *Seal) OwnBits(prev *Seal) map[string]uint64 {
 	bits := map[string]uint64{}

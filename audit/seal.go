@@ -48,7 +48,7 @@ type Seal struct {
 	Version   Hash          // of the accord, with the amendments that the ledger held when the epoch ended
 	Earlier   CompactRange  // of the epoch log, up to the epoch before
 	Length    time.Duration // how long the epoch lasted: the median of the reports
-	UnixMilli uint64        // when it ended, likewise; no verdict depends on it
+	UnixMilli uint64        // when it ended, likewise; no verdict depends on it, but the compute claim does
 	Latest    []LaneID      // each tap's highest lane in this seal or an earlier one, in order
 	Cut       []Entry       // in the order of LaneID.Compare
 

@@ -58,7 +58,7 @@ type AnswersClaim struct {
 
 	Refused  EndedBy `json:"refused"`   // requests that got no output
 	CutShort EndedBy `json:"cut_short"` // answers that were not complete
-	OverAge  uint64  `json:"over_age"`  // those of both that ran until the policy's max_age
+	OverAge  uint64  `json:"over_age"`  // how many of the refused and the cut short ran until the policy's max_age
 
 	// TurnedAway counts the requests that the taps refused themselves, and UnservedSeconds is for how long that was
 	// the operator's doing, added up over the links. See [Counters.TurnedAway].
@@ -222,7 +222,9 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
-	switch failures, stalled := describeFailures(e.withSalvaged(due), "did not match the declared model", ByRequest, ByByte), Stalled(a, e.Epochs, e.Read); {
+	failures := describeFailures(e.withSalvaged(due), "did not match the declared model", ByRequest, ByByte)
+	stalled := Stalled(a, e.Epochs, e.Read)
+	switch {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
 	case stalled != "":
@@ -255,7 +257,7 @@ func (e Evidence) withSalvaged(epochs []*Summary) []*Summary {
 }
 
 // describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on
-// the given bases, or "" if there are none. mismatched says what the former did.
+// the given bases, or "" if there are none. mismatched is the phrase that follows the number of mismatches.
 func describeFailures(epochs []*Summary, mismatched string, bases ...Basis) string {
 	var mismatch, missed uint64
 	for _, epoch := range epochs {

@@ -60,12 +60,12 @@ type Service struct {
 	Refused   [Parties]uint64 // requests that got no output, by who ended them
 	CutShort  [Parties]uint64 // answers that were not complete, likewise
 
-	OverAge    uint64          // those of both that ran until Policy.MaxAge
+	OverAge    uint64          // how many of the refused and the cut short ran until Policy.MaxAge
 	TurnedAway [Parties]uint64 // requests that the taps refused themselves
 	Unserved   time.Duration   // for how long that was the operator's doing, added up over the links
 
 	Choices     Choices // zero unless the accord sets a [Schedule]
-	MostOwnBits uint64  // of any one link
+	MostOwnBits uint64  // the highest [Choices.OwnBits] of any one link
 }
 
 // Service returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.

@@ -30,7 +30,8 @@ func (s *Seal) answerSamples(a *Accord) int {
 }
 
 // creditSamples returns how many samples the epoch's credit gets: none if it has none, and otherwise the policy's number,
-// or more if it ran long. Credit needs no volume, since whatever is claimed beyond the capacity must be faked.
+// or more if it ran long. Unlike traffic, credit cannot be diluted with filler, so its samples need not grow with it: the
+// capacity limits real work, and any credit beyond that is false, and fails if it is drawn.
 func (s *Seal) creditSamples(a *Accord) int {
 	p := a.At(s.Epoch).Policy
 	if s.Totals().Credit == 0 {

@@ -68,8 +68,8 @@ func readResult(r io.Reader) (audit.Hash, error) {
 	return got.Result, nil
 }
 
-// Handler serves a worker to [Remote]. It computes whatever shape it is asked for, so only the site's own gateways or
-// replayers may be able to reach it.
+// Handler serves a worker to [Remote]. It computes whatever shape it is asked for, and has no authentication, so
+// let nothing but the site's own gateways or replayers reach it.
 func Handler(worker Worker) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /idle", func(w http.ResponseWriter, r *http.Request) {

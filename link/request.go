@@ -15,6 +15,8 @@
 //     together, as an encrypted [JointOpening] (joint.go).
 //  5. Each checker has a [Replayer] compute the answer again, and compares the hashes (replay.go).
 //
+// Idle work crosses the link in the same way, as an exchange that the tap itself begins (seed.go).
+//
 // To audit another kind of inference server, implement [Engine] and [Replayer] for it.
 //
 // Each type's Code method describes its canonical encoding, and serves for both encoding and decoding.

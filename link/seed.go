@@ -29,7 +29,7 @@ const (
 	idleModel = "(idle)"
 )
 
-// IdleProfile stands in a [Job] for idle work, where another job has the digest of a model's profile.
+// IdleProfile is the Profile of a [Job] that is for idle work. Any other job has the digest of a model's profile there.
 var IdleProfile audit.Hash = sha256.Sum256([]byte(idleModel))
 
 // IdleWork is what a seed asks for.
@@ -58,13 +58,15 @@ func IdleWorkOf(x *Exchange) (IdleWork, error) {
 	return w, cmp.Or(err, w.Shape.Validate())
 }
 
-// Seed returns the value from which one unit starts.
+// Seed returns the value from which one unit starts, which package idle calls the unit's seed. It is derived from the
+// exchange's salt and the unit's number.
 func (w IdleWork) Seed(unit int) audit.Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tapseal/v2/unit\n"), w.salt[:]...), uint32(unit)))
 }
 
-// IdleResults are the results of a seed's units, [ResultSize] bytes for each, in order. A unit that was not done has
-// zeros, so no unit can be claimed twice. The last one is never such a unit. The zero value has no results.
+// IdleResults are the results of a seed's units, [ResultSize] bytes for each, in order. Each unit has a fixed place, so
+// none can be claimed twice. A unit that was not done has zeros there, and the results never end with such a unit. The zero
+// value has no results.
 type IdleResults []byte
 
 // Set stores the result of a unit, given its hash.

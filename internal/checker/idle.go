@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// This file checks idle work. An opening of a seed has the results of up to a thousand units, but each sample falls in
+// This file checks idle work. An opening of a seed has the results of up to [link.SeedUnits] units, but each sample falls in
 // just one of them, and only that one is computed again. So a checker's cost follows the samples, and not the capacity.
 
 // judgeIdle decides every sample that falls in a seed. The opening must have been verified.
@@ -38,7 +38,7 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 	matches := func(r result, i int) bool {
 		return [link.ResultSize]byte(r.hashes[i].Text[:]) == results.Result(int(job.Units[i]))
 	}
-	replayed, err := replayTwiceUnless(job, replay, func(r result) bool {
+	replayed, err := replayAndConfirm(job, replay, func(r result) bool {
 		for i := range job.Units {
 			if !matches(r, i) {
 				return false

@@ -226,7 +226,8 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		save := func() error { return p.ledger.Save(ctx, fact) }
 		p.retry(ctx, keptBypasses, report)
 		p.retry(ctx, keptBypasses, save)
-		// The lane was one replica's word, and the others refuse a probe of a lane that was never opened.
+		// The lane's number came from one replica. If that lied, the others have refused the probe, as being of a lane
+		// that was never opened. So ask a majority for the number, and report again if it is lower.
 		latest, err := p.ledger.LatestLane(ctx, link.Tap)
 		if err == nil && latest < fact.Lane.Number {
 			fact = new(*fact) // Save may still be sending the first to the slower replicas.

@@ -100,7 +100,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replayTwiceUnless(opening.Job(), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
+		replayed, err = replayAndConfirm(opening.Job(), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
 		if err != nil {
 			return nil, &replayError{err, opening.Answer.Profile}
 		}
@@ -146,10 +146,10 @@ type replayFunc func(j *link.Job, confirm bool) (result, error)
 
 var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
 
-// replayTwiceUnless returns a result that may be believed. One that agrees with what the operator claimed is
+// replayAndConfirm returns a result that may be believed. One that agrees with what the operator claimed is
 // believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
 // engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
-func replayTwiceUnless(j *link.Job, replay replayFunc, agrees func(result) bool) (result, error) {
+func replayAndConfirm(j *link.Job, replay replayFunc, agrees func(result) bool) (result, error) {
 	first, err := replay(j, false)
 	if err != nil || agrees(first) {
 		return first, err

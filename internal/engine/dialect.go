@@ -34,7 +34,8 @@ type dialect struct {
 	owner     string // what it calls itself in /v1/models
 	aboutPath string // where it gives its version
 	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
-	// the server's flags or the model's files could otherwise switch on. Its one verb is for how many of the likeliest tokens to report.
+	// the server's flags or the model's files could otherwise switch on. It is a format for fmt, whose one %d is how many of the
+	// likeliest tokens to report.
 	pinned string
 	// rejectsWith500 says that the engine uses that status for errors that an input can cause, such as an exception in
 	// the chat template, or an answer that is not UTF-8.
@@ -82,8 +83,8 @@ const minTemperature = 0.01
 // "pick one at random", so any client could get an answer that does not replay.
 func foldSeed(seed uint64) uint32 { return uint32(seed^seed>>31^seed>>62) & (1<<31 - 1) }
 
-// request returns the body of the chat completion that answers an exchange. It asks for the log-probabilities of so many
-// of the likeliest tokens.
+// request returns the body of the chat completion that answers an exchange. likeliest is how many of the
+// likeliest tokens' log-probabilities it asks for at each step.
 func (d *dialect) request(x *link.Exchange, modelID string, likeliest int) ([]byte, error) {
 	prompt, err := d.prompt(x)
 	if err != nil {

@@ -53,7 +53,7 @@ func withNonce(x *link.Exchange, p *audit.Profile) (*link.Exchange, error) {
 	return &changed, nil
 }
 
-// DeclareWork says in a profile that [Server.Describe] made what its tokens earn, and adds a known answer that has a nonce.
+// DeclareWork sets what a model's tokens earn, and adds a known answer that has a nonce. m must come from [Server.Describe].
 func (s *Server) DeclareWork(ctx context.Context, m *audit.Model, tokenWork, promptWork uint64) error {
 	m.TokenWork, m.PromptWork = tokenWork, promptWork
 	err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: plainPrompts[0], Salted: true})

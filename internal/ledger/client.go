@@ -5,6 +5,9 @@
 // every fact that it returns. A call fails over to the next replica at once if one is down, and within
 // a second if one is paused or partitioned.
 //
+// That holds for honest replicas. The calls that a lying one must not be able to decide ask several: see majority.go and
+// reveals.go. Those in failures.go read what each replica has saved for itself, and need no quorum.
+//
 // Every write is idempotent. [ErrUnavailable] leaves it unknown whether a write happened, and the
 // remedy is to make the same call again.
 //

@@ -103,7 +103,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	return c.fullestBundle(epoch, answers)
 }
 
-// fullestBundle returns, of some encoded bundles, the epoch's with the most reveals and votes that verifies.
+// fullestBundle decodes some replicas' bundles of an epoch. Of those that verify, it returns the one with the most reveals and votes.
 func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
 	var bundles []*audit.Bundle
 	for _, data := range answers {

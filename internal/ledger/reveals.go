@@ -62,11 +62,11 @@ func (c *Client) WatchReveals(ctx context.Context) iter.Seq2[string, audit.Revea
 	}
 }
 
-// Confirm finds out, for each vote, whether a majority of the replicas saw the reveal that it is on before any other. A checker
-// must let no vote out without that: see [audit.Revealed]. It waits through any outage, and fails only when ctx ends.
+// Confirm finds out, for each vote, whether it is on the reveal that a majority of the replicas saw first for its challenge.
+// A checker must send no vote without that: see [audit.Revealed]. Confirm waits through any outage, and fails only when ctx ends.
 //
-// Each result is nil if so. If no majority can say so any more, it is ErrFrozen for an epoch that is archived, and otherwise
-// ErrConflict, which means that some replica has lied.
+// A vote's result is nil if it is confirmed. If it never can be, the result is ErrFrozen for an epoch that is archived, and
+// otherwise ErrConflict, which means that some replica has lied.
 func (c *Client) Confirm(ctx context.Context, votes ...*audit.Vote) ([]error, error) {
 	latest, majority := map[string]audit.Revealed{}, c.self.Accord().Majority()
 	decide := func(v *audit.Vote) (result error, decided bool) {

@@ -83,12 +83,12 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 	return whole
 }
 
-// Operations returns how many multiply-adds m needs for a prompt of so many bytes, and so many tokens of answer.
+// Operations returns how many multiply-adds m needs to read a prompt and generate an answer of the given sizes.
 func Operations(m *Model, promptBytes, tokens int) uint64 {
 	return m.promptOperations(uint32(promptBytes/promptTokenBytes)) + uint64(tokens)*m.tokenOperations()
 }
 
-// GradientOperations returns how many multiply-adds [Gradient] needs for a short prompt and so many wanted tokens.
+// GradientOperations returns how many multiply-adds [Gradient] needs for a short prompt and the given number of wanted tokens.
 func GradientOperations(m *Model, tokens int) uint64 {
 	return Operations(m, promptBlock, tokens) + uint64(tokens*2*Choices*m.width)
 }

@@ -84,7 +84,7 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 			if err != nil || !bytes.Equal(a.Text, want.Text) || a.Finish != want.Finish || a.Usage != want.Usage || !a.Done {
 				t.Fatalf("%q came back as %+v, %v, from %s", want.Text, a, err, body)
 			}
-			if !d.isTapsOwn(body, a, newRequest(stream), &audit.Receipt{Salt: audit.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
+			if !d.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Salt: audit.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
 				t.Fatalf("the tap's own response is refused: %s", body)
 			}
 		}
@@ -105,7 +105,7 @@ func checkAborted(t *testing.T, d dialect, pieces []link.Piece) {
 			continue
 		}
 		a, err := d.readAnswer(body)
-		if err != nil || !d.isTapsOwn(body, a, newRequest(true), &audit.Receipt{Salt: audit.Salt{1}, Finish: audit.Aborted}) {
+		if err != nil || !d.isAsTapWrites(body, a, newRequest(true), &audit.Receipt{Salt: audit.Salt{1}, Finish: audit.Aborted}) {
 			t.Fatalf("the tap's own aborted stream is refused (%v): %s", err, body)
 		}
 	}
@@ -130,7 +130,7 @@ func FuzzReadAnswer(f *testing.F) {
 			return
 		}
 		for _, stream := range []bool{false, true} { // neither may panic
-			chat{}.isTapsOwn(body, a, newRequest(stream), &audit.Receipt{Finish: audit.Aborted})
+			chat{}.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Finish: audit.Aborted})
 		}
 		validator := link.NewValidator(&link.Request{MaxTokens: MaxTokens, Stream: true}, 0)
 		if err := validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: a.Text, Finish: audit.Stop}); err != nil || a.Done && !a.Finish.Complete() {

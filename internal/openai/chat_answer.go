@@ -25,8 +25,8 @@ func (a *Answer) ReadCompletion(body []byte) error {
 	return nil
 }
 
-// isTapsOwn encodes the answer again, with the text in the same chunks, and compares the bytes. A stream may stop early.
-func (d chat) isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+// isAsTapWrites encodes the answer again, with the text in the same chunks, and compares the bytes. A stream may stop early.
+func (d chat) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
 	e := d.newEncoder(q, r.Salt)
 	if !q.Stream {
 		return a.Finish.Complete() && bytes.Equal(body, e.whole(nil, link.Piece{Text: a.Text, Finish: a.Finish, Usage: a.Usage}))

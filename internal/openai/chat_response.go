@@ -11,7 +11,7 @@ import (
 
 // This file writes the response to a chat completion. A stream has one chunk of JSON for each event of the
 // answer, because the members of a single chunk have no order, and a client must be able to rebuild the events.
-// Checkers hold a response to every byte of this (see isTapsOwn), so any change here changes the format.
+// Checkers hold a response to every byte of this (see isAsTapWrites), so any change here changes the format.
 
 // A chatEncoder writes the body of one response.
 type chatEncoder struct {

@@ -20,9 +20,9 @@ type dialect interface {
 	newEncoder(q *request, salt audit.Salt) encoder
 	// readAnswer reads the body of a response: a whole one, or a stream up to the end of any release.
 	readAnswer(body []byte) (*Answer, error)
-	// isTapsOwn reports whether a body, which readAnswer has read as a, is byte for byte what a tap writes for that
+	// isAsTapWrites reports whether a body, which readAnswer has read as a, is byte for byte what a tap writes for that
 	// answer, given the request and the receipt.
-	isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bool
+	isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool
 }
 
 // An encoder writes the body of one response. Each method appends to b. A [Call] uses either whole alone, or

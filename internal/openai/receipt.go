@@ -48,7 +48,7 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 	if err != nil {
 		return nil, err
 	}
-	if !d.isTapsOwn(response, answer, q, r) {
+	if !d.isAsTapWrites(response, answer, q, r) {
 		return nil, errors.New("the receipt covers the answer, but the response's ids, time or layout are not the tap's: save the body unchanged, and look for a proxy that rewrites it")
 	}
 	if err := v.checkComments(&q.Request, answer, r, receipt); err != nil {

@@ -79,9 +79,9 @@ func (responses) readAnswer(body []byte) (*Answer, error) {
 	return nil, errNotAnswer
 }
 
-// isTapsOwn compares what readAnswer took from the response itself. A saved request does not show whether its
+// isAsTapWrites compares what readAnswer took from the response itself. A saved request does not show whether its
 // client wanted memos.
-func (responses) isTapsOwn(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+func (responses) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
 	if a.failure != nil {
 		own := streamError(a.ErrorCode)
 		if own == nil || !bytes.Equal(own.appendJSON(nil), a.failure.appendJSON(nil)) {

@@ -26,10 +26,13 @@ const failureFile = "failed-%010d.bundle"
 // savedFailures is the state of the files of bundles.
 type savedFailures struct {
 	writing sync.Mutex
-	due     sync.Map // the epochs whose files may lack a saved vote that is not for a match
+
+	// due has the epochs whose files may lack a saved vote that is not for a match. Each value is a new pointer, which
+	// only serves to tell whether the epoch was marked again while its file was being written.
+	due sync.Map
 }
 
-// note takes note of a fact that has gone into the saved evidence.
+// note marks an epoch as due if f, which has gone into the saved evidence, is a vote that is not for a match.
 func (s *savedFailures) note(f audit.Fact) {
 	if v, ok := f.(*audit.Vote); ok && v.Reason.Outcome() != audit.Match {
 		s.due.Store(v.Epoch, new(byte))

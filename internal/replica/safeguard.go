@@ -25,8 +25,9 @@ type safeguard struct {
 	*replica
 	leftOut map[uint64]int // for each archived epoch, how many saved facts its bundle lacked when last compared
 
-	// What was saved after the revision was not known at a moment when that epoch was open, and the clock read that time.
-	// The epoch is 0 until there has been such a moment.
+	// These date what is new, for [rules.State.Redated]. epoch and time are the open epoch and the wall clock at the start
+	// of the last round that copied from a majority, and epoch is 0 until there has been one. No majority had then saved
+	// anything that this replica saved after revision.
 	revision, epoch uint64
 	time            time.Time
 }
@@ -35,13 +36,13 @@ func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
 	return func(ctx context.Context, _ rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(s.copy(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(s.copyAndRedate(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 
-// copy adds what is new in the ledger and at the other replicas, and corrects the date of any finding among it that is
-// older than the last round.
-func (s *safeguard) copy(ctx context.Context) error {
+// copyAndRedate adds what is new in the ledger and at the other replicas. If a new finding is dated before the last round,
+// it has been backdated, and this replica signs it again with a true date.
+func (s *safeguard) copyAndRedate(ctx context.Context) error {
 	before := s.local()
 	if err := s.copyLedger(); err != nil {
 		return err
@@ -73,7 +74,7 @@ func (s *safeguard) reportProved(ctx context.Context) error {
 	return s.reportMissing(ctx, state, found)
 }
 
-// reportMissing makes those of some findings that are not saved yet.
+// reportMissing makes each of the findings that is not saved yet.
 func (r *replica) reportMissing(ctx context.Context, state rules.State, found []*audit.Finding) (err error) {
 	for _, f := range found {
 		if !state.HasSaved(f.Key()) {
@@ -130,9 +131,9 @@ func (s *safeguard) prune(ctx context.Context) error {
 	state := s.local()
 	for epoch := range state.SavedEpochs() {
 		stored, archived := state.BundleChunks(epoch)
-		elsewhere := slices.ContainsFunc(stored, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
-		_, unwritten := s.evidence.failures.due.Load(epoch)
-		if !archived || unwritten || epoch > s.proved.Load().Archived || elsewhere || state.SavedCount(epoch) == s.leftOut[epoch] {
+		lacksChunk := slices.ContainsFunc(stored, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
+		_, failureUnwritten := s.evidence.failures.due.Load(epoch)
+		if !archived || failureUnwritten || epoch > s.proved.Load().Archived || lacksChunk || state.SavedCount(epoch) == s.leftOut[epoch] {
 			continue
 		}
 		bundle, _, err := s.archivedBundle(ctx, epoch, stored)

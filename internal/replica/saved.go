@@ -177,13 +177,13 @@ func (r *replica) copyLedger() error {
 	r.evidence.copying.Lock()
 	defer r.evidence.copying.Unlock()
 	view := r.local().View
-	var news [][]byte
+	var fresh [][]byte
 	for e := range view.Since(r.evidence.revision) {
 		if rules.IsEvidence(e.Key) {
-			news = append(news, e.Value)
+			fresh = append(fresh, e.Value)
 		}
 	}
-	if err := r.addEvidence(news); err != nil {
+	if err := r.addEvidence(fresh); err != nil {
 		return err
 	}
 	r.evidence.revision = view.Revision()
@@ -211,8 +211,8 @@ func (r *replica) copyPeer(ctx context.Context, name string) error {
 	}
 }
 
-// copyPeers returns once it has copied from so many other replicas that they make a majority with this one. The rest have
-// until readLimit to finish, in the background.
+// copyPeers copies from all the other replicas at once. It returns when those that are done make a majority with this one.
+// The other calls go on in the background, for up to readLimit.
 func (r *replica) copyPeers(ctx context.Context) error {
 	a := r.self.Accord()
 	names := a.Names(audit.Replica)
@@ -342,9 +342,9 @@ func (r *replica) report(ctx context.Context, state rules.State, f *audit.Findin
 	return errors.Join(committing, r.saveFinding(f))
 }
 
-// longRefused notes that the ledger has not taken a finding, and reports whether it first failed to more than agreeWithin
-// ago, in ledger time. That time stands still for a replica that is cut off, and for all of them during an outage. So it is
-// a liar's refusals that lead to a second version of a finding, and an honest fault does not.
+// longRefused notes that the ledger has not taken a finding, and reports whether that has gone on for more than agreeWithin
+// of ledger time. Ledger time stands still for a replica that is cut off, and for all of them during an outage. So an
+// honest fault does not lead to a second version of a finding, and only a liar's refusals do.
 func (e *savedEvidence) longRefused(key string, now time.Duration) bool {
 	first, _ := e.refused.LoadOrStore(key, now)
 	return now-first.(time.Duration) > agreeWithin

@@ -126,7 +126,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	slices.SortFunc(records[1:], func(a, b audit.Record) int { return cmp.Compare(a.Number, b.Number) })
 	m.index, m.end = s.append(records)
 	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
-		c.sow()
+		c.renewSeeds()
 	}
 	return m, nil
 }

@@ -45,6 +45,15 @@ func (t *tap) models() *catalogue {
 	return c
 }
 
+// provedBegun returns the latest epoch that a verified seal proves to have begun under a's terms. That is epoch 1 if the seal
+// is nil, or names other terms.
+func provedBegun(a *audit.Accord, seal *audit.Seal) uint64 {
+	if seal == nil || a.CheckVersion(seal) != nil {
+		return 1
+	}
+	return seal.Epoch + 1
+}
+
 // newCatalogue works out a catalogue. seal and attestations are nil if they have not been read yet.
 //
 // The open epoch and the amendments are one replica's word. So a model that an amendment declares is admitted only once a
@@ -59,10 +68,7 @@ func newCatalogue(a *audit.Accord, epoch uint64, seal *audit.Seal, attestations 
 	if attestations != nil {
 		known = *attestations
 	}
-	begun := uint64(1)
-	if seal != nil && a.CheckVersion(seal) == nil {
-		begun = seal.Epoch + 1
-	}
+	begun := provedBegun(a, seal)
 	var stopped []error
 	for i := range a.Models {
 		m, profile := a.Model(a.Models[i].Name)

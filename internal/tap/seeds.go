@@ -13,31 +13,29 @@ import (
 // each gateway supplied with seeds of idle work, and says what credit an exchange has earned.
 //
 // A seed is an exchange that has no client (see [link.IdleWork]). It earns once, because an exchange ends once. Nobody can
-// work ahead on it, because it is its own random salt. The tap checks no result: that is for the checkers' samples.
+// work ahead on it, because its units follow from a random salt. The tap checks no result: that is for the checkers' samples.
 
 // compute returns the terms under which work earns now.
 func (t *tap) compute() audit.Compute {
 	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load())
 }
 
-// computeTerms returns the open epoch's terms on compute, with the highest rate under which a record could be sealed. That
-// can only lower the credit. seal is the last that the tap has verified, or nil.
+// computeTerms returns the open epoch's terms on compute. seal is the last that the tap has verified, or nil.
 //
-// A record may still fall in the next epoch. And the open epoch is one replica's word, so it could as well be the one after the seal.
+// The tap cannot be sure in which epoch a record will fall. It may be the one after the open epoch. It may also be as early
+// as the one after the seal, since the open epoch is only one replica's word. So the terms have the highest rate of all those
+// epochs, which gives the least credit.
 func computeTerms(a *audit.Accord, epoch uint64, seal *audit.Seal) audit.Compute {
-	terms, begun := a.At(epoch).Policy.Compute, uint64(1)
-	if seal != nil && a.CheckVersion(seal) == nil {
-		begun = seal.Epoch + 1
-	}
+	terms, begun := a.At(epoch).Policy.Compute, provedBegun(a, seal)
 	if terms.Declared() {
 		terms.Rate = a.HighestRate(begun, max(epoch, begun)+1)
 	}
 	return terms
 }
 
-// sow cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out none
-// while the tap would refuse a client. The caller holds session.mu.
-func (c *conn) sow() {
+// renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out
+// none while the tap would refuse a client. The caller holds session.mu.
+func (c *conn) renewSeeds() {
 	s, terms := c.session, c.session.compute()
 	for _, x := range c.seeds {
 		if time.Since(x.admitted) > terms.Expiry.Duration {

@@ -236,7 +236,7 @@ func (s *session) maintain(ctx context.Context) error {
 		s.expire()
 		s.halted.Store(refusing != nil)
 		for _, c := range s.conns {
-			c.sow()
+			c.renewSeeds()
 		}
 		s.mu.Unlock()
 		select {

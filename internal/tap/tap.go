@@ -172,7 +172,7 @@ func (t *tap) ready() error {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
 	err := s.ready()
-	if errors.Is(err, errNoGateway) && s.hidesRefusal() {
+	if errors.Is(err, errNoGateway) && s.hidesLackOfGateway() {
 		err = nil
 	}
 	return cmp.Or(err, t.models().err)

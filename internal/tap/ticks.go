@@ -23,7 +23,8 @@ import (
 // Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
 
 const (
-	// promptPerStream is how many bytes of new prompts in one tick count as one more stream, towards [audit.Schedule.Streams].
+	// Reading prompts takes an engine's time too. So when the tap compares a link's load with [audit.Schedule.Streams], it
+	// counts every promptPerStream bytes of the prompts that came in the last tick as one more stream.
 	promptPerStream = 1024
 	// maxCatchUp is the most ticks that a tap which has fallen behind releases at once.
 	maxCatchUp = 8
@@ -38,8 +39,8 @@ type ticker struct {
 	schedule.Clock
 	mask          audit.Hash  // of the lane's receipts; never changes
 	answers       []*exchange // whose clients have more to get, oldest first
-	admittedBytes uint64      // the lane's counter, at the latest tick
-	held          time.Time   // when the quota had last held a frame back, likewise
+	admittedBytes uint64      // the lane's AdmittedBytes, at the latest tick
+	held          time.Time   // what quota.lastHeld returned at the latest tick
 	served        time.Time   // when a gateway was last seen to be serving
 	stopped       bool
 }
@@ -76,8 +77,8 @@ func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel fun
 	return x.cancel, nil
 }
 
-// hidesRefusal reports whether the tap's readiness must not yet show that no gateway is serving.
-func (s *session) hidesRefusal() bool {
+// hidesLackOfGateway reports whether the tap's readiness must not yet show that no gateway is serving.
+func (s *session) hidesLackOfGateway() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.ticker != nil && time.Since(s.ticker.served) < readyWithoutGateway

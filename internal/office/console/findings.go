@@ -48,7 +48,7 @@ type Wording struct {
 	Advice   string `json:"advice"`
 }
 
-// falseCredit is the wording of an epoch's mismatches if they are all among the samples by credit.
+// falseCredit is the key in wordings for an epoch's mismatches, if they are all among the samples by credit.
 const falseCredit = "false-credit"
 
 // wordings has an entry for each audit.Cause, for the failed verdicts and for unexplained compute, by name.

@@ -20,7 +20,7 @@ const (
 // ledger. They can make a claim violated, and nothing that it adds can make one hold.
 func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 	next := *last
-	next.Failed = r.savedFailures(ctx, last)
+	next.Salvaged = r.savedFailures(ctx, last)
 	ctx, cancel := context.WithTimeout(ctx, salvageFindingsLimit)
 	defer cancel()
 	listings, _ := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
@@ -31,11 +31,11 @@ func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 	return &next
 }
 
-// savedFailures returns last.Failed, with the count of each saved bundle of an epoch in which last shows no failed verdict.
+// savedFailures returns last.Salvaged, with the count of each saved bundle of an epoch in which last shows no failed verdict.
 func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*audit.Summary {
 	var mu sync.Mutex // guards found, since a survey does not wait for every replica
 	found := map[uint64]*audit.Summary{}
-	maps.Copy(found, last.Failed)
+	maps.Copy(found, last.Salvaged)
 	ctx, cancel := context.WithTimeout(ctx, salvageFailuresLimit)
 	defer cancel()
 	fetch := func(ctx context.Context, replica string) error {
@@ -74,5 +74,5 @@ func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*a
 
 func (r *Reading) showsFailure(epoch uint64) bool {
 	counted := epoch > 0 && epoch <= uint64(len(r.Epochs)) && r.Epochs[epoch-1].Failures() > 0
-	return counted || r.Failed[epoch] != nil
+	return counted || r.Salvaged[epoch] != nil
 }

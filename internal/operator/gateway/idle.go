@@ -43,7 +43,7 @@ type Idler struct {
 	current *seed   // nil if no seed is in use
 }
 
-// A seed is a seed that has not been answered. It is answered when its context ends, for whatever reason.
+// A seed is the state of a seed from its arrival until it is answered. That happens when its context ends, for whatever reason.
 type seed struct {
 	link.IdleWork
 	ctx    context.Context
@@ -69,9 +69,9 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 
 func (d *Idler) policy() *audit.Policy { return &d.self.Accord().At(d.self.Epoch()).Policy }
 
-// share returns a share of a seed's life under the accord.
-func (d *Idler) share(of float64) time.Duration {
-	return time.Duration(of * float64(d.policy().Compute.Expiry.Duration))
+// age returns how old a seed is at a stage of its life, such as tooOld.
+func (d *Idler) age(stage float64) time.Duration {
+	return time.Duration(stage * float64(d.policy().Compute.Expiry.Duration))
 }
 
 // Start implements [link.Engine].
@@ -81,8 +81,8 @@ func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 		emit(link.IdleResults{}.Piece(x.Number))
 		return func() {}
 	}
-	s := &seed{IdleWork: work, stopAt: time.Now().Add(d.share(tooOld))}
-	s.ctx, s.answer = context.WithTimeout(context.Background(), d.share(answerBy))
+	s := &seed{IdleWork: work, stopAt: time.Now().Add(d.age(tooOld))}
+	s.ctx, s.answer = context.WithTimeout(context.Background(), d.age(answerBy))
 	d.mu.Lock()
 	d.waiting = append(d.waiting, s)
 	d.mu.Unlock()

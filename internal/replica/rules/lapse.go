@@ -175,7 +175,8 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 // leastAbsence is the shortest time without a standby that counts towards [Stopwatch.Unattended].
 const leastAbsence = time.Second
 
-// noteUnattended moves ledgerTime on to now. The caller holds w.mu.
+// noteUnattended adds the ledger time since its last call to each epoch whose draw no tap has offered meanwhile. An absence
+// counts in full once it is longer than leastAbsence, and otherwise not at all. The caller holds w.mu.
 func (w *Stopwatch) noteUnattended(now time.Duration) {
 	if w.unattended == nil {
 		w.unattended = map[uint64]time.Duration{}
@@ -297,7 +298,8 @@ func (w *Stopwatch) lastLapsed(s State) (last uint64) {
 	return last
 }
 
-// nothingHidden reports whether a majority, counting this replica, has seen no reveal up to the last epoch that own lacks.
+// nothingHidden reports whether a majority, counting this replica, has seen no reveal that own lacks. It compares only the
+// epochs up to last.
 func nothingHidden(a *audit.Accord, replica string, own audit.Revealed, last uint64, peers iter.Seq2[string, audit.Revealed]) bool {
 	agree, ahead := map[string]bool{replica: true}, map[string]bool{}
 	for name, theirs := range peers {

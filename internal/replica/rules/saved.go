@@ -102,7 +102,8 @@ func (s State) HasSavedFinding(id audit.LaneID, causes ...audit.Cause) bool {
 	return s.saved().HasFinding(id, causes...)
 }
 
-// IsSquatted reports whether the ledger holds something under a key that is not a valid fact with that key.
+// IsSquatted reports whether a key of the ledger holds anything but a valid fact that belongs under that key. A liar can
+// fill a key in advance in that way, to keep the true fact out.
 func (s State) IsSquatted(key string) bool {
 	e, taken := s.View.Get(key)
 	if !taken {
@@ -291,9 +292,10 @@ func (s State) RestoreVotes(epoch uint64) (txns []kv.Txn) {
 	return txns
 }
 
-// Redated returns unsigned copies of the backdated findings that were saved after a revision. open and wall are the open
-// epoch and the time at a moment when neither the ledger nor a majority of the replicas had those findings. Each
-// copy has that date, and supersedes the original.
+// Redated corrects findings that a liar has backdated. It looks at those that were saved after the given revision. The
+// caller knows of a moment at which neither the ledger nor a majority of the replicas had any of them: open is the epoch
+// that was open then, and wall is the time. A finding with an earlier date must be backdated. Redated returns an unsigned
+// copy of each that has that moment's date, if such a copy supersedes the original.
 func (s State) Redated(after, open uint64, wall time.Time) (copies []*audit.Finding) {
 	for e := range s.saved().View.Since(after) {
 		if !findings.contains(e.Key) {

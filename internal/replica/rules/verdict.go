@@ -187,7 +187,7 @@ func (c *VoteCountCache) GetSaved(s State, epoch uint64) *VoteCount {
 	if count := c.get(s.saved().View, epoch, s.countSaved); count.Challenges == s.ChallengeCount(epoch) {
 		return count
 	}
-	return s.countSaved(epoch) // The draw is not among the saved evidence, so the cache has missed it.
+	return s.countSaved(epoch) // The cached count is from before the draw, which changes no saved evidence and so left it there.
 }
 
 func (c *VoteCountCache) get(view *kv.View, epoch uint64, count func(epoch uint64) *VoteCount) *VoteCount {

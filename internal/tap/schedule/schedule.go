@@ -1,8 +1,8 @@
 // Package schedule has the rules by which a tap releases one answer under a release schedule ([audit.Schedule]). It does
 // no I/O, and its only clock is the number of the tick.
 //
-// An answer is first due two ticks after its request came. Each time that it is due, one of three things is so, and is
-// counted in [audit.Choices]:
+// An answer is first due two ticks after its request came. Each time that it is due, it is in one of three states,
+// which is counted in [audit.Choices]:
 //
 //   - It is ready. The client gets the next [audit.Schedule.Bytes] of text, and it is due again at the next tick.
 //   - It is not ready. The client gets nothing, and it is held: for two ticks the first time, then four, and from
@@ -23,7 +23,8 @@ const (
 	// whole tick to produce the first release.
 	FirstDue = 2
 	// An answer that is not ready is held for FirstHold ticks, and then for twice as long each time, up to MaxHold. A shorter
-	// first hold would only help a signaller, and a longer one would not hinder it: its accomplice can hang up and ask again.
+	// first hold would let an operator signal faster. A longer one would not slow it, since its accomplice can hang up and
+	// ask again.
 	FirstHold = FirstDue
 	MaxHold   = 8
 )
@@ -48,7 +49,7 @@ type Answer struct {
 	rest     link.Piece // the buffered text, and the ending once it has come
 	metadata uint64     // bytes so far, which give the number of tokens
 	steered  uint64     // tokens whose steering has been counted
-	arrived  uint64     // the tick before the first piece came
+	arrived  uint64     // the latest tick when the first piece came
 
 	admitted, due, hold uint64 // in ticks
 	begun               bool   // the client has had text
@@ -125,8 +126,8 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 	return p, true
 }
 
-// endTick returns the earliest tick for an unstreamed answer that has come, which is that at which a stream of its length
-// would end.
+// endTick returns the earliest tick at which an unstreamed answer may be released, once its text has come. That is the tick
+// at which a stream of the same length would end.
 func (a *Answer) endTick() uint64 {
 	return a.admitted + FirstDue + uint64(max(0, len(a.rest.Text)-1))/uint64(a.clock.Bytes)
 }
@@ -151,8 +152,9 @@ func (a *Answer) stall() {
 		c.Choices.Waits++
 	}
 	// A client can ask for tokens so short that they do not fill the releases. So a stall is the operator's own only if the
-	// tokens, too, are behind. The two ticks allow for the moment between ticks at which the first came, and for their way here.
-	// An engine must hold back what may be a stop string or the name of a tool, and its tokens with it, so only plain requests count.
+	// tokens, too, are behind the pace. They get two ticks of slack: one because the first may have come at any time within a
+	// tick, and one for their way from the engine to the tap. Only plain requests count, because an engine must hold back
+	// tokens that may turn out to be a stop string or the name of a tool.
 	if a.promised() && a.plain && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
 		c.Choices.OwnBits += uint64(c.StallBits)
 	}
