@@ -28,12 +28,13 @@ share only `merkle`. The simulation still runs both sides together, which is why
 | After the move: `tapseal-tap` | 12,265 | 9,056 |
 | With format version 2, tools and the Responses API | 15,460 | 11,566 |
 | With the relay, attestations, quotas and the checks on seals | 17,682 | 13,246 |
+| With credit, idle work's seeds, the release schedule and the counts of what a tap turns away | 20,100 | 15,000 |
 
 ```sh
 go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
 ```
 
-The tap itself, its writer and its relay are 2,400 of those lines. The largest other parts are `audit` (5,400), the HTTP server (4,300, twice what it was), `rpc` (1,500) and the replicas' client (1,400).
+The last row is rounded. The tap itself, its writer, its schedule and its relay are 3,200 of those lines. The largest other parts are `audit` (6,400), the HTTP server (4,400, twice what it was), the replicas' client (1,700) and `rpc` (1,500).
 A tap uses well under half of `audit` and of that client: it never verifies a bundle or computes a standing. Splitting them would cut the reading further, but `audit` is a public package
 that outsiders find easy to use as it is, so we left it whole. A test lists the packages that the binary may hold, so it cannot grow unnoticed.
 
