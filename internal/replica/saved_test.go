@@ -326,7 +326,7 @@ func TestAMismatchOutlivesTheErasureOfItsEpoch(t *testing.T) {
 	for _, name := range honestReplicas {
 		c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
 	}
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+	c.eraseEpoch(epoch)
 
 	reader := evidence.NewReader(c.Self("office-0"), "")
 	c.eventually("a new reader sees the mismatches and the bypass", func() bool {
