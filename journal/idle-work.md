@@ -34,7 +34,7 @@ effect on requests by construction, so a request that arrives during a step is m
 
 **Wrong guesses.**
 
-- We thought that half a second of catching up, with seeds that last a second, would outlast any busy machine. With a load average of 200 on 32 cores, an honest operator had 14 to 16% unexplained. They are now two seconds and three.
+- We thought that half a second of catching up, with seeds that last a second, would outlast any busy machine. With a load average of 200 on 32 cores, an honest operator had 14 to 16% unexplained. Spare time can now be claimed for two seconds, and a seed lasts three.
   With a load average of 40 to 90 it then had 1.2 and 1.8%, though single epochs of two seconds reached 7.6%. We did not repeat the run at 200.
 - In that same run, one accelerator under overload answered 76 requests a second, and not 180. Whenever a worker woke late, its time went to idle work. A worker that still has requests may now book the time that it overslept, and the second run answered 182.
 - Spare time at first gathered before there was any seed, so the first epoch earned more than its capacity.

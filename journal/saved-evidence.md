@@ -60,7 +60,7 @@ A first test also erased all seals and archives. In two of three stress runs tha
 ## What it costs, and what is left
 
 Each replica verifies every vote and reveal once more, and sends each to every other replica. It makes one more fsync for each batch of votes, and one a second while reveals arrive.
-A read takes one more round trip among the replicas, and an export fetches the bundle from all of them. We have not measured any of this under the reference load.
+A read takes one more round trip among the replicas, and an export fetches the bundle from all of them. We have not measured these costs apart under the reference load, but [a run that had them](one-way-out.md#under-the-reference-load) gave its verdicts in time.
 
 In one run each, side by side on a very busy 32-core machine, three replicas and their clients took ten epochs of about 3,000 samples to their verdicts in 103 s before the change and 104 s after it.
 Their processor time in user mode rose from 5.3 to 7.0 ms for each sample. That test's checkers submit to one replica only, so it leaves out the second step.
