@@ -19,7 +19,7 @@ The third was built first, and changed when we wrote the decoder. Longer stalls 
 
 The decoder that won needs no clock at the operator. The gateway sends enough for n releases at once, and then nothing.
 
-On a very busy machine [the drill](../docs/drills.md#signalling-through-true-answers) got 390 bit/s, against 47,000 with no schedule.
+On a quiet machine [the drill](../docs/drills.md#signalling-through-true-answers) got 399 bit/s, against 66,000 with no schedule.
 
 **We guessed that steering was negligible**, from an earlier figure of 0.02 bits a token. That is a mean, and the accomplice chooses the seed. We tried every run of the three depth classes over the first five tokens of `nano`, for 5,000 seeds, in a throwaway program.
 3,979 seeds gave one text, 871 two, 128 three, 19 four and 3 five. A seed with four would add 2 bits to each first release, or some 600 bit/s, and a deeper search would find more. The cheat does not do that, and the schedule cannot prevent it.
@@ -71,6 +71,9 @@ The default now follows from the declared capacity, and the same load gave 0.
 
 [The figures](../docs/performance.md#what-a-release-schedule-costs) are in the guide. The first measurement, with 2,100 streams on a machine that had two to three times more work than cores, showed a flaw. A tap that missed a tick went on from the next,
 so every stream stayed behind by all the ticks that it had ever missed: the median answer took 3.6 to 5.4 s longer than its pace, against 0.06 s with no schedule. A tap now makes up for as many as eight missed ticks at once. They were already charged as stalls.
+We did not repeat that run on a busy machine, so the figures in the guide do not show how much this helps.
+
+We had expected a schedule to add up to one tick. It adds nearly two to the median first token, since an answer is first due after two, and three to its p99.
 
 ## What is left
 
