@@ -120,7 +120,7 @@ func fullness(b *audit.Bundle) []int {
 	return []int{failures, facts}
 }
 
-// fullestBundle returns, of some encoded bundles, the epoch's with the greatest fullness that verifies.
+// fullestBundle decodes some replicas' bundles of an epoch. Of those that verify, it returns the fullest.
 func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
 	var bundles []*audit.Bundle
 	for _, data := range answers {

@@ -27,11 +27,15 @@ const failureFile = "failed-%010d.bundle"
 // savedFailures is the state of the files of bundles.
 type savedFailures struct {
 	writing sync.Mutex
-	due     sync.Map // the epochs whose files may lack a saved vote that is not for a match
+
+	// due has the epochs whose files may lack a saved vote that is not for a match. Each value is a new pointer, which
+	// only serves to tell whether the epoch was marked again while its file was being written.
+	due sync.Map
+
 	written sync.Map // the epochs that this process knows to have a file
 }
 
-// note takes note of a fact that has gone into the saved evidence.
+// note marks an epoch as due if f, which has gone into the saved evidence, is a vote that is not for a match.
 func (s *savedFailures) note(f audit.Fact) {
 	if epoch, failing := failingVote(f); failing {
 		s.due.Store(epoch, new(byte))

@@ -228,7 +228,7 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 }
 
 // eraseEpoch erases an epoch's draw, reveals and votes, once the coordinator has noted the reveals. If that note came after
-// the erasure, the epoch would look drawn but have no draw. That crashes the replicas, which docs/threat-model.md says a liar can do.
+// the erasure, the epoch would look drawn but have no draw. That halts the replicas, which halt_test.go covers.
 func (c *cluster) eraseEpoch(epoch uint64) {
 	c.eventually("the coordinator has noted the reveals", func() bool {
 		_, noted := c.replicas[eraser].local().View.Get(audit.EpochPrefix(epoch) + "pace")
@@ -326,7 +326,7 @@ func TestAMismatchOutlivesTheErasureOfItsEpoch(t *testing.T) {
 	for _, name := range honestReplicas {
 		c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
 	}
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
+	c.eraseEpoch(epoch)
 
 	reader := evidence.NewReader(c.Self("office-0"), "")
 	c.eventually("a new reader sees the mismatches and the bypass", func() bool {

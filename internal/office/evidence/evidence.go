@@ -40,8 +40,8 @@ type Reading struct {
 	Links    []ledger.Link
 	Observed Observed
 
-	// Failed has the counts that [Reader.Salvage] made, by epoch. Epochs may lack those epochs, or their verdicts.
-	Failed map[uint64]*audit.Summary
+	// Salvaged has the counts that [Reader.Salvage] made, by epoch. Epochs may lack those epochs, or their verdicts.
+	Salvaged map[uint64]*audit.Summary
 
 	cursors map[string]uint64 // for each replica, where the next listing of findings resumes
 }
@@ -75,6 +75,9 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 	if err != nil {
 		return nil, err
 	}
+	if r.alone(len(listings)) {
+		return nil, fmt.Errorf(`only %s answered, and it could leave out epochs and verdicts; "tapseal standing" says what is still known`, listings[0].replica)
+	}
 	epochs, trouble, err := r.recount(ctx, listings, nil)
 	if err != nil {
 		return nil, err
@@ -101,7 +104,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived, Failed: last.Failed}
+	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived, Salvaged: last.Salvaged}
 	next.mergeFindings(last, listings)
 	next.Links, err = r.ledger.Links(ctx)
 	if err != nil {
@@ -195,7 +198,7 @@ func (r *Reading) Doubt(now time.Time) string {
 func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.Standing {
 	return audit.Assess(a, audit.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
-		Salvaged: slices.Collect(maps.Values(r.Failed)),
+		Salvaged: slices.Collect(maps.Values(r.Salvaged)),
 		Coverage: r.coverage(a, from), Probes: r.probes(a),
 	})
 }

@@ -115,7 +115,7 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	// The count is final once every listing says that the epoch is archived with the same bundle, and
 	// none claims a fact that has not been fetched.
 	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
-	archived := least.Archived() && len(hints) == listings && sameBundle
+	archived := least.Archived() && len(hints) == listings && sameBundle && !r.alone(listings)
 	if archived && best.Closed() && best.Facts() >= most.Facts() {
 		best.Bundle = least.Bundle
 		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -26,6 +28,7 @@ type fake struct {
 	summary *audit.Summary // nil to leave the epoch out
 	bundle  *audit.Bundle
 	delay   time.Duration // of its listing
+	refuses atomic.Bool   // to list epochs
 	fetches atomic.Int32
 }
 
@@ -35,6 +38,9 @@ func (f *fake) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) 
 
 func (f *fake) Epochs(context.Context, *pb.Cursor) (*pb.Facts, error) {
 	time.Sleep(f.delay)
+	if f.refuses.Load() {
+		return nil, status.Error(codes.InvalidArgument, "an epoch has been erased")
+	}
 	if f.summary == nil {
 		return &pb.Facts{}, nil
 	}
@@ -155,6 +161,17 @@ func TestTheVotesOfTwoShortBundlesAreAllCounted(t *testing.T) {
 		c.Sign(f.summary, name)
 	}
 	wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+}
+
+// A liar can silence the honest replicas, by erasing an epoch from the ledger.
+func TestALiarThatAloneAnswersCannotLeaveAnEpochOutUnnoticed(t *testing.T) {
+	c := nodetest.New(t, nil)
+	serve(t, c, func(f *fake) { f.summary = nil })[1].refuses.Store(true)
+	c.ServeSaved("replica-2", nil)
+	epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
+	if err == nil {
+		t.Errorf("the reader shows %d epochs, and no error", len(epochs))
+	}
 }
 
 func TestCountsThatNobodyCanProveAreAnError(t *testing.T) {

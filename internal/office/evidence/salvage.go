@@ -19,7 +19,7 @@ const (
 // ledger. They can make a claim violated, and nothing that it adds can make one hold.
 func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 	next := *last
-	next.Failed = r.savedFailures(ctx, last)
+	next.Salvaged = r.savedFailures(ctx, last)
 	ctx, cancel := context.WithTimeout(ctx, salvageFindingsLimit)
 	defer cancel()
 	listings, _ := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
@@ -30,12 +30,12 @@ func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 	return &next
 }
 
-// savedFailures returns last.Failed, with the count of each saved bundle of an epoch in which last shows no failed verdict.
+// savedFailures returns last.Salvaged, with the count of each saved bundle of an epoch in which last shows no failed verdict.
 // It waits for every replica, since only one may have written a bundle before its epoch was erased.
 func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*audit.Summary {
 	var mu sync.Mutex // guards found
 	found := map[uint64]*audit.Summary{}
-	maps.Copy(found, last.Failed)
+	maps.Copy(found, last.Salvaged)
 	ctx, cancel := context.WithTimeout(ctx, salvageFailuresLimit)
 	defer cancel()
 	fetch := func(ctx context.Context, replica string) error {
@@ -74,5 +74,5 @@ func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*a
 
 func (r *Reading) showsFailure(epoch uint64) bool {
 	counted := epoch > 0 && epoch <= uint64(len(r.Epochs)) && r.Epochs[epoch-1].Failures() > 0
-	return counted || r.Failed[epoch] != nil
+	return counted || r.Salvaged[epoch] != nil
 }

@@ -13,7 +13,7 @@ import (
 const (
 	retryDelay  = 100 * time.Millisecond
 	retryFor    = 10 * time.Second // how long a replica that fails is asked again
-	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the first answer
+	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the second answer
 )
 
 // A listing is one replica's answer to a survey, which is a question that is put to all replicas at once.
@@ -31,6 +31,9 @@ type listing struct {
 }
 
 func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }
+
+// alone reports whether so many listings could all be a liar's, although the reader asks other replicas too.
+func (r *Reader) alone(listings int) bool { return listings == 1 && len(r.replicas) > 1 }
 
 // survey calls list for every replica at once, and returns as soon as a majority has answered. Reads are
 // linearizable, so if one of those replicas is honest, the listings hold everything that had been
@@ -70,7 +73,7 @@ func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing
 				continue
 			}
 			listings = append(listings, a.listing)
-			if giveUp == nil {
+			if len(listings) == 2 { // The first may be a liar's, which must not cut the wait short.
 				giveUp = time.After(max(quorumGrace, time.Since(started)))
 			}
 		case <-giveUp:
