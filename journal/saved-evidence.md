@@ -44,7 +44,16 @@ An honest operator's epochs cost nothing. A cheat's are stored twice.
 
 Such a file may lack later votes, so it never stands in for the ledger's answer. Readers use it only to show a violation, and an export must ask for it with `--saved`. A replica that loses its disk does not get these files back.
 
-A first test also erased all seals and archives. In two of three stress runs that crashed the coordinator, whose rules take a whole ledger for granted. That is still so, and the files must then be read from the folders.
+A first test also erased all seals and archives. In two of three stress runs that crashed the coordinator, whose rules take a whole ledger for granted. Checking every rule for a missing or malformed entry was rejected on paper,
+since one that was overlooked would still crash. So a panic in a task, a call or a gauge now halts the replica, which goes on serving saved evidence (`internal/replica/halt.go`). The price is that a real bug also halts it, until somebody restarts it.
+
+A later review attacked these defences. It could not frame the operator with a saved bundle, but it found five faults in the readers, which are fixed:
+
+- With the honest replicas silenced by an erasure, `tapseal epochs` and `tapseal assurance` took the liar's list alone, and said nothing of it.
+- Bundles were counted before they were verified, in order to rank them, so one with too many challenges crashed the reader.
+- A liar's bundle with later matches and no failure outranked an honest saved one.
+- A standing of not-compliant gave its count without saying that the reading was incomplete.
+- A bundle's stream had no limit on its size.
 
 ## Wrong guesses
 
