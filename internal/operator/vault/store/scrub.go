@@ -97,7 +97,8 @@ func leadingShards(r io.Reader) (n int) {
 }
 
 // rescan scans a file, and replaces its index if the result differs. A file with known damage
-// fails every scrub, but must be counted as a loss only once.
+// fails every scrub, but must be counted as a loss only once. Its saved index is the record of that, so rescan also
+// replaces one that is damaged.
 func (s *Store) rescan(f *file) error {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
@@ -112,7 +113,9 @@ func (s *Store) rescan(f *file) error {
 		s.finishActive()
 	}
 	x, err := s.scanFile(f)
-	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unreadable) {
+	_, indexErr := readIndex(s.disk, f)
+	indexDamaged := err == nil && errors.Is(indexErr, errBadIndex)
+	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unreadable || indexDamaged) {
 		s.reindex(f, x, err)
 	}
 	if disk.Classify(err) == disk.Absent {

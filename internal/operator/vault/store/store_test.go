@@ -190,6 +190,27 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	}
 }
 
+// Only the saved index tells a check that the damage in a file is already known.
+func TestAScrubRewritesTheDamagedIndexOfADamagedFile(t *testing.T) {
+	dir, shards, index := firstFile(t)
+	s := open(t, dir)
+	defer s.Close()
+	for _, path := range []string{shards, index} {
+		b, _ := os.ReadFile(path)
+		b[len(b)/2] ^= 1
+		if err := os.WriteFile(path, b, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0))
+		if err := errors.Join(err, s.SaveIndexes()); err != nil {
+			t.Fatal(err)
+		}
+		if report, err := Check(dir); err != nil || len(report.Damage) > 0 || s.Stats().Losses != 1 {
+			t.Errorf("after damage to %s and %d losses, the check gives %+v, %v", path, s.Stats().Losses, report, err)
+		}
+	}
+}
+
 // firstFile returns a stopped store with five shards, and the paths of their file and its index.
 func firstFile(t *testing.T) (dir, shards, index string) {
 	dir = t.TempDir()
