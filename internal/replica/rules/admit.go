@@ -103,7 +103,7 @@ func ConflictError(f audit.Fact, held kv.Entry) error {
 	case held.Key != f.Key():
 		// The fact's own key was free, so the condition that failed was one against coming too late.
 		if _, ok := f.(*audit.Amendment); ok {
-			return errors.New("it is too late for the amendment's first epoch")
+			return errors.New("it is too late for the amendment's first epoch: these terms can only start later, so propose them again")
 		}
 		return ErrFrozen
 	case !bytes.Equal(held.Value, audit.Marshal(f)):
