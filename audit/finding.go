@@ -159,8 +159,9 @@ func (f *Finding) Supersedes(earlier *Finding) bool {
 
 // Precedes reports whether f was made before other, a version of the same finding, and other does not supersede f. A liar can erase a
 // finding and have it made again, and this order lets replicas that saved different versions agree on one.
+// Every version of a gap's finding has the gap's own time, so there the epoch says which was made first.
 func (f *Finding) Precedes(other *Finding) bool {
-	return !other.Supersedes(f) && cmp.Or(f.Time.Compare(other.Time), bytes.Compare(f.Signature[:], other.Signature[:])) < 0
+	return !other.Supersedes(f) && cmp.Or(f.Time.Compare(other.Time), cmp.Compare(f.Epoch, other.Epoch), bytes.Compare(f.Signature[:], other.Signature[:])) < 0
 }
 
 func (f *Finding) body(c *canon.Coder) {

@@ -106,3 +106,13 @@ func FuzzFindings(f *testing.F) {
 		}
 	})
 }
+
+// A gap's finding that is made again has the same time as the first, and its signature is as likely to sort before as after.
+func TestAFindingThatIsMadeAgainDoesNotPrecedeTheFirst(t *testing.T) {
+	first := &audit.Finding{Cause: audit.TapReturned, Subject: "tap-0", Lane: 1, Epoch: 3}
+	again := *first
+	first.Signature[0], again.Epoch = 1, 4
+	if again.Precedes(first) || !first.Precedes(&again) {
+		t.Error("the version of the later epoch comes first")
+	}
+}
