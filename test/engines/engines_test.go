@@ -44,8 +44,10 @@ func engineFlags(serve, replay *enginetest.Server, more ...string) []string {
 	return append([]string{"--engine=" + name + "=" + serve.URL, "--replay-engine=" + name + "=" + replay.URL}, more...)
 }
 
+// question returns a request that the engine should always answer. Without top_p, llama-server draws a token that
+// it cannot parse in about one answer of 5,000, and fails the request. The hostile soak covers that case.
 func question(number int, stream bool) string {
-	return fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":"%d. Tell me about river."}],"max_tokens":16,"temperature":0.5,"stream":%t}`,
+	return fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":"%d. Tell me about river."}],"max_tokens":16,"temperature":0.5,"top_p":0.9,"stream":%t}`,
 		name, number, stream)
 }
 
