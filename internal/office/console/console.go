@@ -26,6 +26,7 @@ import (
 	"html/template"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -245,11 +246,19 @@ func (q *query) pathNumber(name string) uint64 {
 	return n
 }
 
+// These are how many items of a list are returned, unless the query sets a limit. A page has fewer than the API, so that
+// it is not too long on a telephone.
+const itemsOnPage, itemsInAPI = 20, 50
+
 // paginate returns the part of a list that q asks for, and the query string of the next page if there
 // is one.
 func paginate[T any](q *query, all []T) (page []T, next string) {
+	limit := uint64(itemsOnPage)
+	if strings.HasPrefix(q.URL.Path, apiPrefix) {
+		limit = itemsInAPI
+	}
 	start := min(int(q.number("offset", 0)), len(all))
-	end := min(start+min(max(int(q.number("limit", 50)), 1), 1000), len(all))
+	end := min(start+min(max(int(q.number("limit", limit)), 1), 1000), len(all))
 	if end < len(all) {
 		values := q.URL.Query()
 		values.Set("offset", strconv.Itoa(end))

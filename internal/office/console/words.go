@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"html/template"
 	"math"
@@ -25,6 +26,7 @@ var helpers = template.FuncMap{
 	"seconds":    func(s float64) string { return duration(time.Duration(s * float64(time.Second))) },
 	"label":      func(code any) label { return labels[fmt.Sprint(code)] },
 	"state":      stateLabel,
+	"title":      func(page string) string { return cmp.Or(titles[page], page) },
 	"reason":     func(code string) string { return reasons[code] },
 	"list":       func(items ...string) []string { return items },
 	"periods":    func() []Period { return periods },
@@ -33,6 +35,20 @@ var helpers = template.FuncMap{
 	"marks":      plotMarks,
 	"bars":       plotBars,
 	"hours":      audit.FormatHours,
+}
+
+// titles are what a browser's tab shows for each page, by the name of its template.
+var titles = map[string]string{
+	"overview":  "Overview",
+	"findings":  "Findings",
+	"finding":   "Finding",
+	"report":    "Report of a finding",
+	"epochs":    "Epochs",
+	"epoch":     "Epoch",
+	"challenge": "Challenge",
+	"guide":     "How to read this",
+	"login":     "Sign in",
+	"error":     "This cannot be shown",
 }
 
 // A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.

@@ -6,12 +6,20 @@
 const interval = 2000;
 const timeout = 10000;
 
+// inUse reports whether the reader is in a form, or has typed something into it.
+function inUse(form) {
+  const fields = [...form.querySelectorAll("input, textarea")];
+  return form.contains(document.activeElement) || fields.some((field) => field.value !== field.defaultValue);
+}
+
 function patch(old, fresh) {
   if (old.isEqualNode(fresh)) return;
   if (old.nodeType !== Node.ELEMENT_NODE || old.nodeName !== fresh.nodeName) {
     old.replaceWith(fresh);
     return;
   }
+  if (old.nodeName === "FORM" && inUse(old)) return;
+  if (old.nodeName === "DETAILS") fresh.open = old.open;
   for (const name of old.getAttributeNames()) {
     if (!fresh.hasAttribute(name)) old.removeAttribute(name);
   }

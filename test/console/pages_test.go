@@ -1,0 +1,174 @@
+package console
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+var gallery = flag.String("gallery", "", "write a picture of every page, at each width, to this folder")
+
+// These are the widths of the window, in CSS pixels.
+const telephone, desktop = 390, 1280
+
+// installAxe returns the source of axe-core, the accessibility checker.
+func installAxe(t *testing.T) string {
+	dir := t.TempDir()
+	must(0, os.CopyFS(dir, os.DirFS("testdata")))
+	install := exec.Command(harness.Tool(t, "npm"), "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
+	install.Dir = dir
+	output, err := install.CombinedOutput()
+	if err != nil {
+		t.Fatalf("npm ci: %v\n%s", err, output)
+	}
+	return string(must(os.ReadFile(filepath.Join(dir, "node_modules/axe-core/axe.min.js"))))
+}
+
+var numbers = regexp.MustCompile(`\d+`)
+
+// shape returns what the addresses of one kind of page have in common: the path without its numbers, and the names of
+// the parameters.
+func shape(address *url.URL) string {
+	parts := []string{numbers.ReplaceAllString(address.Path, "N")}
+	return strings.Join(append(parts, slices.Sorted(maps.Keys(address.Query()))...), "?")
+}
+
+// A crawler finds the console's pages by following links, and checks one page of each shape.
+type crawler struct {
+	*browser
+	console     string
+	axe, layout string         // scripts
+	heights     map[string]int // of each shape that was checked, on a telephone
+	seen        map[string]bool
+}
+
+// crawl checks the pages at the given paths, and all that can be reached from them.
+func (c *crawler) crawl(paths ...string) {
+	for i := 0; i < len(paths); i++ {
+		address := must(url.Parse(paths[i]))
+		if c.seen[shape(address)] {
+			continue
+		}
+		c.seen[shape(address)] = true
+		if c.isPage(paths[i]) {
+			paths = append(paths, c.check(paths[i], shape(address))...)
+		}
+	}
+}
+
+// isPage waits until a link works, and reports whether it leads to a page and not to a download.
+func (c *crawler) isPage(path string) (html bool) {
+	harness.Eventually(c.t, "the link to "+path+" to work", func() bool {
+		request := must(http.NewRequest("GET", c.console+path, nil))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response := must(http.DefaultClient.Do(request))
+		response.Body.Close()
+		html = strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") && response.Header.Get("Content-Disposition") == ""
+		return response.StatusCode == http.StatusOK
+	})
+	return html
+}
+
+// check opens a page, reports its faults at each width, and returns the paths of its links.
+func (c *crawler) check(path, name string) []string {
+	c.do(chromedp.Navigate(c.console + path))
+	c.until("true")
+	run(c.browser, chromedp.Evaluate[bool](c.axe+"; true"))
+	for _, width := range []int{desktop, telephone} {
+		c.do(chromedp.EmulateViewport(int64(width), 800))
+		c.until(fmt.Sprint("innerWidth == ", width))
+		for _, fault := range c.faults() {
+			c.t.Errorf("%s at %d px: %s", path, width, fault)
+		}
+		if *gallery != "" {
+			file := fmt.Sprintf("%d%s.png", width, strings.NewReplacer("/", "-", "?", "+").Replace(name))
+			must(0, os.WriteFile(filepath.Join(*gallery, file), run(c.browser, chromedp.FullScreenshot(100)), 0o644))
+		}
+	}
+	c.heights[name] = run(c.browser, chromedp.Evaluate[int](`document.documentElement.scrollHeight`))
+	return run(c.browser, chromedp.Evaluate[[]string](`[...document.querySelectorAll("a[href]")]
+		.map(a => new URL(a.getAttribute("href"), location)).filter(u => u.origin == location.origin).map(u => u.pathname + u.search)`))
+}
+
+// faults returns what is wrong with the open page: its layout, and whatever breaks one of axe-core's default rules or
+// WCAG 2.2's on the size of targets.
+func (c *crawler) faults() []string {
+	const axe = `axe.run({resultTypes: ["violations"], preload: false, rules: {"target-size": {enabled: true}}})
+		.then(r => r.violations.map(v => v.id + ": " + v.help + ": " + v.nodes[0].html))`
+	return append(run(c.browser, chromedp.Evaluate[[]string](c.layout)), run(c.browser, chromedp.Evaluate[[]string](axe, chromedp.EvalAwaitPromise))...)
+}
+
+// Every page must fit a telephone and pass axe-core, and every link must work. The test finds the pages by following
+// links, so a new page is covered as soon as another links to it.
+func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
+	t.Parallel()
+	chromium, axe := findChromium(t), installAxe(t)
+	c := harness.Start(t, "--taps=2", "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c.Chat(40)
+	var bad harness.Epoch
+	for _, e := range c.WaitClosed(c.Settle().Epoch) {
+		if e.Mismatch > bad.Mismatch {
+			bad = e
+		}
+	}
+	mismatch, dissent := fmt.Sprint("/findings/mismatch/operator/", bad.Epoch), fmt.Sprint("/findings/dissented/checker-2/", bad.Epoch)
+	get(t, c.Console+dissent, token)
+
+	b := &crawler{
+		browser: newBrowser(t, chromium), console: c.Console, axe: axe, layout: string(must(os.ReadFile("testdata/layout.js"))),
+		heights: map[string]int{}, seen: map[string]bool{},
+	}
+	b.holdStill()
+	b.check("/", "/login")
+	b.signIn()
+	b.check("/no-such-page", "/error")
+	b.crawl(fmt.Sprint("/epochs/", bad.Epoch), mismatch, dissent, "/") // these first, since they are the fullest of their shapes
+
+	for _, want := range []string{"/findings", "/epochs", "/epochs/N?verdict", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/guide"} {
+		if b.heights[want] == 0 {
+			t.Errorf("no link leads to %s", want)
+		}
+	}
+	if height := b.heights["/epochs/N"]; height == 0 || height > 6000 {
+		t.Errorf("on a telephone, an epoch's page is %d px tall", height)
+	}
+	t.Log("the pages' heights:", b.heights)
+
+	// The checks themselves must be able to fail.
+	run(b.browser, chromedp.Evaluate[bool](`document.body.insertAdjacentHTML("beforeend",
+		'<img width="500" height="9"><table width="9"><td class="hashes">squeezed</table>'), document.body.lastChild.style.width = "9px", true`))
+	faults := strings.Join(b.faults(), "\n")
+	for _, want := range []string{"px wide", `"squeezed" is broken`, "image-alt"} {
+		if !strings.Contains(faults, want) {
+			t.Errorf("a spoilt page's faults lack %q: %s", want, faults)
+		}
+	}
+}
+
+// holdStill keeps pages from updating themselves, which they do not do in a hidden tab.
+func (b *browser) holdStill() {
+	script := `Object.defineProperty(document, "hidden", {value: true})`
+	must(chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
+}
+
+// signIn enters the token on the open page.
+func (b *browser) signIn() {
+	run(b, chromedp.Evaluate[bool](`document.getElementById("token").focus(), true`))
+	b.do(chromedp.KeyEvent(token + kb.Enter))
+	b.sees("Sign out")
+}
