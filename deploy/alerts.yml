@@ -73,6 +73,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets no receipts from {{ $value }} running links, so it would miss a bypass"
           runbook: docs/runbook.md#probes-get-no-receipts
+      - alert: TapsealCertificateExpiring
+        expr: tapseal_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} expires within a week"
+          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
+      - alert: TapsealCertificateRefused
+        expr: tapseal_certificate_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new HTTPS certificate, and still serves the old one"
+          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
       - alert: TapsealNewFinding
         expr: delta(tapseal_replica_findings[10m]) > 0
         labels: {severity: ticket}

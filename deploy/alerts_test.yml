@@ -41,6 +41,20 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TapsealProbesFailing",instance="blind"}', value: 1}]
 
+  - name: a certificate that is refused or about to expire is raised, and plain HTTP is not
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_certificate_expiry_timestamp_seconds{instance="soon"}', values: 86400x10}
+      - {series: 'tapseal_certificate_expiry_timestamp_seconds{instance="later"}', values: 8640000x10}
+      - {series: 'tapseal_certificate_expiry_timestamp_seconds{instance="plain"}', values: 'Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf Inf'}
+      - {series: 'tapseal_certificate_refused{instance="later"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TapsealCertificateExpiring",instance="soon"}', value: 1}
+          - {labels: '{alertname="TapsealCertificateRefused",instance="later"}', value: 1}
+
   - name: a failed write is raised for an hour after the replica has recovered
     interval: 1m
     input_series:

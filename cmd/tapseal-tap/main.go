@@ -28,7 +28,7 @@ func (c *command) runTap(ctx context.Context, self *node.Self) error {
 	if self.Node().Role != audit.Tap {
 		return fmt.Errorf("this binary runs only taps, and the key is that of %s: use tapseald", self.Name)
 	}
-	publicTLS, err := c.PublicTLS(self.Node())
+	publicTLS, err := c.PublicTLS(ctx, self)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if self.Node().Role != audit.Tap {
 		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)
 	}
-	publicTLS, err := c.Role.PublicTLS(self.Node())
+	publicTLS, err := c.Role.PublicTLS(ctx, self)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ type Hooks struct {
 
 // Run does the node's work until ctx ends.
 func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
-	publicTLS, err := f.PublicTLS(self.Node())
+	publicTLS, err := f.PublicTLS(ctx, self)
 	if err != nil {
 		return err
 	}
