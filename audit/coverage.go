@@ -66,13 +66,22 @@ type LinkCoverage struct {
 	Tap               string  `json:"tap"`
 	Share             float64 `json:"recorded_share"` // of the time for which the accord declared the link
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"`
-	Probes            uint64  `json:"probes"`   // probes by all checkers, counted as in [LinkProbes]
-	Receipts          uint64  `json:"receipts"` // how many of those got a valid receipt
+
+	// Probes and Receipts are the medians of Reported, so that neither rests on one checker's word.
+	Probes   uint64           `json:"probes"`
+	Receipts uint64           `json:"receipts"`
+	Reported []ReportedProbes `json:"reported"` // in the accord's order of checkers
 
 	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
 
-	declared, unrecorded time.Duration     // how long in the period the accord had the link, and how much of that was not recorded
-	receipts             map[string]uint64 // by checker
+	declared, unrecorded time.Duration // how long in the period the accord had the link, and how much of that was not recorded
+}
+
+// ReportedProbes is one checker's own statement about its probes of one link. Nobody else has confirmed it.
+type ReportedProbes struct {
+	Checker  string `json:"checker"`
+	Probes   uint64 `json:"probes"`   // counted as in [LinkProbes]
+	Receipts uint64 `json:"receipts"` // how many of those got a valid receipt
 }
 
 // A CoverageGap is a stretch of real time that does not count as recorded.

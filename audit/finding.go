@@ -194,9 +194,9 @@ func (f *Finding) Detail() string {
 	length := f.Length.Round(100 * time.Millisecond)
 	switch f.Cause {
 	case TapReturned:
-		probes := fmt.Sprintf("%d probes found the link dark, and none found a bypass", f.Count)
+		probes := fmt.Sprintf("two checkers each had %d or more probes that found the link dark, and no probe found a bypass", f.Count)
 		if f.Count == 0 {
-			probes = "no probe tested the link meanwhile"
+			probes = "no probe tested the link meanwhile, or only one checker's did"
 		}
 		return fmt.Sprintf("lane %d ended and lane %d took over after %v, not counting any time for which the inspection itself was down; %s", f.Lane, f.Next.Lane.Number, length, probes)
 	case TapSilent:

@@ -43,15 +43,26 @@ func (c *CoverageClaim) countProbes(a *Accord, reports []*ProbeReport, firstEpoc
 	}
 	for i := range c.Links {
 		l := &c.Links[i]
-		l.receipts = map[string]uint64{}
-		for from, sum := range sums {
-			if at := slices.Index(from.terms.Names(Tap), l.Tap); at >= 0 {
-				l.Probes += sum[at].sent
-				l.Receipts += sum[at].receipted
-				l.receipts[from.checker] += sum[at].receipted
+		var sent, receipted []uint64
+		for _, checker := range a.Names(Checker) {
+			own := ReportedProbes{Checker: checker}
+			for from, sum := range sums {
+				if at := slices.Index(from.terms.Names(Tap), l.Tap); at >= 0 && from.checker == checker {
+					own.Probes += sum[at].sent
+					own.Receipts += sum[at].receipted
+				}
 			}
+			l.Reported = append(l.Reported, own)
+			sent, receipted = append(sent, own.Probes), append(receipted, own.Receipts)
 		}
+		l.Probes, l.Receipts = MedianChecker(sent), MedianChecker(receipted)
 	}
+}
+
+// MedianChecker returns the middle of the three checkers' figures, which is the most that two of them each state. Whatever
+// one of them says, it lies between the figures of the other two.
+func MedianChecker[T cmp.Ordered](figures []T) T {
+	return slices.Sorted(slices.Values(figures))[len(figures)/2]
 }
 
 // probeDoubts returns a sentence for each way in which probes could have missed a bypass.
@@ -66,15 +77,10 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 	}
 	var seldom []string
 	for _, l := range c.Links {
-		// A checker counts as probing the link if it has at least one receipt, and at least expected/4 -
-		// 2 of them. A checker that is working does not fall that far short by chance.
-		enough, probers := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2), 0
-		for _, n := range l.receipts {
-			if float64(n) >= enough {
-				probers++
-			}
-		}
-		if probers < 2 && !slices.Contains(failing, l.Tap) {
+		// Two checkers must each have at least one receipt, and at least expected/4 - 2 of
+		// them. A checker that is working does not fall that far short by chance.
+		enough := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2)
+		if float64(l.Receipts) < enough && !slices.Contains(failing, l.Tap) {
 			seldom = append(seldom, l.Tap)
 		}
 	}
@@ -204,8 +210,11 @@ func latestReports(reports []*ProbeReport) map[string]*ProbeReport {
 //
 // A checker process that has died, or cannot reach the replicas, may have sent probes after its last
 // report. The bound allows for the expected number of those, until another process of the same checker
-// reports. Each checker's count is capped at far above what the policy calls for, so that a dishonest
-// checker cannot explain away all traffic.
+// reports.
+//
+// One checker could report too few, so that its probes pass for customers, or too many, so that customers
+// pass for probes. So each checker is taken to have sent as many as the median one, or as the policy calls
+// for if that is more, with a margin for chance.
 func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 	if len(epochs) == 0 {
 		return 0
@@ -222,7 +231,7 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 		sums[i+1] = sums[i] + links[terms]*float64(e.Length)/float64(terms.Policy.Probe.Duration)
 	}
 
-	var bound float64
+	var sent []float64
 	for _, checker := range a.Names(Checker) {
 		var delivered, unreported float64
 		runs := probeRuns(reports, checker)
@@ -246,11 +255,10 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 		if unreported > 0 {
 			unreported += 3*math.Sqrt(unreported) + 1 // three standard deviations of a Poisson count
 		}
-		terms := a.At(first)
-		perEpoch := links[terms] * (1 + float64(terms.Policy.Epoch.Duration)/float64(terms.Policy.Probe.Duration))
-		bound += min(delivered+unreported, 2*ProbeSpeedup*(sums[len(epochs)]+perEpoch))
+		sent = append(sent, delivered+unreported)
 	}
-	return uint64(math.Ceil(bound))
+	each := max(MedianChecker(sent), sums[len(epochs)])
+	return uint64(math.Ceil(Checkers * (each + 3*math.Sqrt(each) + 3)))
 }
 
 // probeRuns groups a checker's reports by the process that made them. The groups, and the reports in

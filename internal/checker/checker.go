@@ -112,7 +112,7 @@ type checker struct {
 // connected.
 func Run(ctx context.Context, self *node.Self, o Options) error {
 	c := &checker{
-		Options: o, self: self, ledger: ledger.New(self), pool: newPool(self),
+		Options: o, self: self, ledger: ledger.NewWary(self), pool: newPool(self),
 		aside:    asideList{blobs: map[blobID]*failedBlob{}},
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),

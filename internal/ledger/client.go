@@ -82,6 +82,7 @@ type Client struct {
 	replicas  []string            // nil for one of the operator's nodes; see servers
 	preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
 	uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
+	wary      bool                // see NewWary
 	checked   *sync.Map           // from a factID to its verification; nil unless made by VerifyingOnce
 }
 
@@ -93,6 +94,14 @@ func New(self *node.Self) *Client {
 		c.replicas = self.Accord().Names(audit.Replica)
 	}
 	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
+	return c
+}
+
+// NewWary is like [New], but the client believes a refusal, such as ErrFrozen, only once two replicas have given it. It is
+// for a checker, which one replica could otherwise talk out of voting.
+func NewWary(self *node.Self) *Client {
+	c := New(self)
+	c.wary = true
 	return c
 }
 
@@ -137,6 +146,7 @@ func (c *Client) verify(a *audit.Accord, data []byte, check func(*audit.Accord) 
 
 // A server is the connection to one replica or tap. Only a tap answers the calls of its relay.
 type server struct {
+	name string
 	replicapb.ReplicaClient
 	relay replicapb.RelayClient
 }
@@ -151,7 +161,7 @@ type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 // It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on the next
 // replica. A stalled attempt is not cancelled, and may still be the first to answer. If try finds that a reply fails
 // verification, that counts as a failure of that replica only, and the next one is asked. A refusal such as ErrNotYet
-// is unsigned, and is believed from the first replica that gives it.
+// is unsigned, and is believed from the first replica that gives it, unless the client is wary.
 func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(caller, callTimeout)
 	defer cancel()
@@ -167,6 +177,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		stalls    = make(chan struct{})
 		busy      = make([]bool, n)
 		errs      = make([]error, n)
+		refusedBy = map[codes.Code]int{} // for each kind of refusal, the last replica that gave it
 		next      = int(c.preferred.Load() % uint32(n))
 		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
 		askNext   = time.NewTimer(0)
@@ -177,7 +188,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		conn := c.self.RPC.Dial(servers[i])
-		r := server{replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
+		r := server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
 		go monitor(ctx, r, &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
@@ -201,7 +212,13 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 			continue
 		case <-stalls:
 		case a := <-answers:
-			if refusal := permanentError(a.err); a.err == nil || refusal != nil {
+			refusal := permanentError(a.err)
+			if code := status.Code(a.err); refusal != nil && c.wary {
+				if other, given := refusedBy[code]; !given || other == a.replica {
+					refusedBy[code], refusal = a.replica, nil
+				}
+			}
+			if a.err == nil || refusal != nil {
 				c.preferred.Store(uint32(a.replica))
 				return a.value, refusal
 			}

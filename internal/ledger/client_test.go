@@ -58,7 +58,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 			continue
 		}
 		self := c.Self(c.Accord.Names(audit.Replica)[i])
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles, pb.Replica_Unvoted_FullMethodName: audit.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := rpc.Listen(self.Node().Addr)
 		if err != nil {

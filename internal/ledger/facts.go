@@ -143,34 +143,6 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
-// A Queue lists a checker's work: the reveals of any epoch on which it has not voted, in the order in
-// which they were written. The queue holds only a cursor into the ledger. It is not safe for concurrent
-// use.
-type Queue struct {
-	client *Client
-	after  uint64
-}
-
-// Unvoted returns a queue that starts from the oldest reveal that lacks self's vote.
-func (c *Client) Unvoted() *Queue { return &Queue{client: c} }
-
-// Next returns from 1 to MaxBatch reveals that it has not returned before.
-// It waits for them, through any outage, until ctx ends.
-func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
-	for {
-		p, err := retry(ctx, func() (page[audit.Reveal], error) {
-			return fetch[audit.Reveal](ctx, q.client, replicapb.ReplicaClient.Unvoted, q.after)
-		})
-		if err != nil {
-			return nil, err
-		}
-		q.after = p.cursor
-		if len(p.facts) > 0 {
-			return p.facts, nil
-		}
-	}
-}
-
 // Findings returns the findings that were made after a cursor, oldest first, and the cursor for the
 // next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists all the
 // findings again. One call lists one version of each (see [audit.Finding.Supersedes] and [audit.Finding.Precedes]).

@@ -23,7 +23,6 @@ import (
 // Saving the seal's root in cosignedFile is the commit point. A crash before it leaves nothing. After it, the
 // replica can only sign the same seal again.
 func (r *replica) cosign() task {
-	var last *rules.Cosigned // nil until the file has been read
 	return func(ctx context.Context, state rules.State) error {
 		r.epochAge(state) // This task wakes as soon as a seal arrives, so it is the one to note when the new epoch began.
 		select {
@@ -34,14 +33,11 @@ func (r *replica) cosign() task {
 		case <-ctx.Done():
 			return nil
 		}
-		if last == nil {
-			loaded, err := loadCosigned(r.self)
-			if err != nil {
-				return err
-			}
-			last = &loaded
+		last, err := r.lastCosigned()
+		if err != nil {
+			return err
 		}
-		seal, refusal := state.NextToCosign(r.self.Name, *last)
+		seal, refusal := state.NextToCosign(r.self.Name, last)
 		r.refusal.Store(&refusal)
 		switch {
 		case refusal != nil:
@@ -60,13 +56,26 @@ func (r *replica) cosign() task {
 			return fmt.Errorf("the budget findings of epoch %d: %w", seal.Epoch, err)
 		}
 		// Memory changes first, because a save that fails may still have reached the disk.
-		*last = last.After(seal)
-		if err := saveCosigned(r.self, *last); err != nil {
+		last = last.After(seal)
+		r.cosigned.Store(&last)
+		if err := saveCosigned(r.self, last); err != nil {
 			return err
 		}
 		failpoint.At("cosign")
 		return r.commit(ctx, state.Cosign(seal))
 	}
+}
+
+// lastCosigned returns the last seal that this replica cosigned, and reads cosignedFile if that has not been done.
+func (r *replica) lastCosigned() (rules.Cosigned, error) {
+	if r.cosigned.Load() == nil {
+		loaded, err := loadCosigned(r.self)
+		if err != nil {
+			return loaded, err
+		}
+		r.cosigned.CompareAndSwap(nil, &loaded)
+	}
+	return *r.cosigned.Load(), nil
 }
 
 // reportBudgets returns nil once the saved evidence has the findings that a seal's counters call for, which a lying

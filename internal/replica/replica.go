@@ -66,6 +66,7 @@ type replica struct {
 	lastHeard   atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
 	latest      atomic.Pointer[progress]        // the last status that was computed
 	stalled     atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
+	cosigned    atomic.Pointer[rules.Cosigned]  // nil until its file has been read; replaced by cosign
 	refusal     atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
 	halt        atomic.Pointer[error]           // why this replica has halted, or nil (see halt.go)
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified

@@ -262,18 +262,29 @@ func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
 	if err := r.copyEvidence(ctx); err != nil {
 		return rules.State{}, err
 	}
-	state := r.local()
-	_ = r.saveFailures(ctx) // A full disk must not hide a verdict. The task safeguard logs the failure, and tries again.
-	if state.CheckNothingErased() == nil {
-		return state, nil
-	}
-	// Another replica may only be ahead of this one.
-	later, err := r.read(ctx)
+	cosigned, err := r.lastCosigned()
 	if err != nil {
 		return rules.State{}, err
 	}
-	later.Saved = state.Saved
-	return later, later.CheckNothingErased()
+	state := r.local()
+	_ = r.saveFailures(ctx)                        // A full disk must not hide a verdict. The task safeguard logs the failure, and tries again.
+	if state.CheckNothingErased(cosigned) != nil { // Another replica may only be ahead of this one.
+		saved := state.Saved
+		if state, err = r.read(ctx); err != nil {
+			return rules.State{}, err
+		}
+		state.Saved = saved
+		if err := state.CheckNothingErased(cosigned); err != nil {
+			return rules.State{}, err
+		}
+	}
+	return state, r.notePublished(state)
+}
+
+// notePublished makes this replica remember, without syncing it, the last epoch that a state shows as published.
+func (r *replica) notePublished(state rules.State) error {
+	epoch := state.LastPublished()
+	return r.changeEvidence(func(now rules.State) kv.Txn { return now.NotePublished(epoch) })
 }
 
 // saveSubmitted syncs the votes and probes among a caller's facts that the ledger has taken, or would have taken if a liar

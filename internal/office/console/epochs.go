@@ -243,6 +243,16 @@ func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	return &drawnEpoch{bundle, samples}, err
 }
 
+// savedEvidence returns the bundle that replicas saved of an epoch with a failed verdict, which outlives the epoch's erasure.
+func (q *query) savedEvidence(epoch uint64) (*drawnEpoch, error) {
+	bundle, err := q.console.ledger.Failure(q.Context(), epoch)
+	if err != nil {
+		return nil, err
+	}
+	samples, err := bundle.Draw.Samples(q.accord, &bundle.Published.Seal)
+	return &drawnEpoch{bundle, samples}, err
+}
+
 func (e *drawnEpoch) challenge(i int) Challenge {
 	ch, sample := &e.Challenges[i], e.samples[i]
 	head, record := &e.Published.Seal.Entry(sample.Lane).Head, &ch.Proof.Record

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // This file has the views of findings. A finding is a report of something that inspectors should know,
@@ -148,10 +149,10 @@ func findingID(cause, subject string, number uint64) string {
 // listFindings returns the ledger's findings and those made from the epochs' verdicts, newest first. It
 // links each finding of a silent tap to the later finding that explains the gap in the same lane. If
 // there is both a finding of concealment and one of an outage, it picks the concealment.
-func listFindings(a *audit.Accord, epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
+func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
-	for _, r := range recorded {
+	for _, r := range reading.Findings {
 		f := newFinding(r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
 		lane := audit.LaneID{Tap: r.Subject, Number: r.Lane}
@@ -168,7 +169,7 @@ func listFindings(a *audit.Accord, epochs []*audit.Summary, recorded []*audit.Fi
 			}
 		}
 	}
-	for _, e := range epochs {
+	for _, e := range reading.Failed() {
 		v := e.Verdicts()
 		failed := func(outcome audit.Outcome, n uint32, what string) {
 			if n > 0 {
@@ -184,7 +185,7 @@ func listFindings(a *audit.Accord, epochs []*audit.Summary, recorded []*audit.Fi
 		failed(audit.Mismatch, v.Mismatch, "ended in a mismatch")
 		failed(audit.RevealMissed, v.Missed, "ended in a missed reveal")
 	}
-	for _, over := range audit.ComputeFindings(a, epochs) {
+	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
 		f := newFinding(audit.UnexplainedCompute, "operator", over.LastEpoch)
 		f.Kind, f.Epoch, f.Time, f.Detail = audit.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
 		all = append(all, f)
@@ -284,6 +285,9 @@ func (q *query) report() (any, error) {
 		}
 	}
 	e, err := q.evidence(f.Epoch)
+	if f.recorded == nil && q.snapshot.Salvaged[f.Epoch] != nil && (err != nil || e.Count(q.accord).Failures() == 0) {
+		e, err = q.savedEvidence(f.Epoch)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ type snapshot struct {
 }
 
 func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
-	return &snapshot{r, listFindings(a, r.Epochs, r.Findings), audit.ComputeAccounts(a, r.Epochs)}
+	return &snapshot{r, listFindings(a, r), audit.ComputeAccounts(a, r.Epochs)}
 }
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
@@ -81,10 +81,10 @@ func pauseAfter(took time.Duration) time.Duration {
 // failed counts the mismatches and missed reveals, for a gauge. It returns NaN before the first
 // reading. Zero would make every restart look like new failures.
 func (s *snapshot) failed() (n float64) {
-	if s.Read.IsZero() {
+	if s.Read.IsZero() && len(s.Salvaged) == 0 {
 		return math.NaN()
 	}
-	for _, e := range s.Epochs {
+	for _, e := range s.Failed() {
 		v := e.Verdicts()
 		n += float64(v.Mismatch + v.Missed)
 	}

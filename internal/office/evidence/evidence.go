@@ -75,8 +75,8 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 	if err != nil {
 		return nil, err
 	}
-	if r.alone(len(listings)) {
-		return nil, fmt.Errorf(`only %s answered, and it could leave out epochs and verdicts; "tapseal standing" says what is still known`, listings[0].replica)
+	if len(listings) < r.quorum() { // The others may be silent because they know that an epoch was erased.
+		return nil, fmt.Errorf(`only %d of the %d replicas answered, so epochs and verdicts may be missing; "tapseal standing" says what is still known`, len(listings), len(r.replicas))
 	}
 	epochs, trouble, err := r.recount(ctx, listings, nil)
 	if err != nil {

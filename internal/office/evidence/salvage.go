@@ -1,8 +1,10 @@
 package evidence
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,6 +75,25 @@ func (r *Reader) savedFailures(ctx context.Context, last *Reading) map[uint64]*a
 }
 
 func (r *Reading) showsFailure(epoch uint64) bool {
-	counted := epoch > 0 && epoch <= uint64(len(r.Epochs)) && r.Epochs[epoch-1].Failures() > 0
-	return counted || r.Salvaged[epoch] != nil
+	return r.countsFailure(epoch) || r.Salvaged[epoch] != nil
+}
+
+func (r *Reading) countsFailure(epoch uint64) bool {
+	return epoch > 0 && epoch <= uint64(len(r.Epochs)) && r.Epochs[epoch-1].Failures() > 0
+}
+
+// Failed returns, in order, the count of each epoch that has a failed verdict, whether it was read or salvaged.
+func (r *Reading) Failed() (failed []*audit.Summary) {
+	for _, e := range r.Epochs {
+		if e.Failures() > 0 {
+			failed = append(failed, e)
+		}
+	}
+	for epoch, e := range r.Salvaged {
+		if !r.countsFailure(epoch) {
+			failed = append(failed, e)
+		}
+	}
+	slices.SortFunc(failed, func(x, y *audit.Summary) int { return cmp.Compare(x.Epoch, y.Epoch) })
+	return failed
 }

@@ -163,10 +163,19 @@ func (s State) explainGap(g gap) []kv.Txn {
 	case s.Now()-end >= probeWait:
 		f := g.finding(audit.TapReturned)
 		f.Next = laneClaims.at(successor(id)).get(s)
-		f.Length, f.Count = end-g.start, uint64(probes(audit.ProbeDark).below(id).count(s))
+		f.Length, f.Count = end-g.start, s.darkProbes(id)
 		return s.Report(f)
 	}
 	return nil
+}
+
+// darkProbes returns how many dark probes at least two checkers have each reported in a lane's gap.
+func (s State) darkProbes(id audit.LaneID) uint64 {
+	var counts []uint64
+	for _, checker := range s.Accord.Names(audit.Checker) {
+		counts = append(counts, uint64(probes(audit.ProbeDark).below(id).under(checker).count(s)))
+	}
+	return audit.MedianChecker(counts)
 }
 
 // ReportBypasses makes a finding of concealment (Bypassed) wherever two checkers got output from a link without a

@@ -37,10 +37,15 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 	for range 2 * rules.MaxDarkProbes {
 		w.Probe(0, id, audit.ProbeDark)
 	}
+	w.Probe(1, id, audit.ProbeDark)
+	if kept := w.State().View.Count("dark/"); kept != rules.MaxDarkProbes+3 {
+		t.Fatalf("the ledger has %d dark probes", kept)
+	}
 	w.WantFindings(audit.TapSilent)
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
-	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != rules.MaxDarkProbes+2 || f.Head.Size != 4 {
+	// The count is the median checker's, so that one checker's flood does not show in it (P9).
+	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != 2 || f.Head.Size != 4 {
 		t.Fatal(f.Detail())
 	}
 	epoch := w.Publish()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -17,10 +18,11 @@ import (
 // [State.Saved], for the facts that prove themselves: findings, probes that saw a bypass, reveals and votes. Each is
 // verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
 //
-// The store uses the ledger's keys, and has two more kinds of entry that are never passed to another replica:
+// The store uses the ledger's keys, and has three more kinds of entry that are never passed to another replica:
 //
 //   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
 //   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
+//   - published, the last epoch that this replica has seen published.
 //
 // This file says what goes into the store and what follows from it. saved.go in package replica does the I/O.
 
@@ -153,14 +155,33 @@ func Erased(epoch uint64) error {
 	return fmt.Errorf("a replica has erased the draw of epoch %d, or its seal, from the ledger; see \"A lying replica\" in docs/runbook.md", epoch)
 }
 
-// CheckNothingErased returns an error if the ledger lacks a challenge that the saved evidence has a vote on, or an epoch
-// whose bundle this replica has kept. A replica must then tell readers nothing, or it would show too few verdicts. The
-// ledger must have been read from a quorum after the saved evidence was.
-func (s State) CheckNothingErased() error {
+var publishedKey = key[uint64]{"published", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
+
+// NotePublished returns the transaction by which the saved evidence remembers that an epoch was published.
+func (s State) NotePublished(epoch uint64) kv.Txn {
+	if epoch > publishedKey.get(s.saved()) {
+		return put(publishedKey.entry(epoch))
+	}
+	return kv.Txn{}
+}
+
+// CheckNothingErased returns an error if the ledger lacks something that this replica knows to have been there: the seal
+// that it last cosigned, the cosignatures that published an epoch, a challenge that it has saved a vote on, or an epoch
+// whose bundle it has kept. A replica must then tell readers nothing, or it would show too few epochs or verdicts. The
+// ledger must have been read from a quorum after cosigned and the saved evidence were.
+func (s State) CheckNothingErased(cosigned Cosigned) error {
 	if kept := s.saved().LastArchived(); kept > s.LastArchived() {
 		return Erased(kept)
 	}
+	if cosigned.Epoch > s.LastArchived() {
+		if seal := s.Seal(cosigned.Epoch); seal == nil || seal.Root() != cosigned.Root || cosigned.Epoch > s.LastSealed() {
+			return Erased(cosigned.Epoch)
+		}
+	}
 	published := s.LastPublished()
+	if seen := publishedKey.get(s.saved()); seen > published {
+		return Erased(seen)
+	}
 	for epoch := range s.SavedEpochs() {
 		_, archived := s.BundleChunks(epoch)
 		if voted := s.VotedChallenges(epoch); voted > 0 && (epoch > published || !archived && voted > s.ChallengeCount(epoch)) {

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+const (
+	// queueTurn is how long a queue asks one replica before it moves on to the next.
+	queueTurn = 5 * time.Second
+
+	// queueMemory is how many of the latest reveals a queue is sure to remember. It is far more than a checker has in
+	// progress. A reveal that is returned twice only gets the same vote again.
+	queueMemory = 1 << 15
+)
+
+// A Queue lists a checker's work: the reveals of any epoch on which it has not voted, roughly in the order in which they
+// were written. It is not safe for concurrent use.
+//
+// A replica could leave reveals out, so that the checker looks absent. So the queue asks the replicas in turn, and keeps a
+// separate cursor for each.
+type Queue struct {
+	client   *Client // the queue's own, so that no other call changes whose turn it is
+	turn     time.Duration
+	turnEnds time.Time
+	cursors  map[string]uint64 // by replica
+
+	recent, older map[revealID]bool // the reveals that Next has returned
+}
+
+type revealID struct {
+	epoch uint64
+	index uint32
+	blob  audit.Hash
+}
+
+// Unvoted returns a queue that starts from the oldest reveal that lacks self's vote.
+func (c *Client) Unvoted() *Queue {
+	own := &Client{self: c.self, replicas: c.replicas, uploads: c.uploads, wary: c.wary}
+	own.preferred.Store(c.preferred.Load())
+	return &Queue{client: own, turn: queueTurn, turnEnds: time.Now().Add(queueTurn), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
+}
+
+// Next returns from 1 to MaxBatch reveals that it has not returned before.
+// It waits for them, through any outage, until ctx ends.
+func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
+	for {
+		if time.Now().After(q.turnEnds) {
+			q.client.AskAnother()
+			q.turnEnds = time.Now().Add(q.turn)
+		}
+		reveals, err := retry(ctx, func() ([]audit.Reveal, error) { return q.nextPage(ctx) })
+		if err != nil {
+			return nil, err
+		}
+		if reveals = slices.DeleteFunc(reveals, q.repeated); len(reveals) > 0 {
+			return reveals, nil
+		}
+	}
+}
+
+// nextPage returns the next page of the first replica that answers, and moves that replica's cursor.
+func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
+	type answer struct {
+		replica string
+		cursor  uint64
+		reveals []audit.Reveal
+	}
+	cursors := maps.Clone(q.cursors) // An attempt may outlive the call.
+	a, err := call(ctx, q.client, func(ctx context.Context, r replicapb.ReplicaClient) (answer, error) {
+		name := r.(server).name
+		reply, err := r.Unvoted(ctx, &replicapb.Cursor{After: cursors[name]})
+		if err != nil {
+			return answer{}, err
+		}
+		reveals, err := verified[audit.Reveal](ctx, q.client, r, reply)
+		return answer{name, reply.Cursor, reveals}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	q.cursors[a.replica] = a.cursor
+	return a.reveals, nil
+}
+
+// repeated reports whether the queue has had a reveal before, and remembers it.
+func (q *Queue) repeated(r audit.Reveal) bool {
+	id := revealID{r.Epoch, r.Index, r.Blob}
+	if q.recent[id] || q.older[id] {
+		return true
+	}
+	if len(q.recent) == queueMemory {
+		q.recent, q.older = map[revealID]bool{}, q.recent
+	}
+	q.recent[id] = true
+	return false
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sleep"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// Unvoted lists the fake's facts one at a time. A fake with none is a liar, which tells the caller to skip everything.
+func (f *fake) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	if req.After < uint64(len(f.facts)) {
+		return &pb.Facts{Facts: f.facts[req.After:][:1], Cursor: req.After + 1}, nil
+	}
+	sleep.For(ctx, 10*time.Millisecond)
+	return &pb.Facts{Cursor: math.MaxUint64}, nil
+}
+
+func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	var reveals [][]byte
+	for index := range uint32(3) {
+		r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
+		c.Sign(r, "tap-0")
+		reveals = append(reveals, audit.Marshal(r))
+	}
+	queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
+	queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
+	queue.client.preferred.Store(2)             // beginning with the liar.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for index := range uint32(len(reveals)) {
+		if got, err := queue.Next(ctx); err != nil || len(got) != 1 || got[0].Index != index {
+			t.Fatalf("in place of reveal %d: %v, %v", index, got, err)
+		}
+	}
+}
+
+func TestOneReplicaCannotTellACheckerThatVotingIsOver(t *testing.T) {
+	t.Parallel()
+	frozen := func() *fake { return &fake{err: status.Error(codes.OutOfRange, "frozen")} }
+	c := nodetest.New(t, nil)
+	client := serve(t, c, frozen(), &fake{facts: published(c, time.Second, "replica-0", "replica-1")}, nil)
+	client.wary = true
+	if _, err := client.Seal(t.Context(), 1); err != nil {
+		t.Errorf("on one replica's word: %v", err)
+	}
+
+	client = serve(t, nodetest.New(t, nil), frozen(), nil, frozen())
+	client.wary = true
+	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrFrozen) {
+		t.Errorf("on the word of two: %v", err)
+	}
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// In these tests the liar erases the latest epochs, which have no draw and so no vote that would give the erasure away (P9).
+
+// newPublishedCluster starts four replicas, and returns once they have published epoch 1.
+func newPublishedCluster(t *testing.T, options Options) *cluster {
+	c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration = time.Second, time.Minute
+	}))
+	c.options = options
+	for _, name := range c.Accord.Names(audit.Replica) {
+		must(t, Create(c.Self(name)))
+		c.start(name)
+	}
+	c.await(func(s ledger.Status) bool { return s.Published >= 1 })
+	return c
+}
+
+// wantEpochOrError checks that no honest replica gives a list of epochs that lacks the first.
+func (c *cluster) wantEpochOrError() {
+	c.t.Helper()
+	for _, name := range honestReplicas {
+		c.eventually(name+" reads the ledger", func() bool { _, err := c.replicas[name].read(c.ctx); return err == nil })
+		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, 1, 0); err == nil && len(summaries) == 0 {
+			c.t.Errorf("%s lists no epoch, and does not say that one is missing", name)
+		}
+	}
+}
+
+func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
+	t.Parallel()
+	c := newPublishedCluster(t, Options{})
+	for _, name := range honestReplicas {
+		c.eventually(name+" has cosigned", func() bool {
+			_, cosigned := c.replicas[eraser].local().View.Get((&audit.Cosignature{Epoch: 1, Signed: audit.Signed{Signer: name}}).Key())
+			return cosigned
+		})
+	}
+	c.tamper(kv.Txn{DeletePrefix: []string{"seal/", "sealed/"}})
+	c.wantEpochOrError()
+
+	// The coordinator seals epoch 1 again, with another root. A restart does not make the replicas forget the first.
+	for _, name := range honestReplicas {
+		c.stops[name]()
+		c.start(name)
+	}
+	c.wantEpochOrError()
+}
+
+func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testing.T) {
+	t.Parallel()
+	// Honest replicas would cosign again at once. Holding them up stands for a lying leader that drops their proposals.
+	var held atomic.Bool
+	c := newPublishedCluster(t, Options{BeforeSigning: func(s audit.Statement) {
+		if _, cosigning := s.(*audit.Cosignature); cosigning && held.Load() {
+			<-t.Context().Done()
+		}
+	}})
+	for _, name := range honestReplicas {
+		c.eventually(name+" lists the epoch", func() bool {
+			summaries, _ := c.office.Pinned(name).Epochs(c.ctx, 1, 0)
+			return len(summaries) > 0
+		})
+	}
+	held.Store(true)
+	var erase kv.Txn
+	for epoch := range c.status().Sealed + 2 {
+		erase.DeletePrefix = append(erase.DeletePrefix, fmt.Sprintf("%s/", (&audit.Seal{Epoch: epoch}).Key()))
+	}
+	c.tamper(erase)
+	c.wantEpochOrError()
+}
