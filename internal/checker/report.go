@@ -98,6 +98,9 @@ func (c *probeCounters) enter(a *audit.Accord, epoch uint64, now time.Time) bool
 	if c.open != nil && c.open.Epoch >= epoch {
 		return false
 	}
+	if c.open != nil && !slices.Contains(c.unsaved, c.open) {
+		c.unsaved = append(c.unsaved, c.open) // It is complete now, and so must go to every replica.
+	}
 	c.taps = a.At(epoch).Names(audit.Tap)
 	c.open = &audit.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]audit.LinkProbes, len(c.taps))}
 	c.changed(now)
@@ -218,6 +221,12 @@ func (p *prober) save(ctx context.Context) error {
 		facts[i] = r
 	}
 	results, err := p.ledger.Submit(ctx, facts...)
+	if err == nil && len(facts) > 1 {
+		// All but the last are complete. The one replica that took them could drop or erase them.
+		if err := p.ledger.Save(ctx, facts[:len(facts)-1]...); err != nil {
+			return err
+		}
+	}
 	for i, result := range results {
 		if errors.Is(result, ledger.ErrRejected) {
 			p.self.Log.Warn("the replicas rejected a probe report", "epoch", reports[i].Epoch, "error", result)

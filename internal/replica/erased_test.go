@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +13,8 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// In these tests the liar erases the latest epochs, which have no draw and so no vote that would give the erasure away (P9).
+// In these tests the liar erases what has no vote that would give the erasure away: the latest epochs, and the evidence of
+// coverage (P9).
 
 // newPublishedCluster starts four replicas, and returns once they have published epoch 1.
 func newPublishedCluster(t *testing.T, options Options) *cluster {
@@ -81,4 +83,38 @@ func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testi
 	}
 	c.tamper(erase)
 	c.wantEpochOrError()
+}
+
+func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
+	t.Parallel()
+	c := newPublishedCluster(t, Options{})
+	report := func(version uint32, sent uint16) *audit.ProbeReport {
+		r := &audit.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]audit.LinkProbes{{Sent: sent}}, len(c.Accord.Names(audit.Tap)))}
+		c.Sign(r, "checker-0")
+		return r
+	}
+	c.save("checker-0", report(2, 7))
+	list := func(name string) (o ledger.Observations) {
+		c.eventually(name+" lists watches", func() bool {
+			o, _, _ = c.office.Pinned(name).Observations(c.ctx, 0)
+			return len(o.Watches) > 0
+		})
+		return o
+	}
+	before := map[string]*audit.Watch{}
+	for _, name := range honestReplicas {
+		before[name] = list(name).Watches[0]
+	}
+
+	older := report(1, 0)
+	c.tamper(kv.Txn{DeletePrefix: []string{"watch/", "probes/"}, Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
+	for name, watch := range before {
+		o := list(name)
+		if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {
+			t.Errorf("%s lists the reports %+v", name, o.Reports)
+		}
+		if !slices.ContainsFunc(o.Watches, func(w *audit.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
+			t.Errorf("%s has lost %s", name, watch.Key())
+		}
+	}
 }

@@ -41,6 +41,9 @@ type savedEvidence struct {
 	copying  sync.Mutex // held while the ledger is copied from; guards revision
 	revision uint64     // of the ledger
 
+	observing sync.Mutex // likewise for observations; guards observed
+	observed  uint64
+
 	cursors sync.Map // from another replica's name to the cursor of its last reply
 	recent  sync.Map // the keys of the findings that were first saved less than agreeWithin ago
 	refused sync.Map // from the key of a finding that the ledger has not taken, to the ledger time at which it first did not
@@ -288,11 +291,15 @@ func (r *replica) notePublished(state rules.State) error {
 }
 
 // saveSubmitted syncs the votes and probes among a caller's facts that the ledger has taken, or would have taken if a liar
-// had not filled their keys. A fact whose result is nil or a conflict has been verified.
+// had not filled their keys. It saves probe reports too, which the task safeguard syncs. A fact whose result
+// is nil or a conflict has been verified.
 func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results []error) error {
 	state := r.local()
-	var taken []audit.Fact
+	var taken, reports []audit.Fact
 	for i, f := range facts {
+		if _, isReport := f.(*audit.ProbeReport); isReport && (results[i] == nil || errors.Is(results[i], rules.ErrConflict)) {
+			reports = append(reports, f)
+		}
 		_, isReveal := f.(*audit.Reveal) // A tap's call must not wait for another fsync.
 		if f == nil || isReveal || !rules.IsEvidence(f.Key()) {
 			continue
@@ -301,8 +308,8 @@ func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results
 			taken = append(taken, f)
 		}
 	}
-	if len(taken) == 0 {
-		return nil
+	if err := r.saveObservations(reports); err != nil || len(taken) == 0 {
+		return err
 	}
 	if err := errors.Join(r.addVerified(taken...), r.copyLedger()); err != nil { // The ledger has the votes' reveals.
 		return err

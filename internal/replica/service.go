@@ -321,13 +321,6 @@ func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error
 	return answerQueued(ctx, s, list)
 }
 
-func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		page, cursor := state.ObservationsPage(req.After, ledger.MaxBatch)
-		return factsReply(state, cursor, page...), nil
-	})
-}
-
 func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
 	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		reply := factsReply(state, 0)

@@ -72,8 +72,28 @@ func (s State) probesFail(tap string) bool {
 	return failing >= 2
 }
 
+func isObservation(key string) bool { return watches.contains(key) || probeReports.contains(key) }
+
 // ObservationsPage returns up to limit encoded watches and probe reports that were
 // written after a revision, and the revision from which to ask for the next page.
 func (s State) ObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.page(after, limit, func(key string) bool { return watches.contains(key) || probeReports.contains(key) })
+	return s.page(after, limit, isObservation)
+}
+
+// SavedObservationsPage is like [State.ObservationsPage], for the saved evidence.
+func (s State) SavedObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.saved().ObservationsPage(after, limit)
+}
+
+// IsNewObservation reports whether f is a watch or a probe report of which the saved evidence has no version as late.
+func (s State) IsNewObservation(f audit.Fact) bool {
+	switch f := f.(type) {
+	case *audit.Watch:
+		held, has := keyOf(f).lookup(s.saved())
+		return !has || f.To > held.To
+	case *audit.ProbeReport:
+		held, has := keyOf(f).lookup(s.saved())
+		return !has || f.Version > held.Version
+	}
+	return false
 }

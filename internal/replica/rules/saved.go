@@ -18,8 +18,9 @@ import (
 // [State.Saved], for the facts that prove themselves: findings, probes that saw a bypass, reveals and votes. Each is
 // verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
 //
-// The store uses the ledger's keys, and has three more kinds of entry that are never passed to another replica:
+// The store uses the ledger's keys, and has some more entries that are never passed to another replica:
 //
+//   - the latest version of each watch and probe report.
 //   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
 //   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
 //   - published, the last epoch that this replica has seen published.
