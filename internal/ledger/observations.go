@@ -18,8 +18,8 @@ type Observations struct {
 }
 
 // Observations returns the observations that were written or replaced after a cursor, and the cursor
-// for the next call. Start with a cursor of 0. An observation that is replaced during the call may be
-// listed twice.
+// for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
+// lists everything again. An observation that is replaced during the call may be listed twice.
 func (c *Client) Observations(ctx context.Context, after uint64) (o Observations, cursor uint64, _ error) {
 	for {
 		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {

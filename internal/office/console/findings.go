@@ -82,7 +82,7 @@ var wordings = map[string]Wording{
 		"Two independent checkers each got model output from this link with no valid receipt. But the link uses plain HTTP, so anybody on the way could have removed the receipts. This is not held against the operator.",
 		"Give the link an https address by an amendment. Until then, traffic around its tap cannot be proved."},
 	"tap-returned": {Notice, "%s had an outage",
-		"The tap stopped and came back. Its records join up. The details say how many probes tested the link meanwhile; none proved a bypass.",
+		"The tap stopped and came back. Its records join up. The details say how often two checkers each tested the link meanwhile; no probe proved a bypass.",
 		"Nothing, unless it happens often: outages count against the link's budget."},
 	"history-lost": {Warning, "The %s lost the record of an earlier accord",
 		"A majority of the replicas' disks was lost. The office and the operator both signed to end that accord and go on under this one, whose epochs count from 1 again. Answers of the earlier accord that had no verdict will never get one. This says nothing against the operator.",
