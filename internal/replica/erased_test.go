@@ -30,11 +30,19 @@ func newPublishedCluster(t *testing.T, options Options) *cluster {
 	return c
 }
 
+// awaitReading waits until a replica can read the ledger. It may halt instead, if a write was under way during the erasure.
+func (c *cluster) awaitReading(name string) {
+	c.eventually(name+" reads the ledger", func() bool {
+		_, err := c.replicas[name].read(c.ctx)
+		return err == nil || c.replicas[name].halted() != nil
+	})
+}
+
 // wantEpochOrError checks that no honest replica gives a list of epochs that lacks the first.
 func (c *cluster) wantEpochOrError() {
 	c.t.Helper()
 	for _, name := range honestReplicas {
-		c.eventually(name+" reads the ledger", func() bool { _, err := c.replicas[name].read(c.ctx); return err == nil })
+		c.awaitReading(name)
 		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, 1, 0); err == nil && len(summaries) == 0 {
 			c.t.Errorf("%s lists no epoch, and does not say that one is missing", name)
 		}
@@ -57,6 +65,7 @@ func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
 	for _, name := range honestReplicas {
 		c.stops[name]()
 		c.start(name)
+		c.awaitReading(name)
 	}
 	c.wantEpochOrError()
 }

@@ -61,7 +61,8 @@ type Checker struct {
 	Name     string `json:"name"`
 	Votes    uint64 `json:"votes"`
 	Dissents uint64 `json:"dissents"`
-	Absences uint64 `json:"absences"` // challenges that were archived without its vote
+	Absences uint64 `json:"absences"` // challenges that were archived without its vote, according to a finding
+	CutOff   uint64 `json:"cut_off"`  // the same, with no finding to say that it had had its grace period
 	Backlog  uint64 `json:"backlog"`  // reveals on which it has yet to vote
 	Behind   bool   `json:"behind"`   // some of the votes in the backlog are overdue
 }
@@ -165,6 +166,12 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
 		add("/#checkers", "Votes from %s are overdue.", listNames(behind))
 	}
+	if cut := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.CutOff > 0 }); len(cut) > 0 {
+		items = append(items, Item{
+			Severity: Notice, Text: "Voting ended without some votes from " + listNames(cut) + ".", Page: "/#checkers",
+			Detail: "The replicas have not confirmed that there was time to cast them, so a replica may have ended the voting early. The verdicts stand, and this is not held against any checker.",
+		})
+	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
 		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", listNames(down), q.accord.Majority(), len(o.Replicas))
 	}
@@ -227,6 +234,13 @@ func earlierViolations(findings []*Finding) []Item {
 
 // checkers returns each checker's participation in the given epochs.
 func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
+	// One replica can end an epoch's voting early, so a missing vote is an absence only if there is a finding of it.
+	absent := map[string]bool{}
+	for _, f := range q.snapshot.findings {
+		if f.cause == audit.CheckerAbsent.String() {
+			absent[f.ID] = true
+		}
+	}
 	for _, name := range q.accord.Names(audit.Checker) {
 		c := Checker{Name: name}
 		participation := func(e *audit.Summary) (t audit.Participation, missing uint64) {
@@ -239,8 +253,12 @@ func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
 			t, missing := participation(e)
 			c.Votes += uint64(t.Votes)
 			c.Dissents += uint64(t.Dissents)
-			if e.Archived() {
+			switch {
+			case missing == 0 || !e.Archived():
+			case absent[findingID(audit.CheckerAbsent.String(), name, e.Epoch)]:
 				c.Absences += missing
+			default:
+				c.CutOff += missing
 			}
 		}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {

@@ -1,7 +1,10 @@
 package console
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
@@ -24,5 +27,19 @@ func TestAFailureFromSavedEvidenceIsListedCountedAndReported(t *testing.T) {
 	}
 	if report := get[Report](t, c, "/findings/"+s.findings[0].ID); len(report.Challenges)+report.More != len(bundle.Challenges) {
 		t.Errorf("the report has %d challenges, and %d more", len(report.Challenges), report.More)
+	}
+}
+
+// A lying replica has archived epoch 2 before checker-2 could vote. Its absence from epoch 1 is real (P9).
+func TestVotesThatWereCutOffAreNoAbsence(t *testing.T) {
+	w := newWorld(3)
+	w.epochs[0].Participation[2].Votes, w.epochs[1].Participation[2].Votes = 2990, 2000
+	w.find(audit.CheckerAbsent, "checker-2", 0, time.Minute)
+	o := get[Overview](t, w.console(t, Options{}), "/overview")
+	if c := o.Checkers[2]; c.Absences != 10 || c.CutOff != 1000 {
+		t.Errorf("%+v", c)
+	}
+	if !slices.ContainsFunc(o.Attention, func(i Item) bool { return strings.Contains(i.Detail, "ended the voting early") }) {
+		t.Errorf("the reader is told only %+v", o.Attention)
 	}
 }
