@@ -210,11 +210,11 @@ func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
 		least, most uint64 // the first 100 epochs have 3,000 probes
 		edit        func(*inspection)
 	}{
-		"every report is in": {3000, 3300, func(*inspection) {}},
-		"a checker was partitioned and never came back": {3000, 3300, func(in *inspection) {
+		"every report is in": {3000, 3000, func(*inspection) {}},
+		"a checker was partitioned and never came back": {3000, 3100, func(in *inspection) {
 			in.Reports = slices.DeleteFunc(in.Reports, func(r *audit.ProbeReport) bool { return r.Signer == "checker-0" && r.Epoch > 50 })
 		}},
-		"a checker crashed": {3000, 3300, func(in *inspection) {
+		"a checker crashed": {3000, 3040, func(in *inspection) {
 			in.Reports[3*49].Delivered = 0
 			for _, r := range in.Reports[3*50:] {
 				if r.Signer == "checker-0" {
@@ -222,20 +222,20 @@ func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
 				}
 			}
 		}},
-		"two checkers reach no link": {3000, 3300, func(in *inspection) {
+		"two checkers reach no link": {1000, 1000, func(in *inspection) {
 			for _, r := range in.Reports {
 				if r.Signer != "checker-0" {
 					r.Delivered = 0
 				}
 			}
 		}},
-		"all three probe faster, and one crashes halfway": {5500, 6500, func(in *inspection) {
+		"all three probe faster, and one crashes halfway": {5500, 6000, func(in *inspection) {
 			for _, r := range in.Reports {
 				r.Delivered *= 2
 			}
 			in.Reports = slices.DeleteFunc(in.Reports, func(r *audit.ProbeReport) bool { return r.Signer == "checker-0" && r.Epoch > 50 })
 		}},
-		"a checker lies": {3000, 3300, func(in *inspection) { in.Reports[0].Delivered = math.MaxUint32 }},
+		"a checker lies": {3000, 3170, func(in *inspection) { in.Reports[0].Delivered = math.MaxUint32 }},
 	} {
 		in := newInspection(t, 3)
 		for range 101 {
@@ -262,10 +262,10 @@ func TestAYearOfCoverageEvidenceIsSmall(t *testing.T) {
 // Whatever one checker reports, the figures and claims are what the other two support (P9).
 func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
 	type result struct {
-		state                   audit.ClaimState
-		probes, receipts, bound uint64
+		state            audit.ClaimState
+		probes, receipts uint64
 	}
-	assess := func(lie func(*audit.ProbeReport)) result {
+	assess := func(lie func(*audit.ProbeReport)) (_ result, bound uint64) {
 		in := newInspection(t, 3)
 		for range 101 {
 			in.run(10)
@@ -276,10 +276,10 @@ func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
 			}
 		}
 		c := audit.AssessCoverage(in.accord, in.CoverageEvidence)
-		return result{c.State, c.Links[0].Probes, c.Links[0].Receipts, audit.ProbesIn(in.accord, in.Reports, in.Epochs[:100])}
+		return result{c.State, c.Links[0].Probes, c.Links[0].Receipts}, audit.ProbesIn(in.accord, in.Reports, in.Epochs[:100])
 	}
-	honest := assess(func(*audit.ProbeReport) {})
-	if honest.state != audit.Holds || honest.probes == 0 || honest.bound < 3000 {
+	honest, sent := assess(func(*audit.ProbeReport) {})
+	if honest.state != audit.Holds || honest.probes == 0 || sent != 3000 {
 		t.Fatalf("with no lie: %+v", honest)
 	}
 	for name, lie := range map[string]func(*audit.ProbeReport){
@@ -291,8 +291,9 @@ func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
 			r.Links[0].Receipted, r.Failures = 0, []audit.LinkFailure{{Tap: "tap-0", Length: time.Hour, Ongoing: true}}
 		},
 	} {
-		if got := assess(lie); got != honest {
-			t.Errorf("%s: %+v, and not %+v", name, got, honest)
+		// One checker sends 1,000 probes, so five standard deviations are about 160.
+		if got, bound := assess(lie); got != honest || bound < sent-170 || bound > sent+170 {
+			t.Errorf("%s: %+v, and not %+v; %d probes in the traffic", name, got, honest, bound)
 		}
 	}
 }

@@ -213,8 +213,8 @@ func latestReports(reports []*ProbeReport) map[string]*ProbeReport {
 // reports.
 //
 // One checker could report too few, so that its probes pass for customers, or too many, so that customers
-// pass for probes. So each checker is taken to have sent as many as the median one, or as the policy calls
-// for if that is more, with a margin for chance.
+// pass for probes. So a checker's count is believed only as far as chance explains how it differs from the
+// median checker's.
 func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 	if len(epochs) == 0 {
 		return 0
@@ -257,8 +257,14 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 		}
 		sent = append(sent, delivered+unreported)
 	}
-	each := max(MedianChecker(sent), sums[len(epochs)])
-	return uint64(math.Ceil(Checkers * (each + 3*math.Sqrt(each) + 3)))
+	chance := func(n float64) float64 { return 5*math.Sqrt(n) + 10 }
+	median := MedianChecker(sent)
+	usual := max(median, sums[len(epochs)]) // The other two may be unable to reach the links.
+	var bound float64
+	for _, n := range sent {
+		bound += min(max(n, median-chance(median)), usual+chance(usual))
+	}
+	return uint64(math.Ceil(bound))
 }
 
 // probeRuns groups a checker's reports by the process that made them. The groups, and the reports in

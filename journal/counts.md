@@ -25,9 +25,10 @@ With three checkers that each sent 505 probes to a link, one of them could make 
 | Bound the probes by the policy alone | Checkers may probe eight times as fast, so the bound is 24 times one checker's usual number, and quiet links never confirm anything |
 | Have replicas count the probes | Nobody can tell a probe from a customer's request, which is the point of it |
 | Three times the median | Probes come at random, so that is below the true sum half of the time |
-| **Three times the median, with a margin, and never less than the policy calls for** | Chosen. The bound for those 3,000 probes is 3,294, whatever one checker says |
+| Three times the median, with a margin for chance | Built first. No single report changed it, but a new cluster with eight requests was no longer compliant, which a browser test caught. And the margin protected nothing: a checker can send more requests than any margin, as anyone can |
+| **The sum, with each checker's count held to within chance of the median** | Chosen. Honest counts are used as they are. A liar moves the bound for those 3,000 probes by at most 169 |
 
-The price is that one honest checker which probes much faster than the other two is not believed. Anyone can send requests through a link, so that gives the operator nothing new.
+The figures that inspectors see are plain medians, beside each checker's own. The price is that one honest checker which probes much faster than the other two is not believed in full.
 
 A replica could change the same figures by erasing the reports, which the review had missed. Replicas now save those, and the watches. That doubles their size on a replica's disk, and adds an fsync a second.
 We have not measured its effect on serving latency.

@@ -58,7 +58,8 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 		if err != nil {
 			return nil, err
 		}
-		if reveals = slices.DeleteFunc(reveals, q.repeated); len(reveals) > 0 {
+		reveals = slices.DeleteFunc(reveals, q.repeated)
+		if len(reveals) > 0 {
 			return reveals, nil
 		}
 	}
