@@ -56,7 +56,7 @@ func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 		return c
 	}
 	var choices, steering, openings, own float64
-	doubt := Stalled(a, e.Epochs, e.Read)
+	doubt := e.stalled(a)
 	for _, epoch := range e.Coverage.EpochsSince(e.Epochs, e.From) {
 		if !epoch.Drawn { // its counts are not known yet
 			break

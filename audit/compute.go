@@ -152,7 +152,8 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	c := ComputeClaim{ComputeAccount: ComputeAccount{Unexplained: 1}}
 	period := e.Coverage.EpochsSince(e.Epochs, e.From)
 	declares := func(epoch *Summary) bool { return a.At(epoch.Epoch).Policy.Compute.Declared() }
-	if !a.At(uint64(len(e.Epochs))+1).Policy.Compute.Declared() && !slices.ContainsFunc(period, declares) {
+	declaredNow := !e.Coverage.ended && a.At(uint64(len(e.Epochs))+1).Policy.Compute.Declared()
+	if !declaredNow && !slices.ContainsFunc(period, declares) {
 		c.Claim = Claim{NotChecked, "The accord declares no capacity, so compute is not accounted for. Work that sends nothing out, such as training, would not be seen."}
 		return c
 	}
@@ -172,7 +173,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 
 	const innocent = " Training would look like this, but so would a dead accelerator, a crashed node or an outage of the inspection."
 	failures := describeFailures(e.withSalvaged(period), "found credit for work that was not done", ByCredit)
-	stalled := Stalled(a, e.Epochs, e.Read)
+	stalled := e.stalled(a)
 	switch {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}

@@ -33,8 +33,8 @@ const restartGrace = 2500 * time.Millisecond
 // CoverageEvidence is the input to [AssessCoverage]. The caller must have verified every signature in
 // it. The lists cover the inspection's whole life, whatever the period.
 type CoverageEvidence struct {
-	// The period runs from From, which is zero for the whole life, until Now. Both are by the reader's clock.
-	From, Now time.Time
+	// The period runs from From, which is zero for the whole life, until To, which is zero for Now. All are by the reader's clock.
+	From, To, Now time.Time
 
 	// Skew is how far the reader's clock is known to be ahead of the replicas' clocks.
 	Skew time.Duration
@@ -52,13 +52,17 @@ type CoverageClaim struct {
 	Claim
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"` // of the worst link
 
-	// The figures cover the time from From to Through, by the reader's clock. Through is at most
-	// [CoverageLag] ago.
+	// The figures cover the time from From to Through, by the reader's clock. Through is the period's
+	// end, or at most [CoverageLag] ago.
 	From    time.Time      `json:"from,omitzero"`
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	firstEpoch uint64 // the epoch that was open when the period began, by the replicas' watches, or 0
+	start, end   time.Time // of the period, as it was asked for
+	firstEpoch   uint64    // the epoch that was open when the period began, by the replicas' watches, or 0
+	firstCounted uint64    // the period's first epoch, which may not be sealed yet
+	ended        bool      // the period has an end, and all its epochs are sealed
+	lastEpoch    uint64    // if so, the last of them, or 0 if the inspection had not begun
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -111,13 +115,19 @@ func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	all := groupWatches(e.Watches)
-	c := CoverageClaim{Links: []LinkCoverage{}, firstEpoch: all.openEpoch(a, e.From.Add(-e.Skew))}
+	c := CoverageClaim{Links: []LinkCoverage{}, start: e.From, end: e.To, firstEpoch: all.openEpoch(a, e.From.Add(-e.Skew))}
 	doubts := c.measure(a, all, e)
+	c.findEnd(a, all, e)
+	e.Epochs = c.epochsToEnd(e.Epochs)
+	if c.ended {
+		e.Reports = slices.DeleteFunc(slices.Clone(e.Reports), func(r *ProbeReport) bool { return c.isAfter(r.Epoch) })
+	}
 	period := c.EpochsSince(e.Epochs, e.From)
 	firstEpoch := uint64(len(e.Epochs)-len(period)) + 1
+	c.firstCounted = firstEpoch
 	c.countProbes(a, e.Reports, firstEpoch)
 
-	concealed, found := coverageFindings(a, e, firstEpoch)
+	concealed, found := c.coverageFindings(a, e.Findings)
 	doubts = slices.Concat(doubts, c.gapDoubts(a), found)
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
@@ -143,8 +153,9 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 //
 // The period normally starts with the first epoch that was sealed after t. But a seal's date comes from
 // one replica, which could backdate the seal to hide its epoch. So if a majority's watches show that an
-// earlier epoch was still open at t, the period starts with that earlier epoch.
+// earlier epoch was still open at t, the period starts with that earlier epoch. period.go says where it ends.
 func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
+	epochs = c.epochsToEnd(epochs)
 	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) || e.Epoch == c.firstEpoch })
 	if i < 0 {
 		return nil
@@ -174,6 +185,14 @@ func (c *CoverageClaim) measure(a *Accord, all replicaWatches, e CoverageEvidenc
 	} else if behind < 0 {
 		c.Through = e.Now.UTC()
 	}
+	past := !e.To.IsZero() && e.To.Before(c.Through)
+	if past {
+		spans, c.Through = cutSpans(spans, c.Through.Sub(e.To)), e.To.UTC()
+	}
+	if len(spans) == 0 {
+		c.Through, c.ended = time.Time{}, true
+		return append(doubts, "The inspection had not begun by the end of this period.")
+	}
 
 	// Walk back to the start of the period, and collect every tap that was declared at some time in it.
 	taps := map[string]bool{}
@@ -187,6 +206,9 @@ func (c *CoverageClaim) measure(a *Accord, all replicaWatches, e CoverageEvidenc
 	c.From = later(end, e.From).UTC()
 	for _, tap := range inAccordOrder(a, taps) {
 		l := measureLink(tap, spans, c.From, c.Through)
+		if n := len(l.Gaps); past && n > 0 {
+			l.Gaps[n-1].Ongoing = false
+		}
 		c.Links, c.UnrecordedSeconds = append(c.Links, l), max(c.UnrecordedSeconds, l.UnrecordedSeconds)
 	}
 	return doubts
@@ -320,23 +342,29 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 
 // coverageFindings returns the taps with proven concealment in the period, and a sentence for each kind
 // of finding that leaves the claim unconfirmed. A [TapSilent] finding raises no doubt once a finding of
-// an outage or of concealment explains the same lane.
-func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (concealed, doubts []string) {
-	explained := map[LaneID]bool{}
-	for _, f := range e.Findings {
+// an outage or of concealment explains the same lane. But if that concealment was found only after the period's end,
+// the gap stays in doubt, since the concealment may have begun within the period.
+func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concealed, doubts []string) {
+	explained, concealedLater := map[LaneID]bool{}, map[LaneID]bool{}
+	for _, f := range findings {
+		lane := LaneID{f.Subject, f.Lane}
 		if f.Kind() == "outage" || f.Kind() == "concealment" {
-			explained[LaneID{f.Subject, f.Lane}] = true
+			explained[lane] = true
+		}
+		if f.Kind() == "concealment" && c.isAfter(f.Epoch) {
+			concealedLater[lane] = true
 		}
 	}
 	subjects := map[Cause][]string{}
-	for _, f := range e.Findings {
+	for _, f := range findings {
 		n, _ := a.At(f.Epoch).Node(f.Subject)
+		lane := LaneID{f.Subject, f.Lane}
 		switch {
-		case max(f.Epoch, 1) < firstEpoch && !f.Time.After(e.From): // before the period; the max is because a replica may put any epoch on a finding, even 0
+		case !c.Includes(f.Epoch, f.Time):
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
 		case n.Role != Tap && f.Cause != FalseSeal: // not about a link, or about one that an amendment retired, which is expected to be silent
-		case f.Cause != TapSilent || !explained[LaneID{f.Subject, f.Lane}]:
+		case f.Cause != TapSilent || !explained[lane] || concealedLater[lane]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)
 		}
 	}

@@ -118,8 +118,8 @@ type Standing struct {
 
 // Evidence is the input to [Assess]. The caller must have verified every signature in it.
 type Evidence struct {
-	// The period runs from From, which is zero for the inspection's whole life, until
-	// Read, when the evidence was read. Both are by the reader's clock.
+	// The period runs from From, which is zero for the inspection's whole life, until Read, when the evidence was
+	// read, or until the earlier end that Coverage was given. Both are by the reader's clock.
 	From, Read time.Time
 
 	// Epochs are all the published epochs, in order, whatever the period. Their verdicts must come from
@@ -150,6 +150,7 @@ type Evidence struct {
 // claim is unconfirmed. A claim that is not checked does not affect the standing, but [Standing.Because]
 // always names that claim.
 func Assess(a *Accord, e Evidence) Standing {
+	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
 	s := Standing{NotChecked: []string{}, Claims: Claims{
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,
@@ -226,7 +227,7 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 	}
 
 	failures := describeFailures(e.withSalvaged(due), "did not match the declared model", ByRequest, ByByte)
-	stalled := Stalled(a, e.Epochs, e.Read)
+	stalled := e.stalled(a)
 	switch {
 	case failures != "":
 		c.Claim = Claim{Violated, failures}
@@ -252,7 +253,7 @@ func (e Evidence) withSalvaged(epochs []*Summary) []*Summary {
 	all := slices.Clone(epochs)
 	for _, epoch := range e.Salvaged {
 		counted := slices.ContainsFunc(epochs, func(d *Summary) bool { return d.Epoch == epoch.Epoch && d.Failures() > 0 })
-		if !counted && epoch.Time.After(e.From) {
+		if !counted && epoch.Time.After(e.From) && !e.Coverage.isAfter(epoch.Epoch) {
 			all = append(all, epoch)
 		}
 	}
@@ -312,19 +313,25 @@ func Due(a *Accord, epochs []*Summary, now time.Time) []*Summary {
 }
 
 // Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is.
-func Stalled(a *Accord, epochs []*Summary, now time.Time) (why string) {
-	var later time.Duration
-	for _, e := range slices.Backward(epochs) { // backwards, so that the oldest is the one named
-		if !e.Closed() && e.overdue(a, now, later) {
-			why = fmt.Sprintf("Epoch %d still lacks verdicts, which are overdue.", e.Epoch)
-		}
-		later = saturatingAdd(later, e.Length)
-	}
+func Stalled(a *Accord, epochs []*Summary, now time.Time) string {
+	why := overdueVerdicts(a, epochs, now)
 	if n := len(epochs); n > 0 {
 		last, p := epochs[n-1], a.At(epochs[n-1].Epoch+1).Policy
 		if now.Sub(last.Time) > p.Epoch.Duration+p.Overdue.Duration {
 			why = strings.TrimSpace(fmt.Sprintf("No epoch has been sealed since %s UTC. %s", last.Time.UTC().Format("2 Jan 2006, 15:04:05"), why))
 		}
+	}
+	return why
+}
+
+// overdueVerdicts returns a sentence that names the oldest epoch whose verdicts are overdue, or "" if there is none.
+func overdueVerdicts(a *Accord, epochs []*Summary, now time.Time) (why string) {
+	var later time.Duration
+	for _, e := range slices.Backward(epochs) {
+		if !e.Closed() && e.overdue(a, now, later) {
+			why = fmt.Sprintf("Epoch %d still lacks verdicts, which are overdue.", e.Epoch)
+		}
+		later = saturatingAdd(later, e.Length)
 	}
 	return why
 }

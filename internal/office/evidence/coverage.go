@@ -146,16 +146,16 @@ func (o *Observed) compareClocks(a *audit.Accord, fresh clockMark) {
 	}
 }
 
-// coverage returns the coverage claim for the period that starts at from. While the reading is fresh, the
-// period ends when the observations were listed. Once the reading is stale, the period runs until now, so
+// coverage returns the coverage claim for the period between from and to, either of which may be zero. While the reading is fresh, a
+// period with no end runs until the observations were listed. Once the reading is stale, the period runs until now, so
 // that the time since the listing shows as not recorded.
-func (r *Reading) coverage(a *audit.Accord, from time.Time) audit.CoverageClaim {
+func (r *Reading) coverage(a *audit.Accord, from, to time.Time) audit.CoverageClaim {
 	o, now := &r.Observed, time.Now()
 	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {
 		now = o.At
 	}
 	return audit.AssessCoverage(a, audit.CoverageEvidence{
-		From: from, Now: now, Skew: o.Skew, Watches: o.Watches, Reports: o.Reports, Findings: r.Findings, Epochs: r.Epochs,
+		From: from, To: to, Now: now, Skew: o.Skew, Watches: o.Watches, Reports: o.Reports, Findings: r.Findings, Epochs: r.Epochs,
 	})
 }
 

@@ -196,9 +196,14 @@ func (r *Reading) Doubt(now time.Time) string {
 // the result of [Reading.Doubt], or any other reason to distrust the reading, as doubt. Unless that is
 // empty, no claim holds.
 func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.Standing {
+	return r.StandingBetween(a, from, time.Time{}, doubt)
+}
+
+// StandingBetween is like [Reading.Standing], for a period that ends at to. If that is zero, the period runs until now.
+func (r *Reading) StandingBetween(a *audit.Accord, from, to time.Time, doubt string) audit.Standing {
 	return audit.Assess(a, audit.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
 		Salvaged: slices.Collect(maps.Values(r.Salvaged)),
-		Coverage: r.coverage(a, from), Probes: r.probes(a),
+		Coverage: r.coverage(a, from, to), Probes: r.probes(a),
 	})
 }
