@@ -67,6 +67,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
+| [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |

@@ -33,6 +33,7 @@ type commands struct {
 	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
 
 	Standing   standingCmd   `cmd:"" group:"Asking" help:"Say whether the operator is in compliance, and what was not checked."`
+	Report     reportCmd     `cmd:"" group:"Asking" help:"Write the report of a period, as one HTML page that prints."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`

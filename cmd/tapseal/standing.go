@@ -11,26 +11,32 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // standingCmd prints the standing, which is the office's overall judgement of the operator, and the four
 // claims on which it rests: answers, coverage, compute and channels. docs/inspectors.md explains them.
 type standingCmd struct {
-	clientFlags
-	Last time.Duration `placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h (default: since the accord began)."`
+	periodFlags
 	outputFlags
+}
+
+// periodFlags choose the period that a command judges. With none of them, it is the inspection's whole life.
+type periodFlags struct {
+	clientFlags
+	Last time.Duration `xor:"from,to" placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h (default: since the accord began)."`
+	From string        `xor:"from" placeholder:"DATE" help:"When the period begins, in UTC: a day such as 2027-03-01, or a time such as 2027-03-01T14:30."`
+	To   string        `xor:"to" placeholder:"DATE" help:"When the period ends (default: now). If it is a day, the period includes all of that day."`
 }
 
 // Run succeeds whenever it can state the standing, even if the operator is not compliant.
 func (c standingCmd) Run(ctx context.Context) error {
-	if c.Last < 0 {
-		return errors.New("--last must not be negative")
-	}
-	s, err := c.standing(ctx)
+	j, err := c.judge(ctx)
 	if err != nil {
 		return err
 	}
+	s := j.standing
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(s)
 	}
@@ -45,16 +51,30 @@ func (c standingCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// standing reads the ledger and judges it. If the ledger cannot be read, that is an error, unless what the replicas have
+// A judgement is the standing for a period, with what it was made from.
+type judgement struct {
+	standing audit.Standing
+	from, to time.Time
+	accord   *audit.Accord
+	reading  *evidence.Reading
+}
+
+// judge reads the ledger and judges the period. If the ledger cannot be read, that is an error, unless what the replicas have
 // saved outside it proves a violation.
-func (c standingCmd) standing(ctx context.Context) (audit.Standing, error) {
-	self, err := c.self()
-	if err != nil {
-		return audit.Standing{}, err
+func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
+	if c.Last < 0 {
+		return nil, errors.New("--last must not be negative")
 	}
-	var from time.Time
+	from, to, err := console.ParsePeriod(c.From, c.To, time.Now())
+	if err != nil {
+		return nil, err
+	}
 	if c.Last > 0 {
 		from = time.Now().Add(-c.Last)
+	}
+	self, err := c.self()
+	if err != nil {
+		return nil, err
 	}
 	reader := c.reader(self)
 	reading, err := reader.Next(ctx, new(evidence.Reading))
@@ -64,11 +84,11 @@ func (c standingCmd) standing(ctx context.Context) (audit.Standing, error) {
 	if err != nil || reading.Trouble != nil {
 		reading = reader.Salvage(ctx, reading)
 	}
-	s := reading.Standing(self.Accord(), from, reading.Doubt(time.Now()))
-	if s.Overall == audit.NotCompliant {
-		return s, nil
+	s := reading.StandingBetween(self.Accord(), from, to, reading.Doubt(time.Now()))
+	if err != nil && s.Overall != audit.NotCompliant {
+		return nil, err
 	}
-	return s, err
+	return &judgement{s, from, to, self.Accord(), reading}, nil
 }
 
 // capitals turns a code such as "not-checked" into "NOT CHECKED".

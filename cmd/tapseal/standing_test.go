@@ -21,7 +21,7 @@ func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	command := standingCmd{clientFlags: clientFlags{Dir: string(dir)}}
+	command := periodFlags{clientFlags: clientFlags{Dir: string(dir)}}
 	var saved atomic.Bool
 	bundle := nodetest.Chunks(c.MismatchedEpoch())
 	c.ServeSaved("replica-0", nil)
@@ -31,17 +31,17 @@ func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {
 			bundle(send)
 		}
 	})
-	s, err := command.standing(t.Context())
+	j, err := command.judge(t.Context())
 	if err == nil {
-		t.Errorf("with nothing saved, the standing is %s", s.Overall)
+		t.Errorf("with nothing saved, the standing is %s", j.standing.Overall)
 	}
 
 	saved.Store(true)
 	nodetest.Eventually(t, "there is a standing", func() bool {
-		s, err = command.standing(t.Context())
+		j, err = command.judge(t.Context())
 		return err == nil
 	})
-	if s.Overall != audit.NotCompliant || !strings.Contains(s.Because, "20 challenges did not match") || !strings.Contains(s.Because, "There may be more") {
+	if s := j.standing; s.Overall != audit.NotCompliant || !strings.Contains(s.Because, "20 challenges did not match") || !strings.Contains(s.Because, "There may be more") {
 		t.Errorf("%s: %s", s.Overall, s.Because)
 	}
 }

@@ -21,7 +21,7 @@ func TestTrainingShowsInTheChartAndLeadsToItsEpoch(t *testing.T) {
 	b := newBrowser(t, chromium)
 	b.do(chromedp.Navigate(c.Console))
 	if *screenshot != "" {
-		b.until(`document.querySelectorAll(".accounts rect.verified").length >= 12`)
+		b.until(`document.querySelectorAll("#compute .plot rect.verified").length >= 12`)
 		err := os.WriteFile(*screenshot, run(b, chromedp.Screenshot("#compute")), 0o644)
 		if err != nil {
 			t.Error(err)
@@ -30,8 +30,8 @@ func TestTrainingShowsInTheChartAndLeadsToItsEpoch(t *testing.T) {
 
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.sees("Compute over time", "Too much of the operator's compute is unexplained")
-	b.until(`[...document.querySelectorAll(".accounts .mark")].some(mark => mark.textContent == "!")`)
-	b.until(`document.querySelector(".accounts rect.not-accounted").getBoundingClientRect().width > 4`)
+	b.until(`[...document.querySelectorAll("#compute .plot .mark")].some(mark => mark.textContent == "!")`)
+	b.until(`document.querySelector("#compute .plot rect.not-accounted").getBoundingClientRect().width > 4`)
 	b.until(`document.documentElement.scrollWidth <= 390 && document.getElementById("compute").scrollWidth <= 390`)
 
 	// On a busy machine an epoch can be within budget, or have no credit at all. So look for one that is neither.

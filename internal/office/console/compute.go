@@ -3,14 +3,13 @@ package console
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file has the history of accounted compute, and the coordinates of its chart.
+// This file has the history of accounted compute. historycharts.go draws it.
 
 // A ComputeStep is some consecutive epochs in the history of accounted compute. Its hours are accelerator-hours, and
 // are the sums of the epochs' own accounts.
@@ -98,54 +97,27 @@ func (s *ComputeStep) add(c *audit.ComputeAccount) {
 	}
 }
 
-// The chart's plot area, in pixels from the top of its SVG.
-const barsBottom, barsHeight = 220, 200
-
-// A bar is a step in the coordinates of the chart. X and Width are in percent, and the others in pixels.
-type bar struct {
-	ComputeStep
-	X, Width                                 float64
-	UnexplainedY, UnexplainedHeight, BudgetY float64
-}
-
-// plotBars gives each step a bar of the same width, so that a single epoch with no account shows even among a year's.
-func plotBars(steps []ComputeStep) (bars []bar) {
-	width := 100 / float64(len(steps))
-	for i, s := range steps {
-		height := math.Ceil(barsHeight * s.Unexplained)
-		bars = append(bars, bar{s, float64(i) * width, width, barsBottom - height, height, barsBottom - math.Round(barsHeight*s.Budget)})
-	}
-	return bars
-}
-
-// Accounted reports whether the bar has figures to draw.
-func (b bar) Accounted() bool { return b.State == accounted }
-
-// Mark returns the sign above the bar, which says without colour what is wrong with it.
-func (b bar) Mark() string {
+// mark returns the sign above the step's bar, which says without colour what is wrong with it.
+func (s ComputeStep) mark() string {
 	switch {
-	case b.FailedSamples > 0:
+	case s.FailedSamples > 0:
 		return "×"
-	case b.EpochsOverBudget > 0:
+	case s.EpochsOverBudget > 0:
 		return "!"
-	case b.State == notAccounted:
+	case s.State == notAccounted:
 		return "?"
 	}
 	return ""
 }
 
-// Title describes the bar, for whoever points at it.
-func (b bar) Title() string {
-	epochs := fmt.Sprint("Epoch ", b.LastEpoch)
-	if b.FirstEpoch < b.LastEpoch {
-		epochs = fmt.Sprintf("Epochs %d to %d", b.FirstEpoch, b.LastEpoch)
-	}
-	switch b.State {
+// describe puts the step into words, for whoever points at its bar.
+func (s ComputeStep) describe() string {
+	switch s.State {
 	case notAccounted:
-		return epochs + ": not accounted for"
+		return "not accounted for"
 	case beingChecked:
-		return epochs + ": being checked"
+		return "being checked"
 	}
-	return fmt.Sprintf("%s, until %s: at most %s of %s accelerator-hours is unexplained, with %s over budget and %s",
-		epochs, date(b.To), percent(b.Unexplained), audit.FormatHours(b.CapacityHours), count(b.EpochsOverBudget, "epoch"), count(b.FailedSamples, "failed sample"))
+	return fmt.Sprintf("at most %s of %s accelerator-hours is unexplained, with %s over budget and %s",
+		percent(s.Unexplained), audit.FormatHours(s.CapacityHours), count(s.EpochsOverBudget, "epoch"), count(s.FailedSamples, "failed sample"))
 }

@@ -28,7 +28,7 @@ func TestTheComputeChartTellsEveryKindOfEpochApart(t *testing.T) {
 	w.epochs[4].ByCredit.Match, w.epochs[4].Bundle = 0, audit.Hash{}
 	c := w.console(t, Options{})
 
-	bars := plotBars(get[Overview](t, c, "/overview").Compute)
+	bars := get[Overview](t, c, "/overview").Compute
 	if len(bars) != 5 {
 		t.Fatalf("five epochs have the bars %+v", bars)
 	}
@@ -43,9 +43,9 @@ func TestTheComputeChartTellsEveryKindOfEpochApart(t *testing.T) {
 		{beingChecked, "", 0, 0, 1},
 	} {
 		b := bars[i]
-		if b.State != want.state || b.Mark() != want.mark || b.CapacityHours != want.capacity ||
+		if b.State != want.state || b.mark() != want.mark || b.CapacityHours != want.capacity ||
 			math.Abs(b.VerifiedHours-want.verified) > 0.1 || math.Abs(b.Unexplained-want.unexplained) > 0.001 {
-			t.Errorf("epoch %d has the bar %+v, marked %q", i+1, b, b.Mark())
+			t.Errorf("epoch %d has the bar %+v, marked %q", i+1, b, b.mark())
 		}
 	}
 
@@ -85,13 +85,13 @@ func TestOneBadEpochShowsInAYearOfCompute(t *testing.T) {
 	w.epochs[4000].Totals.Credit /= 2
 	c := w.console(t, Options{})
 	next, marked := uint64(1), 0
-	bars := plotBars(get[Overview](t, c, "/overview?period=all").Compute)
+	bars := get[Overview](t, c, "/overview?period=all").Compute
 	for _, b := range bars {
 		if b.FirstEpoch != next {
 			t.Fatalf("the bar after epoch %d begins at %d", next-1, b.FirstEpoch)
 		}
 		next = b.LastEpoch + 1
-		if b.Mark() == "!" {
+		if b.mark() == "!" {
 			marked++
 			if b.FirstEpoch > 4001 || b.LastEpoch < 4001 || b.Unexplained > b.Budget {
 				t.Errorf("the marked bar is %+v", b)

@@ -10,7 +10,8 @@
 // users' complaints about receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
-// background, and overview.go, epochs.go and findings.go build the views from it. The templates are in
+// background, and overview.go, epochs.go and findings.go build the views from it. periodreport.go makes the report of a period,
+// history.go has the figures of the charts, and csv.go exports lists. The templates are in
 // pages/. docs/api.md describes the API.
 package console
 
@@ -51,6 +52,10 @@ type Options struct {
 //go:embed pages static
 var files embed.FS
 
+func parsePages() *template.Template {
+	return template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html"))
+}
+
 // A console holds what all requests share. Background goroutines replace the snapshot and the list of
 // replicas atomically, and handlers only read them.
 type console struct {
@@ -72,7 +77,7 @@ type console struct {
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self),
-		pages:  template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html")),
+		pages:  parsePages(),
 		public: rate.NewLimiter(100, 100),
 	}
 	var replicas []Replica
@@ -156,6 +161,8 @@ func (c *console) handler() http.Handler {
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
 		{"", "/epochs/{epoch}/bundle", "", (*query).bundle},
 		{"", "/evidence/{id...}", "", (*query).findingFile},
+		{"/report", "/report", "period-report", (*query).periodReport},
+		{"", "/report/file", "", (*query).periodReportFile},
 		{"", "/standing", "", (*query).standing},
 		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
@@ -253,6 +260,9 @@ const itemsOnPage, itemsInAPI = 20, 50
 // paginate returns the part of a list that q asks for, and the query string of the next page if there
 // is one.
 func paginate[T any](q *query, all []T) (page []T, next string) {
+	if q.exporting() {
+		return all, ""
+	}
 	limit := uint64(itemsOnPage)
 	if strings.HasPrefix(q.URL.Path, apiPrefix) {
 		limit = itemsInAPI
@@ -284,10 +294,10 @@ type file struct {
 	data              []byte
 }
 
-// api returns a handler that serves a view as JSON, or as a file.
+// api returns a handler that serves a view as JSON, as CSV, or as a file.
 func (c *console) api(v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		value, refused := c.query(r).answer(v)
+		value, refused := c.query(r).answer(exportable(v))
 		f, isFile := value.(file)
 		switch {
 		case refused != nil:

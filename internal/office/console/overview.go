@@ -40,6 +40,7 @@ type Overview struct {
 	Attention []Item        `json:"attention"`
 	Totals    Totals        `json:"totals"`
 	Assurance Assurance     `json:"assurance"`
+	History   []Step        `json:"history"`
 	Compute   []ComputeStep `json:"compute_history"`
 	Epochs    []Epoch       `json:"latest_epochs"`
 	Links     []Link        `json:"links"`
@@ -94,11 +95,11 @@ func (c *console) refusalToDraw() string {
 }
 
 func (q *query) standing() (any, error) {
-	_, start, err := q.period("all")
+	from, to, err := q.dates()
 	if err != nil {
 		return nil, err
 	}
-	return q.console.assess(q.snapshot, start, q.now), nil
+	return q.assessBetween(from, to), nil
 }
 
 func (q *query) overview() (any, error) {
@@ -122,8 +123,9 @@ func (q *query) overview() (any, error) {
 	o := &Overview{
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
 		Totals: total(epochs...), Assurance: assurance(due), Compute: s.computeHistory(epochs, len(due)),
-		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
-		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+		History: s.history(q.accord, &standing.Claims.Coverage, epochs),
+		Epochs:  newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
+		Links:   q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
 	o.Log, err = q.console.epochLog()
 	if err != nil {

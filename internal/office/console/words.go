@@ -33,22 +33,24 @@ var helpers = template.FuncMap{
 	"filename":   filename,
 	"curve":      plotCurve,
 	"marks":      plotMarks,
-	"bars":       plotBars,
+	"timeAtMost": timeAtMost,
+	"zeroHash":   func(h audit.Hash) bool { return h == audit.Hash{} },
 	"hours":      audit.FormatHours,
 }
 
 // titles are what a browser's tab shows for each page, by the name of its template.
 var titles = map[string]string{
-	"overview":  "Overview",
-	"findings":  "Findings",
-	"finding":   "Finding",
-	"report":    "Report of a finding",
-	"epochs":    "Epochs",
-	"epoch":     "Epoch",
-	"challenge": "Challenge",
-	"guide":     "How to read this",
-	"login":     "Sign in",
-	"error":     "This cannot be shown",
+	"overview":      "Overview",
+	"findings":      "Findings",
+	"finding":       "Finding",
+	"report":        "Report of a finding",
+	"period-report": "Report of a period",
+	"epochs":        "Epochs",
+	"epoch":         "Epoch",
+	"challenge":     "Challenge",
+	"guide":         "How to read this",
+	"login":         "Sign in",
+	"error":         "This cannot be shown",
 }
 
 // A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.

@@ -1,0 +1,301 @@
+package console
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"html/template"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/office/evidence"
+)
+
+// This file makes the report of a period: a page of the console, and the same as one HTML file that needs nothing else.
+// The report decides nothing. Its claims are those of [audit.Assess].
+
+// A printed report lists at most this many findings of each cause, and this many epochs. It always counts the rest, and the API has them all.
+const listedFindings, listedEpochs = 3, 12
+
+// A PeriodReport is the inspection's account of one period.
+type PeriodReport struct {
+	Accord audit.Hash `json:"accord"`
+	Made   time.Time  `json:"made"`
+	From   time.Time  `json:"from,omitzero"` // as asked for; zero for the inspection's beginning
+	To     time.Time  `json:"to,omitzero"`   // as asked for; zero for now
+	audit.Standing
+	Cautions []string          `json:"cautions"` // what a reader might wrongly take the report to cover
+	Totals   Totals            `json:"totals"`
+	History  []Step            `json:"history"`
+	Findings []ReportedFinding `json:"findings"`          // most serious first, and then oldest first
+	Evidence []EpochEvidence   `json:"evidence"`          // one for each epoch, oldest first
+	LogRoot  audit.Hash        `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
+
+	Terms     *audit.Accord `json:"-"` // in force in the last epoch
+	InConsole bool          `json:"-"` // the report may link to other pages
+}
+
+// A ReportedFinding is a finding, with the SHA-256 of its file of evidence. One that was made from verdicts has no such file.
+type ReportedFinding struct {
+	*Finding
+	File audit.Hash `json:"sha256,omitzero"`
+}
+
+// EpochEvidence identifies one epoch's record, and its evidence bundle.
+type EpochEvidence struct {
+	Epoch    uint64     `json:"epoch"`
+	Ended    time.Time  `json:"ended"`
+	Root     audit.Hash `json:"root"`
+	Bundle   audit.Hash `json:"sha256,omitzero"` // zero until the bundle is final
+	Failures uint64     `json:"failed_samples"`
+}
+
+// ParsePeriod parses the ends of a period, either of which may be empty and is then zero. Each is a day such as 2027-03-31,
+// a time in UTC such as 2027-03-31T14:30, or a time in RFC 3339. A period that ends with a day includes all of that day.
+func ParsePeriod(from, to string, now time.Time) (start, end time.Time, err error) {
+	start, err = parseTime(from, 0)
+	if err != nil {
+		return start, end, err
+	}
+	end, err = parseTime(to, day)
+	switch {
+	case err != nil:
+	case start.After(now):
+		err = errors.New("the period has not begun yet")
+	case to != "" && !end.After(start):
+		err = errors.New("the period must end after it begins")
+	}
+	return start, end, err
+}
+
+// parseTime parses one end of a period. If that is a day, it returns the day's start plus intoDay.
+func parseTime(text string, intoDay time.Duration) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if t, err := time.Parse(time.DateOnly, text); err == nil {
+		return t.Add(intoDay), nil
+	}
+	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05", time.RFC3339} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a date: write a day as 2027-03-31, or a time in UTC as 2027-03-31T14:30", text)
+}
+
+// ReportFile returns the report of the period between from and to, as one HTML file. The standing must be the
+// reading's, for the same period.
+func ReportFile(a *audit.Accord, r *evidence.Reading, s audit.Standing, from, to time.Time) ([]byte, error) {
+	return newSnapshot(a, r).periodReport(a, s, from, to, time.Now()).file(parsePages())
+}
+
+func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, to, now time.Time) *PeriodReport {
+	coverage := &standing.Claims.Coverage
+	epochs := coverage.EpochsSince(s.Epochs, from)
+	r := &PeriodReport{
+		Accord: a.ID(), Made: now.UTC(), From: from.UTC(), To: to.UTC(), Standing: standing, Terms: a,
+		Totals: total(epochs...), History: s.history(a, coverage, epochs), Findings: []ReportedFinding{}, Evidence: []EpochEvidence{},
+	}
+	for _, e := range epochs {
+		r.Evidence = append(r.Evidence, EpochEvidence{e.Epoch, e.Time.UTC(), e.Root, e.Bundle, uint64(e.Failures())})
+	}
+	if len(epochs) > 0 {
+		last := epochs[len(epochs)-1]
+		r.LogRoot, r.Terms = last.LogRoot(), a.At(last.Epoch)
+	}
+	violationsOutside := 0
+	for _, f := range slices.Backward(s.findings) {
+		switch {
+		case coverage.Includes(f.Epoch, f.Time) && f.recorded != nil:
+			r.Findings = append(r.Findings, ReportedFinding{f, sha256.Sum256(audit.Marshal(f.recorded))})
+		case coverage.Includes(f.Epoch, f.Time):
+			r.Findings = append(r.Findings, ReportedFinding{Finding: f})
+		case f.Severity == Violation:
+			violationsOutside++
+		}
+	}
+	slices.SortStableFunc(r.Findings, func(x, y ReportedFinding) int { return rank(x.Severity) - rank(y.Severity) })
+	r.Cautions = r.cautions(violationsOutside)
+	return r
+}
+
+// cautions returns a sentence for each way in which the report covers less than its dates suggest, and one for the
+// violations that a choice of dates leaves out.
+func (r *PeriodReport) cautions(violationsOutside int) []string {
+	cautions := []string{}
+	if violationsOutside > 0 {
+		cautions = append(cautions, fmt.Sprintf("Outside this period, the record holds %s of a violation. This report leaves %s out.",
+			count(violationsOutside, "finding"), choose(violationsOutside == 1, "it", "them")))
+	}
+	if began := r.Claims.Coverage.From; !r.From.IsZero() && began.After(r.From) {
+		cautions = append(cautions, "The inspection began only on "+date(began)+" UTC. Nothing is known about the time before.")
+	}
+	if len(r.Evidence) == 0 {
+		return cautions
+	}
+	last := r.Evidence[len(r.Evidence)-1]
+	if r.To.IsZero() || last.Ended.Before(r.To) {
+		cautions = append(cautions, "Traffic since "+date(last.Ended)+" UTC is not sealed yet, so none of it has been checked.")
+	}
+	if answers := r.Claims.Answers; answers.Through < last.Epoch {
+		cautions = append(cautions, fmt.Sprintf("The latest sealed traffic, of %s, is still being checked. Nothing is claimed about it yet.", count(answers.AwaitingRequests, "request")))
+	}
+	return cautions
+}
+
+// Span describes the period in words. It names whole days as people do, by the first and the last.
+func (r *PeriodReport) Span() string {
+	const long = "2 January 2006"
+	from, to := "From the start of the inspection", r.Made.Format(long+", 15:04")
+	wholeDay := func(t time.Time) bool { return t.Equal(t.Truncate(day)) }
+	exactly := func(t time.Time) string { return t.Format(long + choose(t.Second() == 0, ", 15:04", ", 15:04:05")) }
+	if !r.From.IsZero() {
+		from = choose(wholeDay(r.From), r.From.Format(long), exactly(r.From))
+	}
+	if !r.To.IsZero() && !r.To.After(r.Made) {
+		to = choose(wholeDay(r.To), r.To.Add(-day).Format(long), exactly(r.To))
+	}
+	return choose(from == to, from, from+" to "+to)
+}
+
+// A FindingCount is how many of a report's findings have one kind and severity.
+type FindingCount struct {
+	Kind     string
+	Severity Severity
+	Count    uint64
+}
+
+// FindingCounts counts all the findings, most serious first.
+func (r *PeriodReport) FindingCounts() (counts []FindingCount) {
+	for _, f := range r.Findings {
+		i := slices.IndexFunc(counts, func(c FindingCount) bool { return c.Kind == f.Kind && c.Severity == f.Severity })
+		if i < 0 {
+			i, counts = len(counts), append(counts, FindingCount{Kind: f.Kind, Severity: f.Severity})
+		}
+		counts[i].Count++
+	}
+	return counts
+}
+
+// ListedFindings returns the findings that the page shows in full. The limit is for each cause, so that a hundred findings
+// of one cause cannot push out another.
+func (r *PeriodReport) ListedFindings() (listed []ReportedFinding) {
+	seen := map[string]int{}
+	for _, f := range r.Findings {
+		seen[f.cause]++
+		if seen[f.cause] <= listedFindings {
+			listed = append(listed, f)
+		}
+	}
+	return listed
+}
+
+// ListedEvidence returns the epochs that the page shows. If there are too many, those are the first, the last, and the earliest
+// that have failures.
+func (r *PeriodReport) ListedEvidence() []EpochEvidence {
+	if len(r.Evidence) <= listedEpochs {
+		return r.Evidence
+	}
+	last := len(r.Evidence) - 1
+	listed := []EpochEvidence{r.Evidence[0]}
+	for _, e := range r.Evidence[1:last] {
+		if e.Failures > 0 && len(listed) < listedEpochs-1 {
+			listed = append(listed, e)
+		}
+	}
+	return append(listed, r.Evidence[last])
+}
+
+// Charts returns the argument of the template "history".
+func (r *PeriodReport) Charts() historyCharts {
+	return historyCharts{plotHistory(r.History, r.Claims), r.InConsole}
+}
+
+// Query returns the parameters that ask for this report's period again.
+func (r *PeriodReport) Query() template.URL {
+	values := url.Values{}
+	for name, t := range map[string]time.Time{"from": r.From, "to": r.To} {
+		if !t.IsZero() {
+			values.Set(name, t.Format(time.RFC3339Nano))
+		}
+	}
+	return template.URL(values.Encode())
+}
+
+// file renders the report with its style sheets inside it.
+func (r *PeriodReport) file(pages *template.Template) ([]byte, error) {
+	var style []byte
+	for _, name := range []string{"console", "charts", "report"} {
+		sheet, err := files.ReadFile("static/" + name + ".css")
+		if err != nil {
+			return nil, err
+		}
+		style = append(style, sheet...)
+	}
+	var page bytes.Buffer
+	err := pages.ExecuteTemplate(&page, "report-file", struct {
+		Style  template.CSS
+		Report *PeriodReport
+	}{template.CSS(style), r})
+	return page.Bytes(), err
+}
+
+// dates returns the period that q asks for: by its ends, as [ParsePeriod] takes them, or else by the name of a period that
+// runs until now. The form sends the time of day apart from the date.
+func (q *query) dates() (from, to time.Time, err error) {
+	end := func(name string) string {
+		date, clock := q.FormValue(name), q.FormValue(name+"_time")
+		return choose(clock == "", date, date+"T"+clock)
+	}
+	if end("from") == "" && end("to") == "" {
+		_, from, err = q.period("all")
+		return from, to, err
+	}
+	from, to, err = ParsePeriod(end("from"), end("to"), q.now)
+	if err != nil {
+		err = badRequest(sentence(err.Error()))
+	}
+	return from, to, err
+}
+
+func (q *query) newPeriodReport() (*PeriodReport, error) {
+	from, to, err := q.dates()
+	if err != nil {
+		return nil, err
+	}
+	return q.snapshot.periodReport(q.accord, q.assessBetween(from, to), from, to, q.now), nil
+}
+
+// assessBetween is like [console.assess], for a period that may have an end.
+func (q *query) assessBetween(from, to time.Time) audit.Standing {
+	return q.snapshot.StandingBetween(q.accord, from, to, cmp.Or(q.console.refusalToDraw(), q.snapshot.Doubt(q.now)))
+}
+
+// A ReportPage is the report in the console, under the form that chooses its period.
+type ReportPage struct {
+	*PeriodReport
+	Form url.Values `json:"-"`
+}
+
+func (q *query) periodReport() (any, error) {
+	r, err := q.newPeriodReport()
+	if err != nil {
+		return nil, err
+	}
+	r.InConsole = true
+	return ReportPage{r, q.Form}, nil
+}
+
+func (q *query) periodReportFile() (any, error) {
+	r, err := q.newPeriodReport()
+	if err != nil {
+		return nil, err
+	}
+	page, err := r.file(q.console.pages)
+	return file{"text/html; charset=utf-8", "tapseal-report-" + r.Made.Format("2006-01-02-150405") + ".html", page}, err
+}

@@ -1,0 +1,173 @@
+package console
+
+import (
+	"flag"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+var reportsFolder = flag.String("reports", "", "write the reports that the tests make to this folder, to be looked at")
+
+// reportFile returns the report that the console offers for download.
+func (c *console) reportFile(t *testing.T, query string) string {
+	t.Helper()
+	w := c.do("GET", apiPrefix+"/report/file?"+query, "")
+	if w.Code != http.StatusOK {
+		t.Fatalf("status %d: %s", w.Code, w.Body)
+	}
+	if *reportsFolder != "" {
+		if err := os.WriteFile(filepath.Join(*reportsFolder, t.Name()+".html"), w.Body.Bytes(), 0o644); err != nil {
+			t.Error(err)
+		}
+	}
+	return w.Body.String()
+}
+
+func TestOneFailureOrGapShowsInTheReportOfAYear(t *testing.T) {
+	w := newWorld(365 * 24).withAccelerators()
+	w.epochs[2000].ByByte = audit.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	w.epochs[6000].ByRequest = audit.Verdicts{Challenges: 1500, Match: 1499, Missed: 1}
+	w.find(audit.TapReturned, "tap-7", 1, 200*day+30*time.Minute)
+	for i := range 300 { // these must not push the outage out of the list
+		w.epochs[4000+i].Totals.Credit /= 2
+	}
+	c := w.console(t, Options{})
+	r := get[PeriodReport](t, c, "/report")
+
+	var requests uint64
+	var unrecorded float64
+	for _, s := range r.History {
+		requests, unrecorded = requests+s.Exchanges, unrecorded+s.UnrecordedSeconds
+	}
+	if requests != r.Claims.Answers.Requests || unrecorded != 10 || unrecorded != r.Claims.Coverage.UnrecordedSeconds || len(r.History) > computeSteps+2 {
+		t.Errorf("%d steps have %d requests and %v s unrecorded, and the claims are %+v", len(r.History), requests, unrecorded, r.Claims)
+	}
+	if len(r.Findings) != 303 || len(r.Evidence) != 8760 || r.LogRoot != w.epochs[8759].LogRoot() {
+		t.Errorf("%d findings, %d epochs and the log's root %s", len(r.Findings), len(r.Evidence), r.LogRoot)
+	}
+
+	page := c.reportFile(t, "")
+	for text, want := range map[string]int{
+		`<rect class="mismatch" y="216" width="100%" height="4"/>`:      1,
+		`<rect class="reveal-missed" y="216" width="100%" height="4"/>`: 1,
+		`<rect class="unrecorded" y="216" width="100%" height="4"/>`:    1,
+
+		`">×</text>`: 2, "tap-7 had an outage": 1, "Unexplained compute: 300": 1, "Of the 303 findings": 1,
+		`data-bundle="1"`: 1, `data-bundle="2001"`: 1, `data-bundle="6001"`: 1, `data-bundle="8760"`: 1, "data-bundle=": 4,
+	} {
+		if got := strings.Count(page, text); got != want {
+			t.Errorf("the report has %s %d times, not %d", text, got, want)
+		}
+	}
+	if len(page) > 200e3 {
+		t.Errorf("the report has %d bytes", len(page))
+	}
+}
+
+func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
+	claims := regexp.MustCompile(`<div class="(\w+)" data-figure="(\w+)\.state"`)
+	tones := func(page string) (all []string) {
+		for _, claim := range claims.FindAllStringSubmatch(page, -1) {
+			all = append(all, claim[2]+" "+claim[1])
+		}
+		return all
+	}
+	w := newWorld(10)
+	w.epochs[9] = audit.Summary{Epoch: 10, Root: w.epochs[9].Root, Earlier: w.epochs[9].Earlier, Time: w.epochs[9].Time, Totals: w.epochs[9].Totals}
+	page := w.console(t, Options{}).reportFile(t, "")
+	if got := tones(page); !slices.Equal(got, []string{"answers good", "coverage good", "compute unknown", "channels unknown"}) {
+		t.Errorf("the claims look like %q", got)
+	}
+	for text, want := range map[string]int{
+		"Not checked at all: compute, channels.": 1, "This is not a pass": 2, `<rect class="verified"`: 0,
+		`<rect class="match" y=`: 9, `<rect class="pending" y=`: 1, "is still being checked": 1,
+	} {
+		if got := strings.Count(page, text); got != want {
+			t.Errorf("the report has %s %d times, not %d", text, got, want)
+		}
+	}
+
+	for name, page := range map[string]string{
+		"the ledger was never read":   new(world).console(t, Options{}).do("GET", "/report", "").Body.String(),
+		"the inspection hadn't begun": w.console(t, Options{}).do("GET", "/report?to=2001-01-01", "").Body.String(),
+	} {
+		if got := tones(page); len(got) != 4 || strings.Contains(page, "good") || strings.Contains(page, "<rect") {
+			t.Errorf("%s, and the claims look like %q in\n%s", name, got, page)
+		}
+	}
+}
+
+func TestAReportKeepsToItsDatesAndSaysWhatTheyLeaveOut(t *testing.T) {
+	w := newWorld(100)
+	w.epochs[49].ByByte = audit.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	c := w.console(t, Options{})
+	during := func(epoch int) string {
+		return w.epochs[epoch-1].Time.Add(-30 * time.Minute).UTC().Format(time.RFC3339)
+	}
+	form := func(name string, epoch int) string {
+		return name + "=" + during(epoch)[:10] + "&" + name + "_time=" + during(epoch)[11:16]
+	}
+	for query, want := range map[string]struct {
+		standing    audit.Compliance
+		first, last uint64
+		caution     string
+	}{
+		"from=" + during(10) + "&to=" + during(49): {audit.Compliant, 10, 49, "1 finding of a violation"},
+		form("from", 10) + "&" + form("to", 50):    {audit.NotCompliant, 10, 50, ""},
+		"from=" + during(51):                       {audit.Compliant, 51, 100, "not sealed yet"},
+		"from=2001-01-01&to=" + during(60):         {audit.NotCompliant, 1, 60, "began only on"},
+	} {
+		r := get[PeriodReport](t, c, "/report?"+query)
+		cautions := strings.Join(r.Cautions, " ")
+		if r.Overall != want.standing || r.Evidence[0].Epoch != want.first || r.Claims.Answers.Through != want.last || (len(r.Findings) > 0) != (r.Overall == audit.NotCompliant) ||
+			!strings.Contains(cautions, want.caution) || (cautions == "") != (want.caution == "") {
+			t.Errorf("%s: %s for epochs %d to %d, with %d findings. %s", query, r.Overall, r.Evidence[0].Epoch, r.Claims.Answers.Through, len(r.Findings), cautions)
+		}
+		if s := get[audit.Standing](t, c, "/standing?"+query); s.Overall != r.Overall || s.Claims.Answers != r.Claims.Answers {
+			t.Errorf("%s: the standing is %+v, and the report's %+v", query, s, r.Standing)
+		}
+	}
+	for _, query := range []string{"from=yesterday", "from_time=10:00", "from=2001-01-02&to=2001-01-01", "from=2999-01-01", "period=year"} {
+		if w := c.do("GET", "/report?"+query, ""); w.Code != http.StatusBadRequest {
+			t.Errorf("%s has status %d", query, w.Code)
+		}
+	}
+}
+
+func TestAPeriodOfDaysIncludesItsLastDay(t *testing.T) {
+	now := time.Date(2027, 6, 1, 12, 0, 0, 0, time.UTC)
+	for _, c := range []struct{ from, to, span string }{
+		{"2027-03-01", "2027-03-31", "1 March 2027 to 31 March 2027"},
+		{"2027-03-01", "2027-03-01", "1 March 2027"},
+		{"2027-03-01T09:30", "2027-03-01T12:00:05+02:00", "1 March 2027, 09:30 to 1 March 2027, 10:00:05"},
+		{"", "2027-12-31", "From the start of the inspection to 1 June 2027, 12:00"},
+	} {
+		from, to, err := ParsePeriod(c.from, c.to, now)
+		if span := (&PeriodReport{From: from, To: to, Made: now}).Span(); err != nil || span != c.span {
+			t.Errorf("%s to %s is %q, %v", c.from, c.to, span, err)
+		}
+	}
+	if _, to, _ := ParsePeriod("", "2027-03-31", now); !to.Equal(time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC)) {
+		t.Errorf("March ends at %v", to)
+	}
+}
+
+func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
+	w := newWorld(10).withAccelerators()
+	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	page := w.console(t, Options{}).reportFile(t, "")
+	if found := regexp.MustCompile(`(href=|src=|<script|<link|@import|url\([^#]).{0,40}`).FindString(page); found != "" {
+		t.Errorf("the file has %s", found)
+	}
+	if !strings.Contains(page, "Traffic went around tap-7") || !strings.Contains(page, ".charts figure") {
+		t.Error("the file lacks its finding or its styles")
+	}
+}
