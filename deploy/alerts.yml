@@ -54,7 +54,7 @@ groups:
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0
           or increase(tapseal_raft_repairs_total[1h]) > 0
-          or delta(tapseal_vault_damaged_files[1h]) > 0
+          or increase(tapseal_vault_damaged_files_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk"
@@ -159,7 +159,7 @@ groups:
           summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of 2 more"
           runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealOpeningsFailing
-        expr: delta(tapseal_vault_openings_failed[5m]) > 0 and tapseal_vault_openings_pending > 0
+        expr: increase(tapseal_vault_openings_failed_total[5m]) > 0 and tapseal_vault_openings_pending > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -200,7 +200,7 @@ groups:
           summary: "{{ $labels.instance }} has missed an amendment that other nodes have"
           runbook: docs/runbook.md#a-node-missed-an-amendment
       - alert: TapsealCallerOverQuota
-        expr: delta(tapseal_throttled[5m]) > 0
+        expr: increase(tapseal_throttled_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

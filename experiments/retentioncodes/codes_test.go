@@ -152,13 +152,13 @@ func BenchmarkHealthy(b *testing.B) {
 
 // timeRepair wipes the fullest vault, and times its repair.
 func timeRepair(b *testing.B, ring *vaulttest.Ring) {
-	fullest := slices.MaxFunc(ring.All(), func(i, j int) int { return int(ring.Gauge(i, "bytes") - ring.Gauge(j, "bytes")) })
-	held := ring.Gauge(fullest, "bytes")
+	fullest := slices.MaxFunc(ring.All(), func(i, j int) int { return int(ring.Metric(i, "bytes") - ring.Metric(j, "bytes")) })
+	held := ring.Metric(fullest, "bytes")
 	ring.Wipe(fullest)
 	ring.Restart(fullest)
-	nodetest.Eventually(b, "repair to begin", func() bool { return ring.Gauge(fullest, "bytes") > 0 })
+	nodetest.Eventually(b, "repair to begin", func() bool { return ring.Metric(fullest, "bytes") > 0 })
 	began, before := time.Now(), cpu()
-	nodetest.Eventually(b, "repair to end", func() bool { return ring.Gauge(fullest, "repair_rounds") > 0 })
+	nodetest.Eventually(b, "repair to end", func() bool { return ring.Metric(fullest, "repair_rounds_total") > 0 })
 	b.ReportMetric(held/1e6/time.Since(began).Seconds(), "repair-MB/s")
 	b.ReportMetric((cpu()-before).Seconds()*1000/(held/1e6), "repair-cpu-ms/MB")
 }

@@ -39,7 +39,7 @@ while True:
             row[role + "_cores"] = grown[role, name] / period
         elif name == "process_resident_memory_bytes":
             row[role + "_mb"] = value / 2**20
-        elif name in ("tapseal_retention_text_bytes", "tapseal_vault_repair_backlog", "tapseal_tap_open_exchanges"):
+        elif name in ("tapseal_retention_text_bytes_total", "tapseal_vault_repair_backlog", "tapseal_tap_open_exchanges"):
             row[name[8:]] = value
         elif name.startswith("tapseal_") and name.endswith("_seconds_count") and grown[role, name]:
             row[name[8:-14] + "_ms"] = 1e3 * grown[role, name[:-5] + "sum"] / grown[role, name]

@@ -28,7 +28,7 @@ func (s *Self) Monitor() http.Handler {
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(len(s.Accord().Amendments()))
 	})
-	s.Gauge("throttled", "Times that a caller was held to its quota, since the start.", func() float64 {
+	s.Counter("throttled_total", "Times that a caller was held to its quota, since the start.", func() float64 {
 		return float64(s.RPC.Throttled())
 	})
 

@@ -143,6 +143,11 @@ func (s *Self) Gauge(name, help string, read func() float64) {
 	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
 }
 
+// Counter is like Gauge, for a count that starts at 0 with the process and never falls. Its name ends in _total.
+func (s *Self) Counter(name, help string, read func() float64) {
+	s.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "tapseal", Name: name, Help: help}, read))
+}
+
 // Stage registers a histogram named tapseal_<name>_seconds, for one stage of a request's path. It returns a
 // function to call when the stage ends, with the time at which it began.
 func (s *Self) Stage(name, help string) func(began time.Time) {

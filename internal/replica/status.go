@@ -48,6 +48,7 @@ func (r *replica) registerMetrics() {
 	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(state rules.State) float64 { return state.Now().Seconds() })
 	gauge("epoch_age_seconds", "How long the unsealed epoch has lasted.", func(state rules.State) float64 { return r.epochAge(state).Seconds() })
 	gauge("open_lanes", "Lanes that no seal has closed.", func(state rules.State) float64 { return float64(len(state.OpenLanes())) })
+	// This is no counter: it is read from the ledger, so after a restart it climbs back, with no new finding.
 	gauge("findings", "Findings ever made.", func(state rules.State) float64 { return float64(r.progress(state).Findings) })
 	gauge("links_in_gap", "Taps that a majority does not hear.", func(state rules.State) (n float64) {
 		for _, l := range state.Links(*r.lastHeard.Load()) {

@@ -60,7 +60,7 @@ func newVictim(t *testing.T, name string) *victim {
 	v.self = v.Self(name)
 	v.self.Monitor()
 	t.Cleanup(func() {
-		throttled := v.metric("tapseal_throttled")
+		throttled := v.metric("tapseal_throttled_total")
 		if role := v.self.Node().Role; role == audit.Tap && throttled != 0 {
 			t.Error("the operator left a trace in the tap's metrics")
 		} else if role == audit.Replica && throttled <= 0 {
@@ -91,7 +91,7 @@ func (v *victim) metric(name string) float64 {
 	families, _ := v.self.Metrics.Gather()
 	for _, f := range families {
 		if f.GetName() == name {
-			return f.Metric[0].Gauge.GetValue()
+			return f.Metric[0].GetCounter().GetValue()
 		}
 	}
 	return -1

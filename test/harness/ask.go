@@ -263,8 +263,8 @@ func (c *Cluster) Metric(node, name string) float64 {
 // shards left to repair.
 func (c *Cluster) WaitRepaired(vault string) {
 	c.t.Helper()
-	rounds := c.Metric(vault, "vault_repair_rounds") // the next may have begun before this call
+	rounds := c.Metric(vault, "vault_repair_rounds_total") // the next may have begun before this call
 	Eventually(c.t, "the repair of "+vault, func() bool {
-		return c.Metric(vault, "vault_repair_rounds") >= rounds+2 && c.Metric(vault, "vault_repair_backlog") == 0
+		return c.Metric(vault, "vault_repair_rounds_total") >= rounds+2 && c.Metric(vault, "vault_repair_backlog") == 0
 	})
 }

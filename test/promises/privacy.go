@@ -89,7 +89,7 @@ func (r *run) checkPrivacy(files bool) {
 		}
 		metrics, _ := n.Get("/metrics")
 		r.checkText("the metrics of "+n.Name, []byte(metrics))
-		if n.Gauge("tapseal_throttled") > 0 {
+		if n.Metric("tapseal_throttled_total") > 0 {
 			r.count("calms in which a node had rationed an honest caller", 1)
 			r.note("%s has rationed a caller", n)
 		}

@@ -250,15 +250,15 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	}
 	ok = ok && r.awaitAudit(ctx)
 	for _, vault := range r.locks.repairing() {
-		from := vault.Gauge("tapseal_vault_repair_rounds")
+		from := vault.Metric("tapseal_vault_repair_rounds_total")
 		ok = ok && r.await(ctx, "a vault is repaired", func() error {
 			// The torn end of a write that was never confirmed stays in the backlog until it is
 			// pruned. That is soon, unless a very long answer keeps its whole lane from being pruned.
 			allowed := 0.0
 			if r.Heavy {
-				allowed = max(0, vault.Gauge("tapseal_vault_repair_unconfirmed"))
+				allowed = max(0, vault.Metric("tapseal_vault_repair_unconfirmed"))
 			}
-			return unless(vault.Gauge("tapseal_vault_repair_rounds") > from+1 && vault.Gauge("tapseal_vault_repair_backlog") == allowed, "%s lacks shards", vault)
+			return unless(vault.Metric("tapseal_vault_repair_rounds_total") > from+1 && vault.Metric("tapseal_vault_repair_backlog") == allowed, "%s lacks shards", vault)
 		})
 	}
 	r.longest("longest calm, ms", time.Since(began))

@@ -49,7 +49,7 @@ var faults = []fault{
 				scribble(file)
 			}
 			meanwhile()
-			return c.Metric(name, "vault_damaged_files") > 0
+			return c.Metric(name, "vault_damaged_files_total") > 0
 		})
 		harness.Eventually(t, "every file to be scrubbed", func() bool {
 			return harness.Run(t, "fsck", "--accord", filepath.Join(c.Dir, "accord.toml"), c.Node(name).Data).Exit == 0

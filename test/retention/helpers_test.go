@@ -46,8 +46,8 @@ func disk(c *harness.Cluster) (bytes float64) {
 // awaitTraffic waits until about that many more requests of the reference load have been retained.
 func awaitTraffic(t *testing.T, c *harness.Cluster, requests float64) {
 	t.Helper()
-	from := total(c, "gateway", "retention_text_bytes")
-	harness.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes") > from+requests*5500 })
+	from := total(c, "gateway", "retention_text_bytes_total")
+	harness.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes_total") > from+requests*5500 })
 }
 
 // awaitEpochs waits until that many more epochs are published.

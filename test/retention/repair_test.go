@@ -31,7 +31,7 @@ func BenchmarkServingDuringRepair(b *testing.B) {
 			}
 			return time.Now()
 		}
-		began, ended := await("vault_repair_shards"), await("vault_repair_rounds")
+		began, ended := await("vault_repair_shards_total"), await("vault_repair_rounds_total")
 		rebuilt, seconds = rebuilt+c.Metric(vault(i), "vault_bytes"), seconds+ended.Sub(began).Seconds()
 		time.Sleep(4 * time.Second)
 		periods["repair"] = append(periods["repair"], [2]time.Time{began, ended})

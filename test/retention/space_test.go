@@ -13,7 +13,7 @@ import (
 
 func wantRatio(t *testing.T, c *harness.Cluster, most float64) {
 	t.Helper()
-	text := total(c, "gateway", "retention_text_bytes")
+	text := total(c, "gateway", "retention_text_bytes_total")
 	ratio := disk(c) / text
 	t.Logf("%.0f MB of text takes %.3f times that on disk", text/1e6, ratio)
 	if !(ratio <= most) {
@@ -91,7 +91,7 @@ func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	c := harness.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
 	stop := c.StartLoad("--rate=2000", "--seed=7")
 	awaitEpochs(t, c, 1)
-	written := total(c, "gateway", "retention_shard_bytes")
+	written := total(c, "gateway", "retention_shard_bytes_total")
 	var peaks, troughs []float64
 	for range epochs {
 		var seen []float64
@@ -100,7 +100,7 @@ func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 		}
 		peaks, troughs = append(peaks, slices.Max(seen)), append(troughs, slices.Min(seen))
 	}
-	epoch := (total(c, "gateway", "retention_shard_bytes") - written) / epochs
+	epoch := (total(c, "gateway", "retention_shard_bytes_total") - written) / epochs
 	wantAllAnswered(t, stop())
 	for i := range peaks {
 		peaks[i], troughs[i] = peaks[i]/epoch, troughs[i]/epoch

@@ -43,8 +43,8 @@ func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 	for _, f := range c.Findings() {
 		t.Errorf("an honest operator has the finding %+v", f)
 	}
-	text := total(c, "gateway", "retention_text_bytes")
-	each := total(c, "vault", "vault_openings_fetched_bytes") / total(c, "vault", "vault_reveals")
+	text := total(c, "gateway", "retention_text_bytes_total")
+	each := total(c, "vault", "vault_openings_fetched_bytes_total") / total(c, "vault", "vault_reveals_total")
 	t.Logf("a reveal fetched %.1f MB on average; the link's text was %.0f MB", each/1e6, text/1e6)
 	if !(each < text/20) {
 		t.Error("an opening's cost follows the link's traffic")
@@ -59,7 +59,7 @@ func TestLongAnswersOfAKilledGatewayAreRevealedAndThenFreed(t *testing.T) {
 	c := harness.Start(t, "--pace=500", "--policy=probe=1000h")
 	c.Stop("office-0")
 	wait := startLongStreams(c, 20)
-	harness.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks") >= 60 })
+	harness.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks_total") >= 60 })
 	c.Kill("gateway-0", "gateway-1")
 	if whole := wait(); whole != 0 {
 		t.Errorf("%d answers ended before their gateway did", whole)

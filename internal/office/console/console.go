@@ -107,6 +107,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})
+	// This is no counter: it is read from the ledger, so it does not start at 0 with the process.
 	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
 		return c.snapshot.Load().failed()
 	})

@@ -59,7 +59,7 @@ type seed struct {
 // times to give it several. With no workers, the idler answers every seed with nothing.
 func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idler {
 	d := &Idler{self: self, arrived: make(chan struct{}, 1)}
-	self.Gauge("gateway_idle_units", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
+	self.Counter("gateway_idle_units_total", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
 	self.Gauge("gateway_idle_workers_failing", "Workers whose last unit of idle work failed.", func() float64 { return float64(d.failing.Load()) })
 	for _, w := range workers {
 		go d.keepBusy(ctx, w)

@@ -82,9 +82,12 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	}
 	gauge("unconfirmed_blocks", "Blocks sent to vaults that lack a quorum so far.", &c.unconfirmed)
 	gauge("copies_pending", "Blocks of long answers' copies that are waiting to be compressed or confirmed.", &c.copying)
-	gauge("copy_blocks", "Blocks of long answers' copies begun since the start.", &c.copyBlocks)
-	gauge("text_bytes", "Prompt and answer text retained since the start.", &c.textBytes)
-	gauge("shard_bytes", "Shards made of that text and its metadata.", &c.shardBytes)
+	counter := func(name, help string, v *atomic.Int64) {
+		self.Counter("retention_"+name, help, func() float64 { return float64(v.Load()) })
+	}
+	counter("copy_blocks_total", "Blocks of long answers' copies that were begun.", &c.copyBlocks)
+	counter("text_bytes_total", "Prompt and answer text that was retained.", &c.textBytes)
+	counter("shard_bytes_total", "Shards made of that text and its metadata.", &c.shardBytes)
 	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {
 		return float64(count(c.ring.Load().vaults, nearlyFull))
 	})

@@ -99,8 +99,8 @@ func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
 		filler(t, l, 6) // a file's worth
 		cut, _ := l.Cut()
 		ring.Settled(cut)
-		rounds := ring.Gauge(0, "repair_rounds")
-		nodetest.Eventually(t, "time to prune", func() bool { return ring.Gauge(0, "repair_rounds") > rounds })
+		rounds := ring.Metric(0, "repair_rounds_total")
+		nodetest.Eventually(t, "time to prune", func() bool { return ring.Metric(0, "repair_rounds_total") > rounds })
 		filler(t, l, 1)
 		mustOpen(t, ring, l.Draws)
 	}
@@ -116,13 +116,13 @@ func TestALaterSealEndsTheRepairOfALaneThatItLacks(t *testing.T) {
 	filler(t, l, 1)
 	later, _ := l.Cut()
 	later.Head.Lane.Number++
-	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Gauge(4, "bytes") > 0 })
+	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Metric(4, "bytes") > 0 })
 	kill() // or it would send the wiped vault whatever that had not yet acknowledged
 	ring.Wipe(0, 1, 2, 3)
 	ring.Restart(0)
-	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Metric(0, "repair_rounds_total") > 0 && ring.Metric(0, "repair_backlog") > 0 })
 	ring.Settled(later)
-	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 })
+	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Metric(0, "repair_backlog") == 0 })
 }
 
 // A probe arrives some time after a burst, and is open at the cut. It must not share a segment with the burst or

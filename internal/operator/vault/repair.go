@@ -55,11 +55,11 @@ type repairer struct {
 
 func newRepairer(v *Vault) *repairer {
 	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.localStore), limiter: rate.NewLimiter(repairRate, repairRate/4)}
-	v.self.Gauge("vault_repair_shards", "Shards rebuilt since the start.", func() float64 { return float64(r.rebuilt.Load()) })
+	v.self.Counter("vault_repair_shards_total", "Shards rebuilt since the start.", func() float64 { return float64(r.rebuilt.Load()) })
 	v.self.Gauge("vault_repair_backlog", "Segments known to lack shards here.", func() float64 { return float64(v.repairState.Load().Backlog) })
 	v.self.Gauge("vault_repair_unconfirmed", "Segments in the backlog that lack only blocks that were never confirmed. They stay there until they are pruned.",
 		func() float64 { return float64(v.repairState.Load().Unconfirmed) })
-	v.self.Gauge("vault_repair_rounds", "Rounds that compared all that the answering peers had, and rebuilt what could be.",
+	v.self.Counter("vault_repair_rounds_total", "Rounds that compared all that the answering peers had, and rebuilt what could be.",
 		func() float64 { return float64(r.rounds.Load()) })
 	return r
 }

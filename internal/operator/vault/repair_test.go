@@ -62,7 +62,7 @@ func TestADamagedVaultRepairsItself(t *testing.T) {
 		return b
 	}
 	noticed := func(t *testing.T, ring *vaulttest.Ring) {
-		nodetest.Eventually(t, "the damage to be noticed", func() bool { return ring.Gauge(0, "damaged_files") > 0 })
+		nodetest.Eventually(t, "the damage to be noticed", func() bool { return ring.Metric(0, "damaged_files_total") > 0 })
 	}
 	for name, damage := range map[string]func(*testing.T, *vaulttest.Ring, string){
 		"an old copy": func(t *testing.T, ring *vaulttest.Ring, old string) {
@@ -129,11 +129,11 @@ func TestRepairWaitsForPeersThatAreAway(t *testing.T) {
 	ring.Stop(1, 2, 3)
 	ring.Wipe(0)
 	ring.Restart(0)
-	nodetest.Eventually(t, "a backlog", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	nodetest.Eventually(t, "a backlog", func() bool { return ring.Metric(0, "repair_rounds_total") > 0 && ring.Metric(0, "repair_backlog") > 0 })
 	if ring.Open(l.Draws[0]) == nil {
 		t.Fatal("five shards opened a sample")
 	}
-	if n := ring.Gauge(0, "repair_unconfirmed"); n != 0 {
+	if n := ring.Metric(0, "repair_unconfirmed"); n != 0 {
 		t.Errorf("%v segments that wait for absent peers count as never confirmed", n)
 	}
 	ring.Restart(1)

@@ -65,15 +65,15 @@ type revealer struct {
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
 	r := &revealer{self: self, ledger: client, courier: ledger.New(self), options: options, retries: make(chan struct{}, openers)}
-	gauge := func(name, help string, n *atomic.Int64) {
-		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
-	}
-	gauge("openings_pending", "Challenges that this vault is opening or waiting to.", &r.pending)
+	self.Gauge("vault_openings_pending", "Challenges that this vault is opening or waiting to.", func() float64 { return float64(r.pending.Load()) })
 	const allEpochs = math.MaxUint64
 	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })
-	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
-	gauge("openings_fetched_bytes", "Compressed bytes that openings fetched from the vaults, since the start.", &r.fetched)
-	gauge("reveals", "Challenges whose openings a tap took from this vault, since the start.", &r.posted)
+	counter := func(name, help string, n *atomic.Int64) {
+		self.Counter("vault_"+name, help, func() float64 { return float64(n.Load()) })
+	}
+	counter("openings_failed_total", "Attempts at an opening that failed.", &r.failed)
+	counter("openings_fetched_bytes_total", "Compressed bytes that openings fetched from the vaults.", &r.fetched)
+	counter("reveals_total", "Challenges whose openings a tap took from this vault.", &r.posted)
 	return r
 }
 

@@ -157,7 +157,7 @@ func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 			}
 			move("", ".aside")
 			return func() {
-				nodetest.Eventually(t, "the loss to be noticed", func() bool { return ring.Gauge(5, "damaged_files") > 0 })
+				nodetest.Eventually(t, "the loss to be noticed", func() bool { return ring.Metric(5, "damaged_files_total") > 0 })
 				move(".aside", "")
 			}
 		})

@@ -31,6 +31,6 @@ func TestATornWriteIsCountedApartInTheBacklog(t *testing.T) {
 	}
 	ring.Restart(1)
 	nodetest.Eventually(t, "the torn write to count as unconfirmed", func() bool {
-		return ring.Gauge(0, "repair_backlog") == 1 && ring.Gauge(0, "repair_unconfirmed") == 1
+		return ring.Metric(0, "repair_backlog") == 1 && ring.Metric(0, "repair_unconfirmed") == 1
 	})
 }

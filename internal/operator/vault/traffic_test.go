@@ -89,7 +89,7 @@ func filler(t *testing.T, l *vaulttest.Link, exchanges int) {
 // spread sends traffic through one new gateway after another, until every vault has shards.
 func spread(t *testing.T, ring *vaulttest.Ring, frames int) (draws []vaulttest.Draw) {
 	t.Helper()
-	empty := func(i int) bool { return ring.Gauge(i, "bytes") == 0 }
+	empty := func(i int) bool { return ring.Metric(i, "bytes") == 0 }
 	for lane := uint64(1); slices.ContainsFunc(ring.All(), empty); lane++ {
 		if lane > 100 {
 			t.Fatal("some vault never gets a shard")

@@ -120,8 +120,8 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	v.updateSpace()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
-	self.Gauge("vault_syncs", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
-	self.Gauge("vault_damaged_files", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
+	self.Counter("vault_syncs_total", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
+	self.Counter("vault_damaged_files_total", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
 	self.Gauge("vault_pruned_epoch", "The last epoch whose files were dropped.", func() float64 { return float64(v.pruned.Load()) })
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.space.Load()) })
 	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",

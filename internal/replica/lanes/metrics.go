@@ -27,8 +27,7 @@ func (s *Store) registerMetrics() {
 	})
 
 	counter := func(name, help string, n *atomic.Uint64) {
-		opts := prometheus.CounterOpts{Namespace: "tapseal", Name: "lanes_" + name + "_total", Help: help}
-		s.self.Metrics.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(n.Load()) }))
+		s.self.Counter("lanes_"+name+"_total", help, func() float64 { return float64(n.Load()) })
 	}
 	counter("batches", "Batches taken from taps.", &s.counters.batches)
 	counter("records", "Records taken from taps.", &s.counters.records)

@@ -182,8 +182,8 @@ func (n *Node) Get(path string) (string, error) {
 	return string(page), err
 }
 
-// Gauge returns one of the node's metrics, or -1.
-func (n *Node) Gauge(name string) float64 {
+// Metric returns one of the node's metrics, or -1.
+func (n *Node) Metric(name string) float64 {
 	page, _ := n.Get("/metrics")
 	for line := range strings.Lines(page) {
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {

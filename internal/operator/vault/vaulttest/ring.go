@@ -160,18 +160,18 @@ func (r *Ring) Bytes() (total int64) {
 	return total
 }
 
-// Gauge reads one of a vault's metrics, named without the common prefix.
-func (r *Ring) Gauge(i int, name string) float64 {
+// Metric reads one of a vault's metrics, named without the common prefix.
+func (r *Ring) Metric(i int, name string) float64 {
 	r.t.Helper()
-	return r.gauge(r.nodes[i].self, "vault_"+name)
+	return r.metric(r.nodes[i].self, "vault_"+name)
 }
 
-func (r *Ring) gauge(self *node.Self, name string) float64 {
+func (r *Ring) metric(self *node.Self, name string) float64 {
 	families, err := self.Metrics.Gather()
 	r.check(err)
 	for _, f := range families {
 		if f.GetName() == "tapseal_"+name {
-			return f.Metric[0].Gauge.GetValue()
+			return f.Metric[0].GetGauge().GetValue() + f.Metric[0].GetCounter().GetValue() // it is only one of the two
 		}
 	}
 	return 0 // not registered yet
@@ -183,11 +183,11 @@ func (r *Ring) AwaitRepair(numbers ...int) {
 	r.t.Helper()
 	var before []float64
 	for _, i := range numbers {
-		before = append(before, r.Gauge(i, "repair_rounds"))
+		before = append(before, r.Metric(i, "repair_rounds_total"))
 	}
 	for k, i := range numbers {
 		nodetest.Eventually(r.t, fmt.Sprint("the repair of vault ", i), func() bool {
-			return r.Gauge(i, "repair_rounds") >= before[k]+2 && r.Gauge(i, "repair_backlog") == 0
+			return r.Metric(i, "repair_rounds_total") >= before[k]+2 && r.Metric(i, "repair_backlog") == 0
 		})
 	}
 }
@@ -203,7 +203,7 @@ func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	c, err := retention.NewClient(ctx, self)
 	r.check(err)
 	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
-		return c.Err() == nil && r.gauge(self, "retention_vaults_storing") == float64(len(r.nodes))
+		return c.Err() == nil && r.metric(self, "retention_vaults_storing") == float64(len(r.nodes))
 	})
 	return c
 }
