@@ -20,6 +20,7 @@ import (
 	"os"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -54,7 +55,9 @@ type commands struct {
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"For a rehearsal only: make the accord, every party's keys and the genesis at once."`
 
-	Version versionCmd `cmd:"" help:"Print the version of this binary."`
+	Completion  completionCmd    `cmd:"" help:"Print the script that completes commands and flags in a shell."`
+	Version     versionCmd       `cmd:"" help:"Print the version of this binary."`
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this binary."`
 }
 
 // A verificationError means that a check was completed and the evidence failed it, as opposed to a check
@@ -67,7 +70,9 @@ func main() {
 		kong.Name("tapseal"),
 		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": daemon.Version("tapseal")},
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	kongplete.Complete(parser) // exits if a shell is asking for completions
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}

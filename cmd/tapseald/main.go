@@ -7,6 +7,7 @@ import (
 	"context"
 
 	"github.com/alecthomas/kong"
+	_ "golang.org/x/crypto/x509roots/fallback" // public certificate authorities, for a container that has none
 
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/node"

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -36,13 +35,4 @@ func UntilSignal() context.Context {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	return ctx
-}
-
-// Version describes this build of the named binary, in one line.
-func Version(name string) string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return name + " (built without version information)"
-	}
-	return name + " " + info.Main.Version + " " + info.GoVersion
 }
