@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Builds the three programs so that anybody with the same source gets the same bytes, and prints their hashes.
+#
+#   deploy/build.sh [ARCH...]      amd64, arm64 or both; the default is this machine's
+#
+# The programs go to bin/linux_ARCH/, and the hashes to bin/SHA256SUMS. It needs only Go, and no Git history.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# Another version of Go gives other bytes. If the installed Go is not the one in go.mod, it downloads that one.
+toolchain=go$(awk '$1 == "go" { print $2 }' go.mod)
+go=$(GOTOOLCHAIN=$toolchain go env GOROOT)/bin/go
+(($#)) || set -- "$("$go" env GOHOSTARCH)"
+
+# Only the download may use this machine's settings, such as its proxy. go.sum fixes what it fetches.
+GOWORK=off "$go" mod download
+caches=(GOCACHE="$("$go" env GOCACHE)" GOMODCACHE="$("$go" env GOMODCACHE)")
+
+programs=()
+for arch; do
+  # The environment starts empty, so that no GOFLAGS, GOAMD64, GOEXPERIMENT or go.work can reach the compiler.
+  env -i "${caches[@]}" GOENV=off GOWORK=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0 GOOS=linux GOARCH="$arch" \
+    "$go" build -trimpath -buildvcs=false -o "bin/linux_$arch/" ./cmd/...
+  programs+=("linux_$arch"/{tapseal,tapseal-tap,tapseald})
+done
+cd bin
+sha256sum "${programs[@]}" | tee SHA256SUMS
