@@ -30,8 +30,8 @@ func Get(url string) (status int, body string) {
 	return response.StatusCode, string(data)
 }
 
-// SelfSigned writes a certificate for 127.0.0.1 that no authority has signed, and its key.
-func SelfSigned(t testing.TB) (certFile, keyFile string) {
+// SelfSigned writes a certificate that no authority has signed, and its key. It is for 127.0.0.1 and any other addresses given.
+func SelfSigned(t testing.TB, others ...net.IP) (certFile, keyFile string) {
 	t.Helper()
 	check := func(err error) {
 		if err != nil {
@@ -40,7 +40,7 @@ func SelfSigned(t testing.TB) (certFile, keyFile string) {
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	check(err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: append(others, net.IPv4(127, 0, 0, 1))}
 	template.Subject.CommonName = "tap"
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	check(err)

@@ -1,0 +1,241 @@
+package deploy
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+const chart = "../../deploy/chart"
+
+// helm returns the command for one of Helm's verbs on the chart. The values are as for --set, and accord is a file.
+func helm(t *testing.T, verb, accord, values string, flags ...string) *exec.Cmd {
+	args := []string{verb, chart, "--kube-version=1.31.0", "--set-file=accord=" + accord, "--set=registry=localhost," + values}
+	cmd := exec.Command(harness.Tool(t, "helm"), append(args, flags...)...)
+	cmd.Env = append(os.Environ(), "KUBECONFIG="+filepath.Join(t.TempDir(), "none"))
+	return cmd
+}
+
+func render(t *testing.T, accord, values string) map[string]object {
+	t.Helper()
+	cmd := helm(t, "template", accord, values)
+	cmd.Stderr = os.Stderr
+	return parseObjects(string(must(cmd.Output())))
+}
+
+func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
+	t.Parallel()
+	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 2")
+	const everyRole = "podMonitor=true,roles.replica.count=1,roles.tap.count=2,roles.vault.count=9,roles.gateway.count=2," +
+		"roles.office.count=1,roles.checker.count=1,roles.replayer.count=2"
+	output(t, helm(t, "lint", accordFile, everyRole, "--strict"))
+	output(t, helm(t, "lint", accordFile, everyRole+",genesis=true", "--strict"))
+
+	objects := render(t, accordFile, everyRole)
+	for _, role := range site.Roles {
+		strategy, budget := "RollingUpdate", 1
+		if role == "replica" || role == "tap" {
+			strategy, budget = "OnDelete", 0
+		}
+		if got := objects["StatefulSet/"+role].Spec.UpdateStrategy.Type; got != strategy {
+			t.Errorf("%s is upgraded by %q, want %s", role, got, strategy)
+		}
+		if got, ok := objects["PodDisruptionBudget/"+role]; !ok || got.Spec.MaxUnavailable != budget {
+			t.Errorf("a drain should take at most %d of the role %s: %+v", budget, role, got)
+		}
+	}
+	for name, o := range objects {
+		forClients := strings.HasPrefix(name, "Service/tap-") && strings.HasSuffix(name, "-public")
+		if o.Kind == "Service" && o.Spec.PublishNotReady == forClients {
+			t.Errorf("%s has publishNotReadyAddresses: %v", name, o.Spec.PublishNotReady)
+		}
+		if o.Kind == "Job" {
+			t.Errorf("%s is run unasked", name)
+		}
+	}
+	if _, runs := render(t, accordFile, everyRole+",genesis=true")["StatefulSet/replica"]; runs {
+		t.Error("a replica runs while genesis is set, so somebody could leave it set")
+	}
+
+	for want, cmd := range map[string]*exec.Cmd{
+		"the genesis is written once": helm(t, "template", accordFile, everyRole+",genesis=true", "--is-upgrade"),
+		"say which nodes":             helm(t, "template", accordFile, "genesis=false"),
+		`no role "vaults"`:            helm(t, "template", accordFile, "roles.vaults.count=9"),
+		`no setting "replicas"`:       helm(t, "template", accordFile, "roles.vault.replicas=9"),
+	} {
+		if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
+			t.Errorf("%s should fail with %q: %v\n%s", cmd, want, err, out)
+		}
+	}
+}
+
+// trustTap is how a checker comes to trust a tap's certificate that no public authority has signed.
+const trustTap = ",roles.checker.volumes[0].name=ca,roles.checker.volumes[0].secret.secretName=certificate," +
+	"roles.checker.volumeMounts[0].name=ca,roles.checker.volumeMounts[0].mountPath=/etc/ca,roles.checker.volumeMounts[0].readOnly=true," +
+	"roles.checker.env[0].name=SSL_CERT_FILE,roles.checker.env[0].value=/etc/ca/tls.crt"
+
+// chartParties lists what each party gives to Helm.
+var chartParties = []string{
+	"roles.replica.count=1,roles.replica.first=0",
+	"roles.replica.count=1,roles.replica.first=1",
+	"roles.replica.count=1,roles.replica.first=2",
+	"roles.checker.count=1,roles.checker.first=0,roles.replayer.count=1" + trustTap,
+	"roles.checker.count=1,roles.checker.first=1,roles.replayer.count=1,roles.replayer.first=1" + trustTap,
+	"roles.checker.count=1,roles.checker.first=2,roles.replayer.count=1,roles.replayer.first=2" + trustTap,
+	"roles.office.count=1,roles.office.tlsSecret=certificate",
+	"roles.tap.count=1,roles.tap.tlsSecret=certificate",
+	"roles.gateway.count=2,roles.vault.count=4",
+}
+
+// An installation is a cluster whose nodes are started only as the chart says.
+type installation struct {
+	t           *testing.T
+	cluster     *harness.Cluster
+	rehearsal   string            // has a folder for each node's address, with the accord and the node's key
+	ips         map[string]string // by the node's name
+	certificate string
+	tlsKey      string
+	pods        []pod
+	running     map[string]*cluster.Process
+}
+
+// newInstallation makes an accord in which each node has an address of its own, and so the chart's default ports.
+func newInstallation(t *testing.T) *installation {
+	in := &installation{t: t, cluster: harness.New(t), rehearsal: t.TempDir(), ips: map[string]string{}, running: map[string]*cluster.Process{}}
+	unique := must(site.FreePorts(1))[0] // so that no other run of this test has the same addresses
+	var hosts string
+	for i, name := range must(site.ParseHosts("all replica-0..2 checker-0..2 replayer-0..2 office-0 tap-0 gateway-0..1 vault-0..3"))[0].Nodes {
+		in.ips[name] = fmt.Sprintf("127.%d.%d.%d", unique>>8, unique&255, i+1)
+		hosts += in.ips[name] + " " + name + "\n"
+	}
+	in.certificate, in.tlsKey = harness.SelfSigned(t, net.ParseIP(in.ips["tap-0"]))
+	harness.Must(t, "rehearse", "--hosts", write(filepath.Join(in.rehearsal, "hosts"), hosts), "--dir", in.rehearsal, "--epoch=1s", "--samples=20", "--https")
+	office := site.Dir(in.cluster.Dir) // the test asks its questions as the office
+	copyFile(in.host("office-0").Accord(), office.Accord())
+	copyFile(in.host("office-0").Key("office-0"), office.Key("office-0"))
+	t.Cleanup(func() {
+		var stopping sync.WaitGroup
+		for _, process := range in.running {
+			stopping.Go(process.Stop)
+		}
+		stopping.Wait()
+	})
+	return in
+}
+
+func (in *installation) host(node string) site.Dir {
+	return site.Dir(filepath.Join(in.rehearsal, in.ips[node]))
+}
+
+// install does what one party does: it makes its Secrets, has the genesis written if it runs a replica, and starts its pods.
+func (in *installation) install(values string) {
+	t, namespace, accordFile := in.t, must(os.MkdirTemp(in.cluster.Dir, "namespace-")), in.host("office-0").Accord()
+	copyFile(in.certificate, filepath.Join(namespace, "certificate/tls.crt"))
+	copyFile(in.tlsKey, filepath.Join(namespace, "certificate/tls.key"))
+	objects := render(t, accordFile, values)
+	write(filepath.Join(namespace, "tapseal-accord/accord.toml"), objects["ConfigMap/tapseal-accord"].Data["accord.toml"])
+
+	var pods []pod
+	for _, set := range objects {
+		for i := range set.Spec.Replicas {
+			role := set.Metadata.Name
+			name := fmt.Sprint(role, "-", set.Spec.Ordinals.Start+i)
+			key := name + ".key"
+			if role == site.Replayer {
+				key = "replayer.key"
+			}
+			copyFile(in.host(name).Key(name), filepath.Join(namespace, "tapseal-keys", key))
+			pods = append(pods, pod{name, in.ips[name], set, namespace})
+		}
+	}
+	for _, p := range pods {
+		if p.owner.Metadata.Name == "replica" {
+			job := render(t, accordFile, values+",genesis=true")["Job/genesis-"+p.name]
+			argv := pod{owner: job, namespace: namespace}.argv(t)
+			output(t, exec.Command(argv[0], argv[1:]...))
+		}
+		if n, inAccord := must(accord.Load(accordFile)).Node(p.name); inAccord {
+			wantServices(t, objects, n)
+		}
+		in.start(p)
+	}
+	in.pods = append(in.pods, pods...)
+}
+
+// wantServices checks that each of a node's addresses has a Service, which leads to the node at that port.
+func wantServices(t *testing.T, objects map[string]object, n audit.Node) {
+	for name, address := range map[string]string{n.Name: "//" + n.Addr, n.Name + "-public": n.Public} {
+		port, service := must(url.Parse(address)).Port(), objects["Service/"+name].Spec
+		if port != "" && (len(service.Ports) != 1 || fmt.Sprint(service.Ports[0].Port) != port || service.Selector["statefulset.kubernetes.io/pod-name"] != n.Name) {
+			t.Errorf("the Service %s should lead to port %s of %s: %+v", name, port, n.Name, service)
+		}
+	}
+}
+
+// start starts a pod, in place of any that has its name.
+func (in *installation) start(p pod) {
+	if old := in.running[p.name]; old != nil {
+		old.Stop()
+	}
+	in.running[p.name] = must(cluster.StartProcess(p.argv(in.t), cluster.LogFile(site.Dir(in.cluster.Dir), p.name)))
+}
+
+// waitAnswer repeats a request to the tap until it gets a whole answer.
+func (in *installation) waitAnswer() (answer harness.Answer) {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(must(os.ReadFile(in.certificate)))
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	request := harness.Request("Hello", 40, true)
+	harness.Eventually(in.t, "an answer", func() bool {
+		response, err := client.Post("https://"+in.ips["tap-0"]+":7000/v1/chat/completions", "application/json", strings.NewReader(request))
+		if err == nil {
+			answer = harness.ReadAnswer(request, response)
+		}
+		return answer.Whole()
+	})
+	return answer
+}
+
+// Each party renders the chart for itself. Its pods must make a working cluster, and must still do so after each has been
+// replaced as in an upgrade: one at a time, by its readiness probe, and keeping only the volumes that Kubernetes would keep.
+func TestTheChartsPodsPassAnAuditAndSurviveReplacement(t *testing.T) {
+	t.Parallel()
+	harness.Tool(t, "helm")
+	in := newInstallation(t)
+	for _, values := range chartParties {
+		in.install(values)
+	}
+	for _, p := range in.pods {
+		p.await(t, p.container().Liveness)
+		p.await(t, p.container().Readiness)
+	}
+	answers := []harness.Answer{in.waitAnswer()}
+	in.cluster.WantClean()
+
+	// A StatefulSet starts with its highest number.
+	slices.SortFunc(in.pods, func(a, b pod) int { return cmp.Compare(b.name, a.name) })
+	for _, p := range in.pods {
+		in.start(p)
+		p.await(t, p.container().Readiness)
+	}
+	answers = append(answers, in.waitAnswer())
+	in.cluster.WantClean()
+	in.cluster.WantSealed(answers...)
+}
