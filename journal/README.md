@@ -37,6 +37,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [full-replicas](full-replicas.md) | How does a full replica free its own disk, and outlive a failed write? | It refuses new work first, and writes again from memory |
 | [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs |
+| [release](release.md) | How do parties get the same bytes, and what must a Helm chart not do? | A version in the source and an empty environment; no automatic genesis, and no automatic restart of a replica |
 | [file-layer](file-layer.md) | How do we stop taking a failed read for lost data? | One classifier, and proof of the loss before anything is discarded |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
