@@ -126,7 +126,7 @@ func newInstallation(t *testing.T) *installation {
 		hosts += in.ips[name] + " " + name + "\n"
 	}
 	in.certificate, in.tlsKey = harness.SelfSigned(t, net.ParseIP(in.ips["tap-0"]))
-	harness.Must(t, "rehearse", "--hosts", write(filepath.Join(in.rehearsal, "hosts"), hosts), "--dir", in.rehearsal, "--epoch=1s", "--samples=20", "--https")
+	harness.Must(t, "rehearse", "--hosts", write(filepath.Join(in.rehearsal, "hosts"), hosts), "--dir", in.rehearsal, "--epoch=1s", "--samples=20", "--deadline=1m", "--https")
 	office := site.Dir(in.cluster.Dir) // the test asks its questions as the office
 	copyFile(in.host("office-0").Accord(), office.Accord())
 	copyFile(in.host("office-0").Key("office-0"), office.Key("office-0"))

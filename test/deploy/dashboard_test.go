@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -42,7 +41,7 @@ type sample struct {
 	Value  [2]any // the time, and the value as a string
 }
 
-// query returns the series that have a number. It fails the test if Prometheus rejects the query.
+// query returns the result's series. It fails the test if Prometheus rejects the query.
 func (p prometheus) query(t *testing.T, expr string) []sample {
 	t.Helper()
 	var response struct {
@@ -54,7 +53,7 @@ func (p prometheus) query(t *testing.T, expr string) []sample {
 	if err == nil && response.Error != "" {
 		t.Fatalf("%s: %s", expr, response.Error)
 	}
-	return slices.DeleteFunc(response.Data.Result, func(s sample) bool { return s.Value[1] == "NaN" })
+	return response.Data.Result
 }
 
 // A target is one query of a dashboard's panel.
@@ -82,7 +81,7 @@ var (
 func TestPrometheusAnswersTheDashboardFromARunningCluster(t *testing.T) {
 	t.Parallel()
 	program, promtool := harness.Tool(t, "prometheus"), harness.Tool(t, "promtool")
-	c := harness.Start(t, "--vaults=3", "--accelerators=1") // without declared capacity, the budget of compute is NaN
+	c := harness.Start(t, "--vaults=3")
 	server := startPrometheus(t, program, c)
 	harness.Post(c.Links[0], "{") // so that errors have been counted
 
@@ -92,7 +91,9 @@ func TestPrometheusAnswersTheDashboardFromARunningCluster(t *testing.T) {
 			harness.Eventually(t, "a result of "+target.Expr, func() bool {
 				harness.Post(c.Links[0], harness.Request("hello", 10, true)) // a percentile needs traffic
 				samples = server.query(t, strings.ReplaceAll(target.Expr, "$__rate_interval", "10m"))
-				return len(samples) > 0
+				// This accord declares no capacity, so NaN is right for its budget of compute, and for nothing else.
+				wantNaN := strings.Contains(target.Expr, "compute_budget_used")
+				return len(samples) > 0 && (samples[0].Value[1] == "NaN") == wantNaN
 			})
 			for _, label := range legendLabel.FindAllStringSubmatch(target.LegendFormat, -1) {
 				if samples[0].Metric[label[1]] == "" {
