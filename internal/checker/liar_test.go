@@ -89,9 +89,17 @@ func (r linkingReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Resul
 	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, nil
 }
 
-// replica-0 lists no links, or says that tap-0 is on a lane which the others would refuse a probe of (P9).
+// replica-0 lists no links, or says that tap-0 is in a gap, on a lane which the others would refuse a probe of. replica-3 is
+// down, so the liar is in every majority (P9).
 func TestALyingReplicaCannotKeepABypassFromBeingReported(t *testing.T) {
 	t.Parallel()
+	t.Run("no links", func(t *testing.T) { wantBypassReported(t, nil) })
+	t.Run("a false lane and gap", func(t *testing.T) {
+		wantBypassReported(t, slices.Repeat([]*pb.Link{{Tap: "tap-0", Lane: 99, Gap: true}}, 2))
+	})
+}
+
+func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -103,10 +111,10 @@ func TestALyingReplicaCannotKeepABypassFromBeingReported(t *testing.T) {
 	t.Cleanup(running.Wait)
 	noReceipt, lanes := func(audit.Salt) string { return "" }, new(sync.Map)
 	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, &noReceipt}, openai.Options{})
-	for _, name := range nodes.Accord.Names(audit.Replica) {
+	for _, name := range nodes.Accord.Names(audit.Replica)[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
 		if name == "replica-0" {
-			replica.links = nil
+			replica.links = lie
 		}
 		srv := self.RPC.Server(rpc.Access{
 			pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Submit_FullMethodName: audit.Roles,
@@ -116,16 +124,15 @@ func TestALyingReplicaCannotKeepABypassFromBeingReported(t *testing.T) {
 	}
 
 	self := nodes.Self("checker-0")
-	misled := newProber(self, ledger.New(self).Pinned("replica-0"), nil)
-	running.Go(func() { misled.watch(t.Context()) })
-	nodetest.Eventually(t, "the link is among those to probe", func() bool {
-		return slices.ContainsFunc(misled.links.Load().links, func(l ledger.Link) bool { return l.Tap == "tap-0" })
-	})
-
-	self = nodes.Self("checker-1")
 	p := newProber(self, ledger.New(self), nil)
+	running.Go(func() { p.watch(t.Context()) })
+	nodetest.Eventually(t, "the checker knows the links", func() bool { return len(p.links.Load().links) > 0 })
+	link := p.links.Load().links[0]
+	if link != (ledger.Link{Tap: "tap-0", Lane: 2}) {
+		t.Fatalf("the checker believes %+v", link)
+	}
 	nodetest.Eventually(t, "a probe names the true lane", func() bool {
-		p.probe(t.Context(), ledger.Link{Tap: "tap-0", Lane: 99})
+		p.probe(t.Context(), link)
 		_, named := lanes.Load(uint64(2))
 		return named
 	})

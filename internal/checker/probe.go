@@ -144,28 +144,13 @@ func (p *prober) urgent(link ledger.Link) bool {
 func (p *prober) watch(ctx context.Context) {
 	for ctx.Err() == nil {
 		asked := time.Now()
-		links, err := p.ledger.Links(ctx)
+		links, err := p.ledger.AgreedLinks(ctx)
 		p.heard.Store(err == nil)
 		if err == nil {
-			p.links.Store(&linkStatus{everyLink(p.self.Accord(), links), asked})
+			p.links.Store(&linkStatus{links, asked})
 		}
 		sleep.For(ctx, watchEvery)
 	}
-}
-
-// everyLink returns one link for each of the accord's taps, so that a lying replica cannot keep a link from being probed
-// by leaving it out, or by listing another many times.
-func everyLink(a *audit.Accord, listed []ledger.Link) (links []ledger.Link) {
-	byTap := map[string]ledger.Link{}
-	for _, l := range listed {
-		byTap[l.Tap] = l
-	}
-	for _, tap := range a.Names(audit.Tap) {
-		link := byTap[tap]
-		link.Tap = tap
-		links = append(links, link)
-	}
-	return links
 }
 
 // probe sends one request to a link, counts the result, and gives the ledger any evidence.
@@ -223,18 +208,8 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
-		save := func() error { return p.ledger.Save(ctx, fact) }
 		p.retry(ctx, keptBypasses, report)
-		p.retry(ctx, keptBypasses, save)
-		// The lane's number came from one replica. If that lied, the others have refused the probe, as being of a lane
-		// that was never opened. So ask a majority for the number, and report again if it is lower.
-		latest, err := p.ledger.LatestLane(ctx, link.Tap)
-		if err == nil && latest < fact.Lane.Number {
-			fact = new(*fact) // Save may still be sending the first to the slower replicas.
-			fact.Lane.Number = latest
-			p.retry(ctx, keptBypasses, report)
-			p.retry(ctx, keptBypasses, save)
-		}
+		p.retry(ctx, keptBypasses, func() error { return p.ledger.Save(ctx, fact) })
 	case link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = audit.ProbeDark
 		report() // dark probes are only counted, so this one is not worth retrying

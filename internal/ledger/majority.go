@@ -69,21 +69,34 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 	return err
 }
 
-// LatestLane returns the number of a tap's latest lane: the highest that two of a majority of replicas have reached, so that
-// one liar can neither raise nor lower it.
-func (c *Client) LatestLane(ctx context.Context, tap string) (uint64, error) {
-	lanes, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (uint64, error) {
-		links, err := replica.Links(ctx)
-		if i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == tap }); i >= 0 {
-			return links[i].Lane, err
-		}
-		return 0, err
-	})
+// AgreedLinks is like [Client.Links], but asks a majority of the replicas: see [AgreeOnLinks].
+func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
+	listings, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]Link, error) { return replica.Links(ctx) })
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	slices.Sort(lanes)
-	return lanes[max(0, len(lanes)-2)], nil
+	return AgreeOnLinks(c.self.Accord(), listings), nil
+}
+
+// AgreeOnLinks merges one or more replicas' listings into one link for each of the accord's taps. Each field has the
+// highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
+func AgreeOnLinks(a *audit.Accord, listings [][]Link) (links []Link) {
+	second := max(0, len(listings)-2)
+	for _, tap := range a.Names(audit.Tap) {
+		lanes, silences, gaps := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0
+		for i, listed := range listings {
+			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
+				lanes[i], silences[i] = listed[at].Lane, listed[at].Silence
+				if listed[at].Gap {
+					gaps++
+				}
+			}
+		}
+		slices.Sort(lanes)
+		slices.Sort(silences)
+		links = append(links, Link{Tap: tap, Lane: lanes[second], Gap: gaps >= min(2, len(listings)), Silence: silences[second]})
+	}
+	return links
 }
 
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest

@@ -99,6 +99,10 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 			return err
 		}
 		l.epochs, err = replica.Epochs(ctx, uint64(last.Archived)+1, 0)
+		if err != nil {
+			return err
+		}
+		l.links, err = replica.Links(ctx)
 		return err
 	})
 	if err != nil {
@@ -106,10 +110,11 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	}
 	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived, Salvaged: last.Salvaged}
 	next.mergeFindings(last, listings)
-	next.Links, err = r.ledger.Links(ctx)
-	if err != nil {
-		return nil, err
+	var links [][]ledger.Link
+	for _, l := range listings {
+		links = append(links, l.links)
 	}
+	next.Links = ledger.AgreeOnLinks(r.self.Accord(), links)
 	next.Observed, err = r.observe(ctx, last.Observed) // after listing the epochs, so that the probe reports cover those epochs
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ type listing struct {
 	replica  string
 	epochs   []audit.Summary
 	findings []audit.Finding
+	links    []ledger.Link
 	cursor   uint64 // where the next listing of findings or observations resumes
 
 	observations ledger.Observations
