@@ -36,7 +36,7 @@ func TestAListExportsWholeWithItsFilters(t *testing.T) {
 	w.epochs[4].ByByte = audit.Verdicts{Challenges: 1500, Match: 1497, Mismatch: 3}
 	w.find(audit.TapReturned, "tap-7", 1, 90*time.Minute)
 	w.find(audit.TapReturned, "tap-7", 2, 30*time.Minute)
-	c := w.console(t, Options{})
+	c := w.freshConsole(t)
 	for _, want := range []struct {
 		path          string
 		rows, row     int
@@ -74,7 +74,7 @@ func TestAListExportsWholeWithItsFilters(t *testing.T) {
 func TestEveryLinkToAnExportWorks(t *testing.T) {
 	w := newWorld(3)
 	w.find(audit.TapReturned, "tap-7", 1, time.Hour)
-	c := w.console(t, Options{})
+	c := w.freshConsole(t)
 	for _, page := range []string{"/", "/findings", "/epochs", "/report?from=2001-01-01"} {
 		links := regexp.MustCompile(`href="/api/v1([^"]*csv=[^"]*)"`).FindAllStringSubmatch(c.do("GET", page, "").Body.String(), -1)
 		if len(links) == 0 {
@@ -100,7 +100,7 @@ func TestNoCellIsAFormula(t *testing.T) {
 	}
 	w := newWorld(1)
 	w.find(audit.Bypassed, `=HYPERLINK("x")`, 1, time.Minute)
-	if row := w.console(t, Options{}).export(t, "/findings?csv=findings")[0]; row["subject"] != `'=HYPERLINK("x")` {
+	if row := w.freshConsole(t).export(t, "/findings?csv=findings")[0]; row["subject"] != `'=HYPERLINK("x")` {
 		t.Errorf("the export has %v", row)
 	}
 }

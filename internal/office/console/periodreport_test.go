@@ -16,6 +16,13 @@ import (
 
 var reportsFolder = flag.String("reports", "", "write the reports that the tests make to this folder, to be looked at")
 
+// freshConsole returns a console whose reading of the ledger does not go stale, however slowly the test runs.
+func (w *world) freshConsole(t *testing.T) *console {
+	c := w.console(t, Options{})
+	c.snapshot.Load().Complete = time.Now().Add(day)
+	return c
+}
+
 // reportFile returns the report that the console offers for download.
 func (c *console) reportFile(t *testing.T, query string) string {
 	t.Helper()
@@ -39,7 +46,7 @@ func TestOneFailureOrGapShowsInTheReportOfAYear(t *testing.T) {
 	for i := range 300 { // these must not push the outage out of the list
 		w.epochs[4000+i].Totals.Credit /= 2
 	}
-	c := w.console(t, Options{})
+	c := w.freshConsole(t)
 	r := get[PeriodReport](t, c, "/report")
 
 	var requests uint64
@@ -82,7 +89,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 	}
 	w := newWorld(10)
 	w.epochs[9] = audit.Summary{Epoch: 10, Root: w.epochs[9].Root, Earlier: w.epochs[9].Earlier, Time: w.epochs[9].Time, Totals: w.epochs[9].Totals}
-	page := w.console(t, Options{}).reportFile(t, "")
+	page := w.freshConsole(t).reportFile(t, "")
 	if got := tones(page); !slices.Equal(got, []string{"answers good", "coverage good", "compute unknown", "channels unknown"}) {
 		t.Errorf("the claims look like %q", got)
 	}
@@ -97,7 +104,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 
 	for name, page := range map[string]string{
 		"the ledger was never read":   new(world).console(t, Options{}).do("GET", "/report", "").Body.String(),
-		"the inspection hadn't begun": w.console(t, Options{}).do("GET", "/report?to=2001-01-01", "").Body.String(),
+		"the inspection hadn't begun": w.freshConsole(t).do("GET", "/report?to=2001-01-01", "").Body.String(),
 	} {
 		if got := tones(page); len(got) != 4 || strings.Contains(page, "good") || strings.Contains(page, "<rect") {
 			t.Errorf("%s, and the claims look like %q in\n%s", name, got, page)
@@ -108,7 +115,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 func TestAReportKeepsToItsDatesAndSaysWhatTheyLeaveOut(t *testing.T) {
 	w := newWorld(100)
 	w.epochs[49].ByByte = audit.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
-	c := w.console(t, Options{})
+	c := w.freshConsole(t)
 	during := func(epoch int) string {
 		return w.epochs[epoch-1].Time.Add(-30 * time.Minute).UTC().Format(time.RFC3339)
 	}
@@ -163,7 +170,7 @@ func TestAPeriodOfDaysIncludesItsLastDay(t *testing.T) {
 func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
 	w := newWorld(10).withAccelerators()
 	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
-	page := w.console(t, Options{}).reportFile(t, "")
+	page := w.freshConsole(t).reportFile(t, "")
 	if found := regexp.MustCompile(`(href=|src=|<script|<link|@import|url\([^#]).{0,40}`).FindString(page); found != "" {
 		t.Errorf("the file has %s", found)
 	}
