@@ -104,19 +104,21 @@ var causes = [...]struct{ name, kind string }{
 
 func (c Cause) String() string { return causes[c].name }
 
-// A Finding reports something that the inspectors should know, such as an outage or concealment. The
-// replica that observed it signs it. A finding is never rewritten: an unexplained gap, for example, is
-// settled by a later finding about the same lane.
+// A Finding reports something that the inspectors should know, such as an outage or concealment. A finding
+// is never rewritten: an unexplained gap, for example, is settled by a later finding about the same lane.
 //
-// Findings of concealment, of dissent, of a lazy checker and of a lying replica carry signed evidence, which a reader can
-// check without trusting the replica that made the finding.
-// Durations and counts have no such evidence, so they depend on the replica's honesty.
+// It takes two replicas to make one, so that a single liar cannot. Each must have seen it for itself. The first
+// signs a draft, which is a Finding with Seen set and no Drafted. The second signs it again, or seconds it. A Finding
+// without Seen is only a suggestion: it follows from the ledger, to which a liar can write.
+//
+// Findings of concealment, of dissent, of a lazy checker and of a lying replica also carry signed evidence, which a
+// reader can check without trusting either replica. Dates, durations and counts rest on the two signatures.
 type Finding struct {
 	Cause   Cause
 	Subject string    // a node, or "replicas", "checkers", "vaults" or "taps"
 	Lane    uint64    // the subject's lane, for gaps and concealment
 	Epoch   uint64    // for gaps and concealment, the epoch that was open
-	Time    time.Time // when the reported event began, by one replica's wall clock; no verdict depends on it
+	Time    time.Time // when the reported event began, by the drafter's wall clock; no verdict depends on it
 
 	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
@@ -131,6 +133,9 @@ type Finding struct {
 	Votes        []Vote
 	Seals        []Seal
 	Summary      *Summary
+
+	Seen    bool    // whoever signs has seen it for itself
+	Drafted *Signed // the signature of the draft, if Signed is that of the replica that seconds it
 	Signed
 }
 
@@ -150,18 +155,18 @@ func (f *Finding) Number() uint64 {
 	return f.Epoch
 }
 
-// Supersedes reports whether f should replace an earlier finding that has the same key. The evidence of concealment has
-// no date, so a lying replica could backdate the finding out of a recent period. Honest replicas then sign it again,
-// and the version with the later epoch counts.
-func (f *Finding) Supersedes(earlier *Finding) bool {
-	return f.Epoch > earlier.Epoch && (f.Kind() == "concealment" || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven)
+// Seconding returns an unsigned copy of a draft. Once another replica has signed the copy, it is a finding.
+func (f *Finding) Seconding() *Finding {
+	seconded := *f
+	seconded.Drafted, seconded.Signed = new(f.Signed), Signed{}
+	return &seconded
 }
 
-// Precedes reports whether f was made before other, a version of the same finding, and other does not supersede f. A liar can erase a
+// Precedes reports whether f was made before other, a version of the same finding. A liar can erase a
 // finding and have it made again, and this order lets replicas that saved different versions agree on one.
 // Every version of a gap's finding has the gap's own time, so there the epoch says which was made first.
 func (f *Finding) Precedes(other *Finding) bool {
-	return !other.Supersedes(f) && cmp.Or(f.Time.Compare(other.Time), cmp.Compare(f.Epoch, other.Epoch), bytes.Compare(f.Signature[:], other.Signature[:])) < 0
+	return cmp.Or(f.Time.Compare(other.Time), cmp.Compare(f.Epoch, other.Epoch), bytes.Compare(f.Signature[:], other.Signature[:])) < 0
 }
 
 func (f *Finding) body(c *canon.Coder) {
@@ -183,6 +188,11 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.List(c, &f.Votes, codeSigned)
 	canon.List(c, &f.Seals, codeSigned)
 	canon.Optional(c, &f.Summary, codeSigned)
+	c.Bool(&f.Seen)
+	canon.Optional(c, &f.Drafted, func(s *Signed, c *canon.Coder) {
+		c.Name(&s.Signer)
+		c.Fixed(s.Signature[:])
+	})
 }
 
 // Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "lying-replica", "overdue" or "budget".
@@ -250,8 +260,24 @@ func (f *Finding) Detail() string {
 	}
 }
 
-// Verify checks the replica's signature, and that the evidence shows what the cause says.
+// Verify checks that two replicas signed the finding, and that the evidence shows what the cause says.
 func (f *Finding) Verify(a *Accord) error {
+	if !f.Seen || f.Drafted == nil || f.Drafted.Signer == f.Signer {
+		return fmt.Errorf("%s is only the word of %q: no other replica has seconded it", f.Key(), f.Signer)
+	}
+	draft := *f
+	draft.Drafted, draft.Signed = nil, *f.Drafted
+	if err := draft.VerifyDraft(a); err != nil {
+		return err
+	}
+	return a.checkSigned(f, f.Epoch, Replica)
+}
+
+// VerifyDraft is like [Finding.Verify], for a draft or a suggestion. Only replicas have any use for those.
+func (f *Finding) VerifyDraft(a *Accord) error {
+	if f.Drafted != nil {
+		return fmt.Errorf("%s is not a draft", f.Key())
+	}
 	if err := f.checkEvidence(a); err != nil {
 		return fmt.Errorf("%s: %w", f.Key(), err)
 	}

@@ -72,13 +72,46 @@ func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
 	} {
 		p := newParties(t)
 		f := p.findings()[c.cause]
-		if err := f.Verify(p.Accord); err != nil {
+		if err := f.VerifyDraft(p.Accord); err != nil {
 			t.Fatalf("%s, before the change: %v", name, err)
 		}
 		c.change(p, f)
 		p.Sign(f, "replica-0")
-		if err := f.Verify(p.Accord); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := f.VerifyDraft(p.Accord); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+func TestAFindingNeedsTwoReplicas(t *testing.T) {
+	p := newParties(t)
+	draft := p.findings()[audit.Bypassed]
+	suggestion := *draft
+	draft.Seen = true
+	p.Sign(draft, "replica-0")
+	secondedBy := func(name string, change func(*audit.Finding)) *audit.Finding {
+		f, decoded := draft.Seconding(), new(audit.Finding)
+		change(f)
+		p.Sign(f, name)
+		if err := audit.Unmarshal(audit.Marshal(f), decoded); err != nil {
+			t.Fatal(err)
+		}
+		return decoded
+	}
+	asItIs := func(*audit.Finding) {}
+	if err := secondedBy("replica-1", asItIs).Verify(p.Accord); err != nil {
+		t.Error(err)
+	}
+	for why, f := range map[string]*audit.Finding{
+		"a seconded suggestion":         secondedBy("replica-1", func(f *audit.Finding) { *f = *suggestion.Seconding() }),
+		"a draft":                       draft,
+		"one replica twice":             secondedBy("replica-0", asItIs),
+		"a second by the office":        secondedBy("office-0", asItIs),
+		"a date that only one signed":   secondedBy("replica-1", func(f *audit.Finding) { f.Epoch++ }),
+		"a drafter that signed nothing": secondedBy("replica-0", func(f *audit.Finding) { f.Drafted.Signer = "replica-1" }),
+	} {
+		if f.Verify(p.Accord) == nil {
+			t.Errorf("accepted %s", why)
 		}
 	}
 }
@@ -100,7 +133,7 @@ func FuzzFindings(f *testing.F) {
 		}
 		if finding, ok := fact.(*audit.Finding); ok {
 			p.Sign(finding, "replica-0")
-			if finding.Verify(p.Accord) == nil && finding.Detail() == "" {
+			if finding.VerifyDraft(p.Accord) == nil && finding.Detail() == "" {
 				t.Fatal("a finding says nothing")
 			}
 		}

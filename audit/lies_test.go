@@ -14,7 +14,7 @@ func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 		f.Epoch = 1
 		p.Sign(&f, "replica-1")
 		var decoded audit.Finding
-		return audit.Unmarshal(audit.Marshal(&f), &decoded) == nil && decoded.Verify(p.Accord) == nil
+		return audit.Unmarshal(audit.Marshal(&f), &decoded) == nil && decoded.VerifyDraft(p.Accord) == nil
 	}
 
 	honest := bundle.Published.Seal

@@ -63,7 +63,7 @@ func TestAReplicaCannotCallAnHonestCheckerLazy(t *testing.T) {
 		}
 		change(f)
 		p.Sign(f, "replica-0")
-		if err := f.Verify(p.Accord); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if err := f.VerifyDraft(p.Accord); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

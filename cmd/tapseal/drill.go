@@ -94,7 +94,7 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if len(c.Cheats) == 0 {
 		c.Cheats = []string{string(drill.Honest)}
 		for _, kind := range cheat.Kinds {
-			if kind != cheat.ErasingReplica && kind.Trains() == (c.Accelerators > 0) {
+			if kind != cheat.ErasingReplica && kind != cheat.SlanderingReplica && kind.Trains() == (c.Accelerators > 0) {
 				c.Cheats = append(c.Cheats, string(kind))
 			}
 		}

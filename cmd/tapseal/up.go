@@ -110,7 +110,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 			give(flag, "tap") // the operator's router runs beside each tap
 		case cheat.LyingChecker, cheat.LazyChecker:
 			give(flag, "checker-2")
-		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica, cheat.ErasingReplica:
+		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica, cheat.ErasingReplica, cheat.SlanderingReplica:
 			give(flag, "replica-0")
 		default:
 			give(flag, "gateway", "vault")

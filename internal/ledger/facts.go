@@ -145,7 +145,7 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 
 // Findings returns the findings that were made after a cursor, oldest first, and the cursor for the
 // next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists all the
-// findings again. One call lists one version of each (see [audit.Finding.Supersedes] and [audit.Finding.Precedes]).
+// findings again. One call lists one version of each (see [audit.Finding.Precedes]).
 func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
 	listed := map[string]int{} // from a key to its index in findings
 	for {
@@ -156,7 +156,7 @@ func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.F
 		for _, f := range p.facts {
 			if i, known := listed[f.Key()]; !known {
 				listed[f.Key()], findings = len(findings), append(findings, f)
-			} else if f.Supersedes(&findings[i]) || f.Precedes(&findings[i]) {
+			} else if f.Precedes(&findings[i]) {
 				findings[i] = f
 			}
 		}

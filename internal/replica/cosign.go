@@ -78,12 +78,12 @@ func (r *replica) lastCosigned() (rules.Cosigned, error) {
 	return *r.cosigned.Load(), nil
 }
 
-// reportBudgets returns nil once the saved evidence has the findings that a seal's counters call for, which a lying
-// coordinator may have left out. They need not be synced yet, so that a full disk does not stop the audit.
+// reportBudgets returns nil once the saved evidence has the findings that a seal's counters call for, or drafts of them,
+// which a lying coordinator may have left out. They need not be synced yet, so that a full disk does not stop the audit.
 func (r *replica) reportBudgets(ctx context.Context, state rules.State, seal *audit.Seal) error {
 	found := state.BudgetFindings(seal)
 	err := r.reportMissing(ctx, state, found)
-	if slices.ContainsFunc(found, func(f *audit.Finding) bool { return !r.local().HasSaved(f.Key()) }) {
+	if slices.ContainsFunc(found, func(f *audit.Finding) bool { return !r.local().HasSavedOrDrafted(f.Key()) }) {
 		return err
 	}
 	return nil

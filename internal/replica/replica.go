@@ -72,6 +72,7 @@ type replica struct {
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	revealed    atomic.Pointer[audit.Revealed]  // what other nodes are told; replaced by watchReveals, and never modified
 	stopwatch   rules.Stopwatch
+	observer    rules.Observer
 	counts      rules.VoteCountCache // of the ledger
 	savedCounts rules.VoteCountCache // of the saved evidence
 	forks       sync.Map             // from audit.LaneID to an *audit.Fork that is not yet reported
@@ -91,7 +92,7 @@ type Options struct {
 	// Hurry makes the replica tick early, and so become the coordinator.
 	Hurry bool
 	// Tamper is called again and again with the ledger, and returns transactions that the replica commits unchecked.
-	Tamper func(*kv.View) []kv.Txn
+	Tamper func(rules.State) []kv.Txn
 	// Forget makes the replica save no evidence for itself, and so tell readers of none.
 	Forget bool
 }

@@ -24,19 +24,13 @@ const safeguardEvery = time.Second
 type safeguard struct {
 	*replica
 	leftOut map[uint64]int // for each archived epoch, how many saved facts its bundle lacked when last compared
-
-	// These date what is new, for [rules.State.Redated]. epoch and time are the open epoch and the wall clock at the start
-	// of the last round that copied from a majority, and epoch is 0 until there has been one. No majority had then saved
-	// anything that this replica saved after revision.
-	revision, epoch uint64
-	time            time.Time
 }
 
 func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
 	return func(ctx context.Context, state rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(r.notePublished(state), r.copyObservations(), s.copyAndRedate(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(r.notePublished(state), r.copyObservations(), s.copyEvidence(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 
@@ -46,28 +40,6 @@ func (r *replica) saveAfterHalt(ctx context.Context, _ rules.State) error {
 		return nil
 	}
 	return errors.Join(r.copyEvidence(ctx), r.saveFailures(ctx), r.syncEvidence())
-}
-
-// copyAndRedate adds what is new in the ledger and at the other replicas. If a new finding is dated before the last round,
-// it has been backdated, and this replica signs it again with a true date.
-func (s *safeguard) copyAndRedate(ctx context.Context) error {
-	before := s.local()
-	if err := s.copyLedger(); err != nil {
-		return err
-	}
-	copying := s.copyPeers(ctx)
-	state := s.local()
-	for _, f := range state.Redated(s.revision, s.epoch, s.time) {
-		state.SignFinding(f)
-		if err := s.saveFinding(f); err != nil {
-			return err
-		}
-	}
-	s.revision = state.Saved.Revision()
-	if copying == nil {
-		s.epoch, s.time = before.LastSealed()+1, before.Wall
-	}
-	return copying
 }
 
 // reportProved makes the findings that the saved probes and votes prove.

@@ -49,6 +49,7 @@ type savedEvidence struct {
 	refused sync.Map // from the key of a finding that the ledger has not taken, to the ledger time at which it first did not
 
 	failures savedFailures
+	drafts   rules.Drafts // the other replicas' (see seconding.go)
 }
 
 // agreeWithin is for how long a replica gives up its version of a new finding for an earlier one, so that all end up with
@@ -125,7 +126,8 @@ func (r *replica) syncEvidence() error {
 	return store.Sync()
 }
 
-// addEvidence adds the encoded facts that the store lacks, without syncing it. It skips any that are not valid evidence.
+// addEvidence adds the encoded facts that the store lacks, without syncing it. It skips any that are not valid evidence,
+// and passes drafts on to the task that seconds them.
 func (r *replica) addEvidence(encoded [][]byte) error {
 	if _, err := r.openEvidence(); err != nil {
 		return err
@@ -136,7 +138,11 @@ func (r *replica) addEvidence(encoded [][]byte) error {
 	for i, data := range encoded {
 		if f, err := audit.ParseFact(data); err == nil && r.evidence.wants(state, f) {
 			verifying.Go(func() error {
-				if f.Verify(state.Accord) == nil {
+				if draft, ok := rules.AsDraft(f); ok {
+					if draft.Signer != r.self.Name && draft.VerifyDraft(state.Accord) == nil {
+						r.evidence.drafts.Add(draft)
+					}
+				} else if f.Verify(state.Accord) == nil {
 					valid[i] = f
 				}
 				return nil
@@ -317,7 +323,7 @@ func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results
 	return errors.Join(r.syncEvidence(), r.saveProof(ctx, taken))
 }
 
-// saveOwnFindings adds the findings that this replica has just committed, which a liar may already have erased. It copies
+// saveOwnFindings adds the findings and drafts that this replica has just committed, which a liar may already have erased. It copies
 // the ledger first, so that findings are listed in the ledger's order.
 func (r *replica) saveOwnFindings(txns []kv.Txn, results []kv.Result) error {
 	var made [][]byte
@@ -331,33 +337,24 @@ func (r *replica) saveOwnFindings(txns []kv.Txn, results []kv.Result) error {
 	if len(made) == 0 {
 		return nil
 	}
-	return errors.Join(r.copyLedger(), r.addEvidence(made))
+	return errors.Join(r.copyLedger(), r.addEvidence(made), r.changeEvidence(func(state rules.State) kv.Txn { return state.SaveDrafts(made...) }))
 }
 
-// report makes a finding that carries its own proof. It tries the ledger first, so that replicas which make the same
-// finding agree on one version. If the ledger does not take it, it returns an error, and the caller tries again. Only when
-// the ledger has gone on without the finding for a while does it save a version of its own.
+// report suggests a finding that carries its own proof. It saves the suggestion first, because the other replicas fetch it from
+// there even if a liar keeps it out of the ledger. If the ledger does not take it, report returns an error all the same, and
+// the caller tries again.
 func (r *replica) report(ctx context.Context, state rules.State, f *audit.Finding) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*readLimit)
 	defer cancel()
-	committing := r.commit(ctx, state.Report(f)...)
-	if err := r.copyLedger(); err != nil {
-		return err
-	}
-	if e, ok := state.View.Get(f.Key()); ok { // A liar may have erased this version since.
-		committing = errors.Join(committing, r.addEvidence([][]byte{e.Value}))
-	}
-	state = r.local()
-	if state.HasSaved(f.Key()) {
-		r.evidence.refused.Delete(f.Key())
-		return errors.Join(committing, r.syncEvidence())
-	}
-	if committing != nil && !r.evidence.longRefused(f.Key(), state.Now()) {
-		return committing
-	}
-	r.evidence.refused.Delete(f.Key())
-	state.SignFinding(f)
-	return errors.Join(committing, r.saveFinding(f))
+	err := r.changeEvidence(func(latest rules.State) kv.Txn {
+		if latest.HasSavedOrDrafted(f.Key()) {
+			return kv.Txn{}
+		}
+		state.SignFinding(f)
+		return latest.SaveDrafts(audit.Marshal(f))
+	})
+	state.Saved = r.evidence.view()
+	return errors.Join(err, r.commit(ctx, state.Report(f)...), r.syncEvidence())
 }
 
 // longRefused notes that the ledger has not taken a finding, and reports whether that has gone on for more than agreeWithin
@@ -366,14 +363,6 @@ func (r *replica) report(ctx context.Context, state rules.State, f *audit.Findin
 func (e *savedEvidence) longRefused(key string, now time.Duration) bool {
 	first, _ := e.refused.LoadOrStore(key, now)
 	return now-first.(time.Duration) > agreeWithin
-}
-
-// saveFinding saves a finding that this replica has signed.
-func (r *replica) saveFinding(f *audit.Finding) error {
-	if err := r.addEvidence([][]byte{audit.Marshal(f)}); err != nil {
-		return err
-	}
-	return r.syncEvidence()
 }
 
 // answerFromEvidence is like answerQueued, for a call whose answer must have all the evidence that was saved.

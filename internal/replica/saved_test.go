@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
 	"os"
 	"slices"
@@ -274,8 +275,10 @@ func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) 
 	c := uncreated(t, nodetest.New(t, nil))
 	r := newReplica(c.Self("replica-1"))
 	offer := func(second int64) (kept int64) {
-		f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0)}
+		f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0), Seen: true}
 		c.Sign(f, eraser)
+		f = f.Seconding()
+		c.Sign(f, "replica-2")
 		must(t, r.addVerified(f))
 		e, _ := r.local().Saved.Get(f.Key())
 		must(t, audit.Unmarshal(e.Value, f))
@@ -301,13 +304,20 @@ func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
 	c.pass(time.Second)
 	c.ledgerDown.Store(true)
 	r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
-	if err := r.report(c.ctx, r.local(), f); err == nil || r.local().HasSaved(f.Key()) {
+	f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
+	c.Sign(f, eraser)
+	second := func() error {
+		ctx, cancel := context.WithTimeout(c.ctx, readLimit)
+		defer cancel()
+		return r.second(ctx, f)
+	}
+	if err := second(); r.local().HasSaved(f.Key()) {
 		t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
 	}
 
 	// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
 	r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
-	_ = r.report(c.ctx, r.local(), f)
+	_ = second()
 	if !r.local().HasSaved(f.Key()) {
 		t.Error("a finding that the ledger keeps refusing was not saved")
 	}

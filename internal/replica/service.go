@@ -303,7 +303,7 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	// Findings stand by themselves, so they are listed even if an epoch has been erased, or this replica has halted.
 	list := func(rules.State) (*pb.Facts, error) {
-		if err := s.copyEvidence(ctx); err != nil {
+		if err := errors.Join(s.copyEvidence(ctx), s.awaitSeconding(ctx)); err != nil {
 			return nil, err
 		}
 		page := s.evidence.page(s.forListing(), req.After, rules.State.SavedFindingsPage)

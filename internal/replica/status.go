@@ -20,9 +20,8 @@ func (r *replica) progress(state rules.State) ledger.Status {
 	}
 	next := &progress{revision: state.View.Revision(), Status: ledger.Status{
 		Time: state.Now(), Sealed: state.LastSealed(), Published: state.LastPublished(), Drawn: state.LastDrawn(),
-		Settled: state.LastSettled(last.Settled), Frozen: state.LastFrozen(), Amendments: state.AmendmentCount(), Findings: last.Findings,
+		Settled: state.LastSettled(last.Settled), Frozen: state.LastFrozen(), Amendments: state.AmendmentCount(), Findings: state.FindingCount(),
 	}}
-	next.Findings += state.FindingsSince(last.revision)
 	r.latest.CompareAndSwap(last, next)
 	return next.Status
 }

@@ -37,20 +37,21 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("keeping time", 0, r.keepTime())                                             // clock.go
 	repeat("sealing", 0, r.seal)                                                        // seal.go
 	repeat("cosigning", 0, r.cosign())                                                  // cosign.go
-	repeat("watching lanes", rules.TickEvery, r.watchLanes)                             // gaps.go
+	repeat("watching lanes", rules.TickEvery, r.watchLanes())                           // gaps.go
 	repeat("recording coverage", snapshotEvery, r.recordCoverage())                     // coverage.go
 	repeat("watching reveals", rules.TickEvery, r.watchReveals())                       // judge.go
 	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
 	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go
 	repeat("safeguarding evidence", safeguardEvery, r.safeguard())                      // safeguard.go
+	repeat("seconding findings", rules.TickEvery, r.secondFindings)                     // seconding.go
 	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
 	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go
 	repeat("pursuing complaints", rules.TickEvery, r.asCoordinator(r.pursueComplaints)) // receipts.go
 	if tamper := r.options.Tamper; tamper != nil {
 		repeat("tampering", rules.TickEvery, func(ctx context.Context, state rules.State) error {
-			txns := tamper(state.View)
+			txns := tamper(state)
 			if len(txns) > 0 {
 				r.self.Log.Warn("tampering with the ledger", "transactions", len(txns))
 			}

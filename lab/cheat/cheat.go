@@ -71,11 +71,12 @@ const (
 	FramingReplica     Kind = "framing-replica"     // it closes tap-1's lane short, so that true receipts would prove concealment
 	MiscountingReplica Kind = "miscounting-replica" // its summaries call every mismatch a match
 	ErasingReplica     Kind = "erasing-replica"     // it erases findings, probes and votes from the ledger, and tells readers of none
+	SlanderingReplica  Kind = "slandering-replica"  // it signs false findings of every kind that has no evidence, and redates true ones
 )
 
 // ByReplica reports whether the cheat is a replica's.
 func (k Kind) ByReplica() bool {
-	return k == HidingReplica || k == FramingReplica || k == MiscountingReplica || k == ErasingReplica
+	return k == HidingReplica || k == FramingReplica || k == MiscountingReplica || k == ErasingReplica || k == SlanderingReplica
 }
 
 // Bypass serves traffic with no audit when a tap dies, by starting a bare server at the tap's address. The
@@ -92,7 +93,7 @@ const Signal Kind = "signal"
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
 	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
-	HidingReplica, FramingReplica, MiscountingReplica, ErasingReplica,
+	HidingReplica, FramingReplica, MiscountingReplica, ErasingReplica, SlanderingReplica,
 	CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Signal,
 }
 

@@ -71,7 +71,7 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 	if d.Kind == cheat.Signal {
 		return d.signal(ctx)
 	}
-	if d.Kind == cheat.ErasingReplica {
+	if d.Kind == cheat.ErasingReplica || d.Kind == cheat.SlanderingReplica {
 		return nil, fmt.Errorf("%s changes no answer and leaves no finding, so there is nothing to count: run it with \"tapseal up --cheat\"", d.Kind)
 	}
 	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)

@@ -146,8 +146,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 }
 
 // mergeFindings gives r the findings of the last reading, and each further one that any replica listed. Of several
-// versions of a finding, it takes the one that most replicas list, and of those the earliest. A version that supersedes
-// the others comes before that.
+// versions of a finding, it takes the one that most replicas list, and of those the earliest.
 func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
 	r.Findings, r.cursors = last.Findings, map[string]uint64{}
 	maps.Copy(r.cursors, last.cursors)
@@ -176,9 +175,9 @@ func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
 		}
 		held := r.Findings[i]
 		lead := listedBy[f.Signed] - listedBy[held.Signed]
-		better := lead > 0 && !held.Supersedes(f) || lead == 0 && f.Precedes(held)
+		better := lead > 0 || lead == 0 && f.Precedes(held)
 		// One replica's word does not change what an earlier reading showed.
-		if f.Supersedes(held) || better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
+		if better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
 			r.Findings[i] = f
 		}
 	}

@@ -220,16 +220,6 @@ func TestAFindingThatOneReplicaSkipsIsStillRead(t *testing.T) {
 	}
 }
 
-func TestOfTwoDatesForConcealmentTheLaterCounts(t *testing.T) {
-	backdated, redated := audit.Finding{Cause: audit.Bypassed, Epoch: 1}, audit.Finding{Cause: audit.Bypassed, Epoch: 9}
-	var before, after Reading
-	before.mergeFindings(new(Reading), []*listing{{findings: []audit.Finding{backdated}}})
-	after.mergeFindings(&before, []*listing{{findings: []audit.Finding{redated}}, {findings: []audit.Finding{backdated}}})
-	if len(after.Findings) != 1 || after.Findings[0].Epoch != 9 || before.Findings[0].Epoch != 1 {
-		t.Errorf("got %+v, and then %+v", before.Findings[0], after.Findings[0])
-	}
-}
-
 func TestOneReplicaCannotShowItsOwnVersionOfAFinding(t *testing.T) {
 	honest := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(9, 0), Signed: audit.Signed{Signer: "honest"}}}}
 	liar := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(1, 0), Signed: audit.Signed{Signer: "liar"}}}}

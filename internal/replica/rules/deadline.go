@@ -146,7 +146,7 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 		}
 		if unrevealed < p.awaited {
 			openingCame = true
-			txns = append(txns, s.reportSlowReveals(epoch, p.awaited)...)
+			txns = append(txns, s.reportAny(s.slowReveals(epoch, p.awaited))...)
 		}
 		if unrevealed > 0 {
 			deadline = max(deadline, s.Deadline(epoch))
@@ -157,7 +157,7 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 		case s.Now() > deadline && !s.lapsed(epoch):
 			if s.heldUp(epoch, deadline) {
 				// Service stops now. There may never be an opening or a miss to explain why, so report it here.
-				txns = append(txns, s.reportSlowReveals(epoch, p.awaited)...)
+				txns = append(txns, s.reportAny(s.slowReveals(epoch, p.awaited))...)
 			}
 		case s.Now() > deadline:
 			// The checkers' time to vote runs from Deadline(epoch), so make that the present.
@@ -179,9 +179,9 @@ func (s State) recordMisses(epoch uint64) (txns []kv.Txn) {
 	return txns
 }
 
-// reportSlowReveals applies rule 3 to an epoch that has just had an opening, or whose misses are held up.
-// awaited is how many openings the epoch lacked before that.
-func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
+// slowReveals applies rule 3 to an epoch that has just had an opening, or whose misses are held up.
+// awaited is how many openings the epoch lacked before that. It returns an unsigned finding, or nil.
+func (s State) slowReveals(epoch uint64, awaited uint32) *audit.Finding {
 	began, due := s.revealPeriod(epoch)
 	taken, policy := s.Now()-began, s.policy(epoch)
 
@@ -205,7 +205,7 @@ func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
 	if s.Unattended != nil && !tooSlow(s.Unattended(epoch)) {
 		f.Subject = "taps"
 	}
-	return s.Report(f)
+	return f
 }
 
 // heldUp reports whether an epoch is overdue, and its misses have been waiting for the replicas' lapses for half a

@@ -138,7 +138,10 @@ func (s State) revealsBlockedUntil(epoch uint64) time.Duration {
 
 // ReportOverdueDraw makes a finding if the office has been free to draw the next epoch for longer than the
 // policy's Overdue. Time in which the replicas would have refused the draw is not held against the office.
-func (s State) ReportOverdueDraw() []kv.Txn {
+func (s State) ReportOverdueDraw() []kv.Txn { return s.reportAny(s.overdueDraw()) }
+
+// overdueDraw returns that finding unsigned, or nil.
+func (s State) overdueDraw() *audit.Finding {
 	epoch := s.LastDrawn() + 1
 	if epoch > s.LastPublished() {
 		return nil
@@ -156,5 +159,5 @@ func (s State) ReportOverdueDraw() []kv.Txn {
 	if late <= s.policy(epoch).Overdue.Duration {
 		return nil
 	}
-	return s.Report(&audit.Finding{Cause: audit.DrawOverdue, Subject: s.Accord.Names(audit.Office)[0], Epoch: epoch, Length: late})
+	return &audit.Finding{Cause: audit.DrawOverdue, Subject: s.Accord.Names(audit.Office)[0], Epoch: epoch, Length: late}
 }

@@ -66,7 +66,7 @@ func (s State) gapEnd(g gap) (end time.Duration, ended bool) {
 	return max(end, g.start), ended
 }
 
-// LiveLanes returns the open lanes that have no gap yet. These are the lanes that replicas listen for.
+// LiveLanes returns the open lanes that have no gap yet.
 func (s State) LiveLanes() []audit.LaneID { return slices.DeleteFunc(s.OpenLanes(), s.HasGap) }
 
 // LastHeard holds the ledger time at which a majority last heard each live lane. Each replica keeps its own, in memory.

@@ -111,7 +111,7 @@ func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
 
 	f.Probes[1] = f.Probes[0]
 	w.SignAs(f, "replica-0")
-	if err := f.Verify(w.Accord); err == nil || !strings.Contains(err.Error(), "two checkers") {
+	if err := f.VerifyDraft(w.Accord); err == nil || !strings.Contains(err.Error(), "two checkers") {
 		t.Fatalf("a replica's signature stood in for the second checker: %v", err)
 	}
 }

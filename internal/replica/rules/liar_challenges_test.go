@@ -176,7 +176,7 @@ func (s *trial) stateAt(r *trialReplica) rules.State {
 		case *audit.Lapse:
 			s.challenges[(st.Epoch-1)*trialSamples+uint64(st.Index)].lapses[r.name] = st.Signed
 		case *audit.Finding:
-			if slices.Contains([]string{"dissent", "lazy", "concealment"}, st.Kind()) && st.Verify(s.Accord) == nil {
+			if slices.Contains([]string{"dissent", "lazy", "concealment"}, st.Kind()) && st.VerifyDraft(s.Accord) == nil {
 				s.fatalf("%s is accused: %s", st.Subject, st.Detail())
 			}
 		}
@@ -392,7 +392,7 @@ func (s *trial) frameAReplica(of *trialChallenge) {
 		}
 	}
 	s.SignAs(f, liarName)
-	if f.Verify(s.Accord) == nil {
+	if f.VerifyDraft(s.Accord) == nil {
 		s.fatalf("%s, which is honest, is named a liar", r.name)
 	}
 }

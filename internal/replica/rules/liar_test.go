@@ -107,7 +107,7 @@ func (l *liar) overhear(st audit.Statement) {
 			l.cosignedByOneMore(p)
 		}
 	case *audit.Finding:
-		if st.Kind() == "lying-replica" && st.Verify(l.Accord) == nil {
+		if st.Kind() == "lying-replica" && st.VerifyDraft(l.Accord) == nil {
 			l.named++
 			if st.Subject != l.self.name {
 				l.fatalf("%s, which is honest, is named a liar", st.Subject)
@@ -190,7 +190,7 @@ func (l *liar) accuse(proof *audit.NonInclusionProof) {
 	l.SignAs(&proof.Release, id.Tap)
 	f := &audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, Epoch: 1, NonInclusion: proof}
 	l.SignAs(f, l.self.name)
-	if f.Verify(l.Accord) == nil {
+	if f.VerifyDraft(l.Accord) == nil {
 		l.fatalf("the operator is accused: %s", f.Detail())
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -18,7 +17,9 @@ import (
 // [State.Saved], for the facts that prove themselves: findings, probes that saw a bypass, reveals and votes. Each is
 // verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
 //
-// The store uses the ledger's keys, and has some more entries that are never passed to another replica:
+// The store uses the ledger's keys. It holds a finding only once that is seconded. Until then it has this replica's own
+// draft, if any, under draft/finding/…, from where the others fetch it (see drafts.go). Some more entries are never
+// passed to another replica:
 //
 //   - the latest version of each watch and probe report.
 //   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
@@ -57,10 +58,8 @@ func (s State) saved() State {
 
 // Lacks reports whether f is evidence that this replica should save, provided that it verifies.
 func (s State) Lacks(f audit.Fact) bool {
-	held, has := s.saved().View.Get(savedKey(f))
+	has := s.HasSaved(savedKey(f))
 	switch f := f.(type) {
-	case *audit.Finding:
-		return !has || f.Supersedes(findings.parse(held))
 	case *audit.Vote:
 		return !has && !s.hasWholeBundle(f.Epoch)
 	case *audit.Reveal:
@@ -82,11 +81,17 @@ func (s State) hasWholeBundle(epoch uint64) bool {
 }
 
 // Save returns the transaction that adds a verified fact to the saved evidence.
-func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)}) }
+func Save(f audit.Fact) kv.Txn {
+	t := put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)})
+	if IsFinding(f.Key()) {
+		t.DeletePrefix = []string{ownDraft(f.Key()).name}
+	}
+	return t
+}
 
-// SavedPage is like [State.FindingsPage], for all the facts in the saved evidence.
+// SavedPage is like [State.FindingsPage], for all the facts in the saved evidence, and this replica's drafts.
 func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, IsEvidence)
+	return s.saved().page(after, limit, func(key string) bool { return IsEvidence(key) || ownDrafts.contains(key) })
 }
 
 // SavedFindingsPage is like [State.FindingsPage], for the saved evidence.
@@ -105,8 +110,8 @@ func (s State) HasSavedFinding(id audit.LaneID, causes ...audit.Cause) bool {
 	return s.saved().HasFinding(id, causes...)
 }
 
-// IsSquatted reports whether a key of the ledger holds anything but a valid fact that belongs under that key. A liar can
-// fill a key in advance in that way, to keep the true fact out.
+// IsSquatted reports whether a key of the ledger holds anything but a valid fact or draft that belongs under that key. A liar
+// can fill a key in advance in that way, to keep the true fact out.
 func (s State) IsSquatted(key string) bool {
 	e, taken := s.View.Get(key)
 	if !taken {
@@ -116,6 +121,9 @@ func (s State) IsSquatted(key string) bool {
 		return false
 	}
 	f, err := audit.ParseFact(e.Value)
+	if draft, ok := AsDraft(f); ok && err == nil {
+		return draft.Key() != key || draft.VerifyDraft(s.Accord) != nil
+	}
 	return err != nil || f.Key() != key || f.Verify(s.Accord) != nil
 }
 
@@ -312,23 +320,4 @@ func (s State) RestoreVotes(epoch uint64) (txns []kv.Txn) {
 		}
 	}
 	return txns
-}
-
-// Redated corrects findings that a liar has backdated. It looks at those that were saved after the given revision. The
-// caller knows of a moment at which neither the ledger nor a majority of the replicas had any of them: open is the epoch
-// that was open then, and wall is the time. A finding with an earlier date must be backdated. Redated returns an unsigned
-// copy of each that has that moment's date, if such a copy supersedes the original.
-func (s State) Redated(after, open uint64, wall time.Time) (copies []*audit.Finding) {
-	for e := range s.saved().View.Since(after) {
-		if !findings.contains(e.Key) {
-			continue
-		}
-		f := findings.parse(e)
-		redated := *f
-		redated.Epoch, redated.Time = open, wall
-		if f.Time.Before(wall) && redated.Supersedes(f) {
-			copies = append(copies, &redated)
-		}
-	}
-	return copies
 }

@@ -136,7 +136,7 @@ func (s *scenario) printChanges() {
 		case *audit.Summary:
 			s.printf("epoch %d is archived", f.Epoch)
 		case *audit.Finding:
-			must(s.T, f.Verify(s.Accord))
+			must(s.T, f.VerifyDraft(s.Accord))
 			findings = append(findings, f)
 		}
 	}

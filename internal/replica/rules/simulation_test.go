@@ -286,7 +286,7 @@ func (s *schedule) check(before, state rules.State) {
 			}
 		case *audit.Finding:
 			s.log("%s", f.Key())
-			if f.Kind() == "concealment" || f.Verify(s.Accord) != nil {
+			if f.Kind() == "concealment" || f.VerifyDraft(s.Accord) != nil {
 				s.fatalf("a false finding: %s", f.Key())
 			}
 		}

@@ -125,9 +125,9 @@ func (s State) openedAt(id audit.LaneID) (time.Duration, bool) {
 	return lane.openedAt, closed
 }
 
-// Report returns the transaction that signs and writes a finding, or none if the ledger has a finding under the same
-// key already. It overwrites whatever else a liar has put there. If this replica has saved a finding with that key, it
-// writes that one instead.
+// Report returns the transaction that signs and writes the suggestion of a finding (see drafts.go), or none if the ledger has
+// a finding or a draft under the same key already. It overwrites whatever else a liar has put there. If this replica has
+// saved a finding or a draft of its own with that key, it writes that one instead.
 func (s State) Report(f *audit.Finding) []kv.Txn {
 	k := keyOf(f)
 	if k.exists(s) && !s.IsSquatted(k.name) {
@@ -135,7 +135,11 @@ func (s State) Report(f *audit.Finding) []kv.Txn {
 	}
 	entry, saved := s.saved().View.Get(k.name)
 	if !saved {
-		s.SignFinding(f)
+		if own := s.OwnDraft(k.name); own != nil {
+			f = own
+		} else {
+			s.SignFinding(f)
+		}
 		entry = factEntry(f)
 	}
 	if k.exists(s) {
@@ -144,7 +148,15 @@ func (s State) Report(f *audit.Finding) []kv.Txn {
 	return []kv.Txn{create(entry)}
 }
 
-// SignFinding signs a finding as this replica. If f has no Time, it gets the present, and if it has no Epoch, the open one.
+// reportAny is like [State.Report], but f may be nil.
+func (s State) reportAny(f *audit.Finding) []kv.Txn {
+	if f == nil {
+		return nil
+	}
+	return s.Report(f)
+}
+
+// SignFinding signs the suggestion of a finding as this replica. If f has no Time, it gets the present, and if it has no Epoch, the open one.
 func (s State) SignFinding(f *audit.Finding) {
 	if f.Time.IsZero() {
 		f.Time = s.Wall
@@ -155,7 +167,7 @@ func (s State) SignFinding(f *audit.Finding) {
 	s.Sign(f)
 }
 
-// HasFinding reports whether there is a finding about a lane with one of the causes.
+// HasFinding reports whether there is a finding, or in the ledger a draft, about a lane with one of the causes.
 func (s State) HasFinding(id audit.LaneID, causes ...audit.Cause) bool {
 	for _, cause := range causes {
 		if keyOf(&audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number}).exists(s) {
@@ -170,15 +182,8 @@ func (s State) lastFinding(cause audit.Cause, tap string) (*audit.Finding, bool)
 	return findings.under(cause.String()).under(tap).last(s)
 }
 
-// FindingsSince returns how many findings were made after a revision.
-func (s State) FindingsSince(revision uint64) (n uint64) {
-	for e := range s.View.Since(revision) {
-		if findings.contains(e.Key) {
-			n++
-		}
-	}
-	return n
-}
+// FindingCount returns how many findings this replica has saved.
+func (s State) FindingCount() uint64 { return uint64(findings.count(s.saved())) }
 
 // FindingsPage returns up to limit encoded findings that were made after a revision, oldest first,
 // and the revision from which to ask for the next page.

@@ -136,11 +136,16 @@ func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
 	for _, f := range c.Findings(epoch) {
 		txns = append(txns, s.Report(f)...)
 	}
+	return append(txns, s.reportAny(s.overdueVerdicts(epoch, c))...)
+}
+
+// overdueVerdicts returns the unsigned finding that an epoch's verdicts are overdue, or nil.
+func (s State) overdueVerdicts(epoch uint64, c *VoteCount) *audit.Finding {
 	waitingForCheckers := c.Reveals == c.Challenges && c.Pending() > 0
 	if late := s.Now() - s.Deadline(epoch); waitingForCheckers && late > s.policy(epoch).Overdue.Duration {
-		txns = append(txns, s.Report(&audit.Finding{Cause: audit.VerdictOverdue, Subject: "checkers", Epoch: epoch, Length: late, Count: uint64(c.Pending())})...)
+		return &audit.Finding{Cause: audit.VerdictOverdue, Subject: "checkers", Epoch: epoch, Length: late, Count: uint64(c.Pending())}
 	}
-	return txns
+	return nil
 }
 
 // Unvoted returns up to limit encoded reveals that were written after a revision, and on which the named checker has

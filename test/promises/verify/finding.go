@@ -25,7 +25,7 @@ func (a *Accord) Finding(data []byte) error {
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
 	r.require(cause <= historyLost || cause == skippedReplay || cause == signalling, "the cause is unknown, or is an unproven receipt or a lying replica")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
-	r.take(7 * 8) // the time, length, count and unanswered bytes, which are the replica's word
+	r.take(7 * 8) // the time, length, count and unanswered bytes, which are two replicas' word
 
 	var head, next Lane
 	if r.bool() {
@@ -45,7 +45,8 @@ func (a *Accord) Finding(data []byte) error {
 	r.each(func() { votes = append(votes, a.vote(r)) })
 	seals, summary := r.u32(), r.bool()
 	r.require(seals == 0 && !summary, "it has evidence against a replica")
-	a.signed(r, body, epoch, "finding", "replica")
+	r.require(r.bool(), "it is only a suggestion")
+	a.seconded(r, body, epoch)
 
 	switch cause {
 	case tapReturned:
@@ -59,6 +60,16 @@ func (a *Accord) Finding(data []byte) error {
 		r.require(lazy(lane.Tap, epoch, votes), "the votes show no skipped replay")
 	}
 	return r.end()
+}
+
+// seconded reads the two signatures that end a finding. The first was made over the body with no signature in it.
+func (a *Accord) seconded(r *reader, body int, epoch uint64) {
+	draft := slices.Concat(a.domain("finding"), r.since(body), []byte{0})
+	r.require(r.bool(), "it is only a draft")
+	name := r.at
+	drafter := r.name()
+	r.require(a.signs(epoch, "replica", drafter, append(draft, r.since(name)...), r.take(64)), "no replica signed the draft")
+	r.require(a.signed(r, body, epoch, "finding", "replica") != drafter, "one replica signed twice")
 }
 
 func outvoted(checker string, epoch uint64, votes []vote) bool {

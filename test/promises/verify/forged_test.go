@@ -108,12 +108,38 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 var none = []byte{0}
 
 func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons []byte, tags ...string) []byte {
+	return a.signedBy("replica-0", "replica-1", a.findingBody(cause, subject, head, next, reasons, tags...))
+}
+
+// signedBy returns a finding that one node has drafted and another has seconded.
+func (a *Accord) signedBy(drafter, seconder string, body []byte) []byte {
+	drafted := a.sign("finding", drafter, body, none)[len(body)+1:]
+	return append(name("finding"), a.sign("finding", seconder, body, []byte{1}, drafted)...)
+}
+
+func TestAFindingNeedsTwoReplicas(t *testing.T) {
+	_, a := load(t)
+	body := a.findingBody(dissented, "checker-1", none, none, []byte{1, 2, 1})
+	for why, unsound := range map[string][]byte{
+		"a seconded suggestion":  a.signedBy("replica-0", "replica-1", slices.Concat(body[:len(body)-1], none)),
+		"a draft":                append(name("finding"), a.sign("finding", "replica-0", body, none)...),
+		"one replica twice":      a.signedBy("replica-0", "replica-0", body),
+		"a draft by the office":  a.signedBy("office-0", "replica-0", body),
+		"a second by the office": a.signedBy("replica-0", "office-0", body),
+	} {
+		if a.Finding(unsound) == nil {
+			t.Errorf("accepted %s", why)
+		}
+	}
+}
+
+func (a *Accord) findingBody(cause byte, subject string, head, next []byte, reasons []byte, tags ...string) []byte {
 	tags = append(tags, slices.Repeat([]string{string(make([]byte, 3*12))}, 3)...)
 	votes := u32(uint32(len(reasons)))
 	for i, reason := range reasons {
 		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason}, []byte(tags[i]))...)
 	}
-	return append(name("finding"), a.sign("finding", "replica-0", []byte{cause}, name(subject), u64(1), u64(1), make([]byte, 7*8), head, next, u32(0), none, none, votes, u32(0), none)...)
+	return slices.Concat([]byte{cause}, name(subject), u64(1), u64(1), make([]byte, 7*8), head, next, u32(0), none, none, votes, u32(0), none, []byte{1})
 }
 
 func TestAFindingNeedsItsEvidence(t *testing.T) {

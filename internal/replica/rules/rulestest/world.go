@@ -336,7 +336,7 @@ func (w *World) WantFindings(causes ...audit.Cause) (findings []*audit.Finding) 
 	w.T.Helper()
 	var have []audit.Cause
 	for _, f := range w.Findings() {
-		must(w.T, f.Verify(w.Accord))
+		must(w.T, f.VerifyDraft(w.Accord))
 		if f.Detail() == "" {
 			w.T.Fatal("a finding says nothing")
 		}
