@@ -1,0 +1,35 @@
+# Two signatures on every finding
+
+A finding of a gap, a budget or lateness carried no evidence, and no finding's date did. So one replica could sign any of them. We wrote the cheat `slandering-replica` first, and ran it on a cluster of four.
+`tapseal findings` listed a silent tap that was serving. A true finding of concealment was signed again with each new epoch, because our [defence against backdating](saved-evidence.md) let the later date win.
+
+    go test ./test/standing -run 'Slanders|Redate'
+
+## Options
+
+They were weighed on paper, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| Readers recompute each finding | It works for the budgets that come from seals. But nothing signed says when an opening came, or when a probe was sent |
+| Readers accept what two replicas list | A replica that lost its disk cannot list what it never saw, and a file that is exported proves nothing |
+| Every replica signs its own version, and readers take the median | The figures change as versions arrive, and findings must never change |
+| The coordinator asks another replica to sign before it writes | The seal's transaction would wait for a call, and a lying coordinator need never ask |
+| **One replica drafts, another seconds, and each checks by its own clock** | Chosen. One rule covers all 22 causes, and readers only check two signatures |
+
+Budgets from seals could have done with one signature, but their dates could not, so they go the same way.
+
+## What we got wrong
+
+**Our first version seconded the coordinator's own finding.** All the tests passed. But an honest coordinator believes the ledger. A liar could forge a gap there, wait for the coordinator to sign the finding, and second that itself.
+So what follows from the ledger is now only a suggestion, and both signatures must come from a replica's own observations. That adds one write to the ledger for each finding, and none for an epoch without findings.
+
+**Figures cannot be required to agree.** A replica that restarts has seen only part of a gap. If each signer needed the other's figure to be near its own, such a pair could never make the finding.
+So a signer only refuses a figure that is larger than its own. Dates are the same: the range that a signer accepts always includes the last seal's time, so two replicas with wrong clocks still agree.
+
+## What is left
+
+A liar can cause what is then truly reported. A tap gives up its lane when one replica says that it is fenced, and any replica can fence a lane at the others. Stopping that means changing the lane protocol, which we have not done.
+A liar can also understate a figure, and keep some findings from being made. The [threat model](../docs/threat-model.md#a-lying-replica) lists these.
+
+A finding now appears up to two ticks later, and up to a few seconds if the coordinator lies. Observations are in memory. If all replicas but one restart during a delay, its finding may never be made, and a gap's length is understated.
