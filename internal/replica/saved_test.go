@@ -304,14 +304,18 @@ func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
 	c.pass(time.Second)
 	c.ledgerDown.Store(true)
 	r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
-	f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
-	c.Sign(f, eraser)
+	confirmed := func() bool {
+		f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
+		c.Sign(f, eraser)
+		return r.observer.Confirms(r.local(), f)
+	}
 	second := func() error {
+		c.eventually("the replica has seen the same", confirmed)
 		ctx, cancel := context.WithTimeout(c.ctx, readLimit)
 		defer cancel()
 		return r.second(ctx, f)
 	}
-	if err := second(); r.local().HasSaved(f.Key()) {
+	if err := second(); err == nil || r.local().HasSaved(f.Key()) {
 		t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
 	}
 
