@@ -90,6 +90,9 @@ func (o *Observer) lastSealTime(s State) (time.Time, bool) {
 func (o *Observer) version(s State, f *audit.Finding, slack time.Duration) *audit.Finding {
 	own := *f
 	own.Signed = audit.Signed{}
+	if f.Kind() == "concealment" || f.Kind() == "unexplained-gap" {
+		own.Length = 0 // They have none, but the console would draw a gap with it.
+	}
 	var seen bool
 	switch f.Cause {
 	case audit.ReceiptMissing, audit.ReceiptUnproven, audit.LaneForked, audit.Dissented, audit.SkippedReplay, audit.FalseSeal, audit.Miscounted:
@@ -208,7 +211,7 @@ func (o *Observer) gapsIn(epoch uint64, tap string, slack time.Duration) observe
 	return sum
 }
 
-// lasted returns how long a published epoch was open, by the seals or by this replica's real clock, whichever says longer.
+// lasted returns how long a published epoch was open.
 func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 	seal, err := s.VerifiedSeal(epoch)
 	if err != nil {
@@ -218,8 +221,11 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 	if previous := s.Seal(epoch - 1); previous != nil && previous.Root() == seal.Previous {
 		length = max(length, time.Duration(int64(seal.UnixMilli-previous.UnixMilli))*time.Millisecond)
 	}
-	if e, previous := o.epochs[epoch], o.epochs[epoch-1]; e != nil && previous != nil {
-		length = max(length, e.publishedReal-previous.publishedReal)
+	// A seal may also have been cut on time, and been slow to reach the ledger. The next epoch's length then includes that
+	// delay (see [State.servedAfterCut]). Without that, this replica may only have been cut off from the others.
+	next, err := s.VerifiedSeal(epoch + 1)
+	if e, previous := o.epochs[epoch], o.epochs[epoch-1]; e != nil && previous != nil && err == nil {
+		length = max(length, min(e.publishedReal-previous.publishedReal, seal.Length+next.Length))
 	}
 	return length
 }

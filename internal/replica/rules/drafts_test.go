@@ -70,11 +70,8 @@ func (p *panel) round(m *member) {
 	}
 	m.copied = p.View.Revision()
 	state := p.stateOf(m)
-	for _, id := range state.OpenLanes() {
-		if !p.Lanes[id].Dead {
-			m.observer.Hear(state, []audit.LaneID{id}, []time.Duration{0})
-		}
-	}
+	live := slices.DeleteFunc(state.OpenLanes(), func(id audit.LaneID) bool { return p.Lanes[id].Dead })
+	m.observer.Hear(state, live, make([]time.Duration, len(live)))
 	review := m.drafts.Review(state, m.name, &m.observer, m.observer.Follow(state, p.realTime, &m.counts))
 	for _, draft := range review.Draft {
 		state.Sign(draft)

@@ -30,9 +30,10 @@ type Observer struct {
 	ledgerTime time.Duration // at the last look
 	realTime   time.Duration // at the last look
 
-	published uint64 // the last epoch whose seal and cosignatures have been verified
-	lanes     map[audit.LaneID]*observedLane
-	epochs    map[uint64]*observedEpoch
+	listenedAt time.Duration // when a majority last said how long the lanes had been silent
+	published  uint64        // the last epoch whose seal and cosignatures have been verified
+	lanes      map[audit.LaneID]*observedLane
+	epochs     map[uint64]*observedEpoch
 }
 
 // An observedLane is a lane, and the gap after it.
@@ -94,6 +95,7 @@ func (o *Observer) lane(id audit.LaneID) *observedLane {
 func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.listenedAt = o.now
 	for i, id := range ids {
 		if o.lanes[id] == nil && s.validClaim(id) == nil {
 			continue
@@ -185,7 +187,7 @@ func (o *Observer) followLane(s State, id audit.LaneID, l *observedLane) *audit.
 		l.next, l.endedAt = s.validClaim(successor(id)), o.now
 	}
 	if l.next == nil {
-		l.silent = o.now - l.heardAt
+		l.silent = max(0, o.listenedAt-l.heardAt)
 	}
 	if dark := probes(audit.ProbeDark).below(id); dark.count(s) != l.darkKeys {
 		l.dark, l.darkKeys = max(l.dark, s.validDarkProbes(id)), dark.count(s)
