@@ -50,7 +50,7 @@ func Create(self *node.Self) error {
 	return lanes.Create(self)
 }
 
-// A replica is one running process of the role. Everything durable is in the fields ledger, lanes and evidence. The other fields
+// A replica is one running process of the role. Everything durable is in the fields ledger, lanes, evidence and notes. The other fields
 // are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
 // has no lock of its own.
 type replica struct {
@@ -59,6 +59,7 @@ type replica struct {
 	ledger   *raftkv.Store
 	lanes    *lanes.Store
 	evidence *savedEvidence
+	notes    *savedNotes
 
 	started time.Time // the zero of the stopwatch's clock
 
@@ -130,6 +131,7 @@ func (r *replica) handOver(ctx context.Context) {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self), evidence: newSavedEvidence()}
+	r.notes = &savedNotes{self: self}
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
@@ -167,6 +169,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	g.Go(func() error { r.awaitReminder(ctx); return nil })
 	g.Go(func() error { r.logLoss(ctx); return nil })
 	g.Go(func() error { r.holdSpare(ctx); return nil })
+	g.Go(func() error { r.notes.copyFromPeers(ctx); return nil })
 	return g.Wait()
 }
 

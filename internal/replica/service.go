@@ -51,6 +51,9 @@ var access = rpc.Access{
 	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 
 	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
+
+	pb.Replica_SaveNote_FullMethodName: {audit.Office},
+	pb.Replica_Notes_FullMethodName:    {audit.Office, audit.Replica},
 }
 
 // A service answers the calls in proto/replicapb/replica.proto, which documents them.

@@ -1321,8 +1321,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf1\n" +
-	"\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xe6\v\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1346,7 +1345,9 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
-	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatusesB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
+	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
+	"\bSaveNote\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x128\n" +
+	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.FactsB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
 var (
 	file_proto_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1422,30 +1423,34 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 29: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
 	8,  // 30: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
 	19, // 31: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	10, // 32: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	13, // 33: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	9,  // 34: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	16, // 35: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	9,  // 36: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 37: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	9,  // 38: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 39: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 40: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	7,  // 41: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
-	9,  // 42: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	18, // 43: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	9,  // 44: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 45: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	9,  // 46: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	9,  // 47: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	5,  // 48: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
-	3,  // 49: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
-	9,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	9,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	9,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	21, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	32, // [32:54] is the sub-list for method output_type
-	10, // [10:32] is the sub-list for method input_type
+	3,  // 32: tapseal.replica.Replica.SaveNote:input_type -> tapseal.replica.Data
+	8,  // 33: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	10, // 34: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	13, // 35: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	9,  // 36: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	16, // 37: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	9,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 39: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	9,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 41: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 42: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	7,  // 43: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
+	9,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	18, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	9,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	9,  // 48: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	9,  // 49: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	5,  // 50: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
+	3,  // 51: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
+	9,  // 52: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	9,  // 53: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	9,  // 54: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	21, // 55: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	2,  // 56: tapseal.replica.Replica.SaveNote:output_type -> tapseal.replica.Empty
+	9,  // 57: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	34, // [34:58] is the sub-list for method output_type
+	10, // [10:34] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

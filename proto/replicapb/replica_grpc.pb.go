@@ -41,6 +41,8 @@ const (
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
+	Replica_SaveNote_FullMethodName     = "/tapseal.replica.Replica/SaveNote"
+	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -104,6 +106,12 @@ type ReplicaClient interface {
 	Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
+	// SaveNote takes an audit.Note, and answers once it is on this replica's disk. Notes are outside the ledger, so
+	// neither this call nor the next needs a quorum.
+	SaveNote(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
+	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
+	// starts the list again.
+	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 }
 
 type replicaClient struct {
@@ -361,6 +369,26 @@ func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts 
 	return out, nil
 }
 
+func (c *replicaClient) SaveNote(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Replica_SaveNote_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Notes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaServer is the server API for Replica service.
 // All implementations must embed UnimplementedReplicaServer
 // for forward compatibility.
@@ -422,6 +450,12 @@ type ReplicaServer interface {
 	Attestations(context.Context, *Cursor) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
+	// SaveNote takes an audit.Note, and answers once it is on this replica's disk. Notes are outside the ledger, so
+	// neither this call nor the next needs a quorum.
+	SaveNote(context.Context, *Data) (*Empty, error)
+	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
+	// starts the list again.
+	Notes(context.Context, *Cursor) (*Facts, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -497,6 +531,12 @@ func (UnimplementedReplicaServer) Attestations(context.Context, *Cursor) (*Facts
 }
 func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
+}
+func (UnimplementedReplicaServer) SaveNote(context.Context, *Data) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SaveNote not implemented")
+}
+func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -894,6 +934,42 @@ func _Replica_Releases_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_SaveNote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).SaveNote(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_SaveNote_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).SaveNote(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Notes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Notes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Notes(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -976,6 +1052,14 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Releases",
 			Handler:    _Replica_Releases_Handler,
+		},
+		{
+			MethodName: "SaveNote",
+			Handler:    _Replica_SaveNote_Handler,
+		},
+		{
+			MethodName: "Notes",
+			Handler:    _Replica_Notes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

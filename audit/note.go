@@ -1,0 +1,26 @@
+package audit
+
+import "github.com/tapseal/tapseal/internal/canon"
+
+// Limits on notes, which bound what the office can make a replica store.
+const (
+	MaxNoteSize = 8 << 10 // bytes of ciphertext
+	MaxNotes    = 20_000  // under one accord
+)
+
+// A Note is an inspector's remark on a finding. The office encrypts it to itself and signs it, and the replicas store it
+// so that it outlives the office's disk. It is not evidence: it is in no bundle, and no verdict or standing depends on it.
+type Note struct {
+	Ciphertext []byte
+	Signed
+}
+
+func (*Note) kind() string { return "note" }
+
+func (n *Note) body(c *canon.Coder) {
+	c.Bytes(&n.Ciphertext)
+	c.Require(len(n.Ciphertext) <= MaxNoteSize, "the note is too long")
+}
+
+// Verify checks that the office signed the note, with any key that it has had.
+func (n *Note) Verify(a *Accord) error { return a.checkSigned(n, anyEpoch, Office) }

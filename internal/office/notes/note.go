@@ -1,0 +1,140 @@
+package notes
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// Limits on one note, in characters. With them, a note always fits in [audit.MaxNoteSize].
+const (
+	MaxText    = 1000
+	MaxName    = 100
+	maxAccount = 255
+	maxSaw     = 400
+)
+
+// A Note is one person's remark on a finding, or their acknowledgement of it, or both. It is never changed or deleted.
+type Note struct {
+	Finding      string    `json:"finding"` // the finding's ID in the console
+	Time         time.Time `json:"time"`    // by the office's clock
+	Author       string    `json:"author"`
+	Account      string    `json:"account,omitempty"` // as the sign-in provider gave it; empty if the author only typed a name
+	Acknowledges bool      `json:"acknowledges"`
+	Text         string    `json:"text"`
+
+	// Saw is the start of what the finding said at the time. An epoch's count of mismatches, for example, can still grow.
+	Saw string `json:"saw"`
+}
+
+// Outdated reports whether the finding, whose detail is given, has changed since the note was written.
+func (n Note) Outdated(detail string) bool { return n.Saw != shorten(detail, maxSaw) }
+
+func shorten(text string, characters int) string { return fmt.Sprintf("%.*s", characters, text) }
+
+// An InvalidError says, in words for its author, why a note cannot be taken.
+type InvalidError string
+
+func (e InvalidError) Error() string { return string(e) }
+
+// tidy puts the fields that a person typed into their stored form, and checks them.
+func (n *Note) tidy() error {
+	n.Author, n.Text = strings.TrimSpace(n.Author), strings.TrimSpace(strings.ReplaceAll(n.Text, "\r\n", "\n"))
+	n.Saw, n.Account = shorten(n.Saw, maxSaw), shorten(n.Account, maxAccount)
+	if n.Account != "" {
+		n.Author = shorten(n.Author, MaxName) // The provider chose it, so the author could not mend it.
+	}
+	switch {
+	case n.Author == "":
+		return InvalidError("Give your name.")
+	case utf8.RuneCountInString(n.Author) > MaxName || strings.ContainsFunc(n.Author, unicode.IsControl):
+		return InvalidError(fmt.Sprintf("A name must be one line of at most %d characters.", MaxName))
+	case n.Text == "" && !n.Acknowledges:
+		return InvalidError("Write a note, or acknowledge the finding.")
+	case utf8.RuneCountInString(n.Text) > MaxText:
+		return InvalidError(fmt.Sprintf("A note may have at most %d characters.", MaxText))
+	case !utf8.ValidString(n.Author) || !utf8.ValidString(n.Text):
+		return InvalidError("The note is not in UTF-8.")
+	}
+	return nil
+}
+
+const (
+	formatVersion = 1
+	paddingStep   = 512 // so that a bare acknowledgement looks to a replica like a short remark
+)
+
+func (n *Note) code(c *canon.Coder) {
+	text := func(s *string) {
+		b := []byte(*s)
+		c.Bytes(&b)
+		*s = string(b)
+	}
+	version, nanoseconds := uint8(formatVersion), n.Time.UnixNano()
+	c.U8(&version)
+	c.Require(version == formatVersion, "a note of an unknown version")
+	c.Name(&n.Finding)
+	canon.I64(c, &nanoseconds)
+	n.Time = time.Unix(0, nanoseconds).UTC()
+	text(&n.Author)
+	text(&n.Account)
+	c.Bool(&n.Acknowledges)
+	text(&n.Text)
+	text(&n.Saw)
+}
+
+// padded returns the encoding of a note that is followed by padding.
+func padded(n *Note, padding []byte) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		n.code(c)
+		c.Bytes(&padding)
+	}
+}
+
+// ciphers returns the cipher for new notes, and then those of the office's earlier keys. They derive from the draw keys,
+// because only the office has those, and its key file keeps the old ones when they are replaced.
+func ciphers(self *node.Self) (all []cipher.AEAD) {
+	for _, secret := range append([]audit.Key{self.Secrets.Draw}, self.Secrets.Retired...) {
+		key := must(hkdf.Key(sha256.New, secret[:], nil, string(self.Accord().Domain("note-key")), 32))
+		all = append(all, must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key)))))
+	}
+	return all
+}
+
+// must is for calls that fail only if a constant here, such as a key's length, is wrong.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// encrypt returns a note as the replicas store it.
+func (b *Book) encrypt(n Note) *audit.Note {
+	over := len(canon.Encode(padded(&n, nil))) % paddingStep
+	plaintext := canon.Encode(padded(&n, make([]byte, (paddingStep-over)%paddingStep)))
+	stored := &audit.Note{Ciphertext: b.ciphers[0].Seal(nil, nil, plaintext, nil)}
+	b.self.Sign(stored)
+	return stored
+}
+
+func (b *Book) decrypt(stored *audit.Note) (n Note, _ error) {
+	for _, aead := range b.ciphers {
+		if plaintext, err := aead.Open(nil, nil, stored.Ciphertext, nil); err == nil {
+			err := canon.Decode(plaintext, padded(&n, nil))
+			return n, err
+		}
+	}
+	return n, errors.New(`the office's key file lacks the key; new keys must be made with "tapseal keys new --replacing"`)
+}
