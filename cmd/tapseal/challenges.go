@@ -16,7 +16,7 @@ import (
 // votes on whether the declared model gives the same answer.
 type challengesCmd struct {
 	clientFlags
-	Epoch uint64 `required:"" placeholder:"N" help:"The epoch."`
+	Epoch uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
 	outputFlags
 }
 
@@ -30,6 +30,9 @@ type challengeRow struct {
 }
 
 func (c challengesCmd) Run(ctx context.Context) error {
+	if c.Epoch == 0 {
+		return errEpochZero
+	}
 	self, err := c.self()
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -18,13 +19,18 @@ import (
 
 type exportCmd struct {
 	clientFlags
-	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
+	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
 	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
 	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
 	Saved      bool   `help:"Write the evidence of a mismatch or missed reveal that the replicas have saved outside the ledger. It may lack some votes. For when the ledger cannot be read."`
 }
 
+var errEpochZero = errors.New(`there is no epoch 0: epochs count from 1, and "tapseal epochs" lists them`)
+
 func (c exportCmd) Run(ctx context.Context) error {
+	if c.Epoch == 0 {
+		return errEpochZero
+	}
 	data, err := c.evidence(ctx)
 	if err != nil {
 		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
@@ -76,8 +82,8 @@ type verifyCmd struct {
 }
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
-// shows no violation. The first words that Run prints say which case applies: UNSOUND, VIOLATION, FINDING,
-// NOTHING CHECKED or ALL MATCH.
+// shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
+// FINDING, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	a, err := accord.Load(c.Accord)
 	if err != nil {
@@ -109,7 +115,8 @@ func (c verifyCmd) unsound(err error) error {
 
 func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
 	if err := f.Verify(a); err != nil {
-		return c.unsound(err)
+		// A finding may have only one signature, so damage cannot be told from another accord.
+		return c.unsound(fmt.Errorf("%w; before you suspect forgery, check that it is from the inspection %q, and that this accord file has the latest amendments", err, a.Name))
 	}
 	if f.Kind() == "concealment" {
 		fmt.Printf("VIOLATION: sound evidence of concealment on %s.\n%s\n", f.Subject, f.Detail())
@@ -119,13 +126,31 @@ func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
 	return nil
 }
 
+// ofOtherAccord reports whether a bundle has nothing to do with an accord. Every signature covers its accord's identity.
+// So under another accord they all fail, whereas damage or tampering leaves some that are valid.
+func ofOtherAccord(a *audit.Accord, b *audit.Bundle) bool {
+	if len(b.Amendments) > 0 {
+		_, err := a.Merge(b.Amendments[:1])
+		if err == nil {
+			return false
+		}
+	}
+	cosignatures := b.Published.Cosignatures
+	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, func(co audit.Cosignature) bool { return co.Verify(a) == nil })
+}
+
 func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure error) {
 	seal, counts := &bundle.Published.Seal, outcomes(bundle)
 	verify := bundle.Verify
 	if counts[audit.Mismatch]+counts[audit.RevealMissed] > 0 {
 		verify = bundle.VerifySoFar // One failed verdict is a violation, even if other challenges never got theirs.
 	}
-	if err := verify(a); err != nil {
+	err := verify(a)
+	if err != nil && ofOtherAccord(a, bundle) {
+		fmt.Printf("OTHER ACCORD: this file was not signed under the accord %q, %s. Under that accord it proves nothing.\n", a.Name, a.ID())
+		return verificationError{fmt.Errorf("%s and %s do not belong together: give --accord the accord of the inspection that the file is from", c.File, c.Accord)}
+	}
+	if err != nil {
 		return c.unsound(err)
 	}
 	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {

@@ -60,6 +60,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if wrong := result.Counts().Wrong; wrong > 0 {
 		return verificationError{fmt.Errorf("%d answers were wrong", wrong)}
 	}
+	if n := result.Counts(); n.Sent > 0 && n.Answered == 0 {
+		return fmt.Errorf(`nothing was answered: %d requests were refused, and %d failed; "tapseal status" says what is down`, n.Refused, n.Failed)
+	}
 	return err
 }
 

@@ -79,7 +79,7 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		err = fmt.Errorf("%w; see tapseal --help", err)
+		err = fmt.Errorf("%w; see %s --help", err, commandOf(err))
 	} else {
 		err = command.Run()
 	}
@@ -90,6 +90,19 @@ func main() {
 		fmt.Fprintln(os.Stderr, `Is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	os.Exit(exitStatus(err))
+}
+
+// commandOf returns as much of the command as was parsed before a usage error, such as "tapseal receipt verify".
+func commandOf(usage error) string {
+	command := "tapseal"
+	if parsing, ok := errors.AsType[*kong.ParseError](usage); ok && parsing.Context != nil {
+		for _, step := range parsing.Context.Path {
+			if step.Command != nil {
+				command += " " + step.Command.Name
+			}
+		}
+	}
+	return command
 }
 
 func exitStatus(err error) int {

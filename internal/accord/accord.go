@@ -9,6 +9,7 @@ package accord
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -185,7 +186,7 @@ func read(path string, v any) error {
 			if strings.Join(at.Key(), ".") == "model.digest" { // only version 1 had that, and it need not say its version
 				return versionError(path, "1")
 			}
-			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), at)
+			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), cmp.Or[error](unknownKey(err, v), at))
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -223,7 +224,7 @@ func SetPolicy(p *audit.Policy, setting string) error {
 		value = strconv.Quote(value)
 	}
 	if err := toml.NewDecoder(strings.NewReader(key + "=" + value)).DisallowUnknownFields().Decode(p); err != nil {
-		return fmt.Errorf("policy %s: %w", setting, err)
+		return fmt.Errorf("policy %s: %w", setting, cmp.Or(unknownKey(err, p), err))
 	}
 	return nil
 }

@@ -90,6 +90,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	// Read the ledger first, because doing so fetches any amendments to the list of nodes.
 	self := cmp.Or(outside, inside)
 	progress, err := readProgress(ctx, self)
+	if err != nil && self.RPC.KeyReplaced(ctx) {
+		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", ledger.KeyReplacedAdvice}}
+	}
 	nodes := self.Accord().Nodes
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
@@ -107,6 +110,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			line.Advice = advice[n.Role][line.State]
 			if err != nil && n.Role == audit.Checker && line.State == NotReady {
 				line.Advice = "it waits for the replicas"
+			}
+			if number := lastNewKey(self.Accord(), n.Name); number > 0 && (line.State == Down || line.State == NotReady) {
+				line.Advice = fmt.Sprintf("amendment %d replaced its key: if it still has the old one, restart it with the new key and the amended accord.toml; otherwise, %s", number, line.Advice)
 			}
 			lines[i] = line
 		})
@@ -126,6 +132,17 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
 	return slices.Concat([]Line{first}, lines, []Line{data})
+}
+
+// lastNewKey returns the number of the last amendment that replaced a node's key, or 0.
+func lastNewKey(a *audit.Accord, name string) int {
+	now, _ := a.Node(name)
+	for i, m := range slices.Backward(a.Amendments()) {
+		if before, existed := a.At(m.From - 1).Node(name); existed && before.Key != now.Key {
+			return i + 1
+		}
+	}
+	return 0
 }
 
 // checkNode finds out whether a node is ready, from whichever side of the taps can reach it. A tap has an address on

@@ -44,6 +44,9 @@ const gossipAfter = 2 * PollHold
 // could hide one from it, and under old terms it would vote against an honest operator.
 const recheckEvery = 5 * time.Second
 
+// KeyReplacedAdvice is what to tell the owner of a key for which [rpc.Endpoint.KeyReplaced] is true.
+const KeyReplacedAdvice = "an amendment seems to have replaced this key: use the new key, with the amended accord.toml"
+
 // Follow keeps self informed of the ledger's amendments and its last sealed epoch, and saves the
 // amended accord in self's data folder. It runs until ctx or [node.Self.Current] ends, and returns the
 // reason.
@@ -84,6 +87,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 	self.Gauge("ledger_silence_seconds", "Time since this node last heard from the ledger; for a gateway or a vault, through a tap.",
 		func() float64 { return time.Since(*answered.Load()).Seconds() })
 	warning, recheck := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: recheckEvery}
+	replaced := rate.Sometimes{Interval: time.Minute}
 	var gossip sync.WaitGroup
 	gossip.Go(func() {
 		for sleep.For(ctx, PollHold) {
@@ -91,7 +95,10 @@ func Follow(ctx context.Context, self *node.Self) error {
 				if self.Node().Role == audit.Vault {
 					warning.Do(func() { self.Log.Warn("no tap answers; if one is running, reveals will be missed") })
 				}
-				self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
+				reached := self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
+				if !reached && self.RPC.KeyReplaced(ctx) {
+					replaced.Do(func() { self.Log.Error("the other nodes refuse this node's key", "reason", KeyReplacedAdvice) })
+				}
 			} else if self.Node().Role == audit.Replica {
 				self.RPC.OfferAmendments(ctx)
 			} else if self.Node().Role == audit.Checker {

@@ -68,6 +68,25 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	})
 }
 
+// errWithheld means that a peer has amendments which this node lacks, and hung up without sending them.
+var errWithheld = errors.New("the peer withholds its amendments")
+
+// KeyReplaced reports whether a replica withholds amendments from this node, as it does once one of them has replaced the
+// node's key. That is only the replica's word, so use it to explain a failure, and for nothing else.
+func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
+	return anyOf(e.upstreamIn(e.config.Accord()), func(n audit.Node) bool {
+		_, _, err := e.gossipWith(ctx, n.Addr, true)
+		return errors.Is(err, errWithheld)
+	})
+}
+
+// upstreamIn returns the replicas of the accord a, other than this node.
+func (e *Endpoint) upstreamIn(a *audit.Accord) []audit.Node {
+	return slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
+		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
+	})
+}
+
 // OfferAmendments sends each other replica the amendments that it lacks. Replicas call this regularly,
 // because a replica that missed the move of all its peers has nobody to ask.
 func (e *Endpoint) OfferAmendments(ctx context.Context) {
@@ -79,10 +98,7 @@ func (e *Endpoint) OfferAmendments(ctx context.Context) {
 // gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether any
 // answered. If learn is false, it only offers amendments, and takes none.
 func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
-	replicas := slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
-		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
-	})
-	return anyOf(replicas, func(n audit.Node) bool {
+	return anyOf(e.upstreamIn(a), func(n audit.Node) bool {
 		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
 		return err == nil && fromReplica
 	})
@@ -175,6 +191,9 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 		err = writeAmendments(conn, mine[theirs:])
 	case theirs > uint32(len(mine)) && learn:
 		a, err = readAmendments(conn, a, theirs-uint32(len(mine)))
+		if err == io.EOF {
+			err = errWithheld
+		}
 	}
 	if err != nil {
 		return nil, false, err

@@ -141,3 +141,17 @@ func TestARetiredKeyIsGivenNoAmendments(t *testing.T) {
 		t.Error("a key that is not in the accord was answered")
 	}
 }
+
+func TestOnlyARetiredKeyConcludesThatItWasReplaced(t *testing.T) {
+	h := newHistory(t)
+	retired, stale := h.start("tap-0", h.Accord), h.start("office-0", h.Accord)
+	if retired.RPC.KeyReplaced(t.Context()) {
+		t.Error("a node blames its key when the replicas are down")
+	}
+	h.replace("tap-0", false)
+	h.start("replica-0", h.latest)
+	nodetest.Eventually(t, "the tap to find that its key was replaced", func() bool { return retired.RPC.KeyReplaced(t.Context()) })
+	if stale.RPC.KeyReplaced(t.Context()) {
+		t.Error("a node blames its key when it only lacked an amendment")
+	}
+}

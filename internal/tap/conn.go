@@ -59,7 +59,7 @@ type conn struct {
 
 // connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
 // connection has ended, and each of its exchanges has been either released or failed.
-func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter) {
+func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter, refusals *rate.Sometimes) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
@@ -85,6 +85,12 @@ func (s *session) connect(ctx context.Context, gateway string, rank int, limiter
 	for m := range c.committing {
 		c.release(ctx, m)
 		m.recycle()
+	}
+	if c.heard.Load() == 0 && ctx.Err() == nil { // It will be tried several times a second.
+		refusals.Do(func() {
+			s.self.Log.Warn("a gateway hangs up before it says anything; if this goes on, its accord may lack this tap's key", "gateway", gateway)
+		})
+		return
 	}
 	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 }

@@ -1,10 +1,16 @@
 package tap
 
 import (
+	"bytes"
 	"context"
+	"log/slog"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -41,5 +47,32 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 			t.Errorf("the connection ended with %v", err)
 		}
+	}
+}
+
+func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
+	cluster := nodetest.New(t, nil)
+	gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
+	amended := cluster.Accord.Terms
+	amended.Nodes = slices.Clone(amended.Nodes)
+	amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
+	withoutTheTap, err := audit.NewAccord(amended)
+	if err != nil {
+		t.Fatal(err)
+	}
+	gateway.SetAccord(withoutTheTap)
+	var serving sync.WaitGroup
+	serving.Go(func() { gateway.RPC.Serve(t.Context(), gateway.RPC.Server()) })
+	t.Cleanup(serving.Wait)
+
+	var log bytes.Buffer
+	self.Log = slog.New(slog.NewTextHandler(&log, nil))
+	s, refusals := &session{tap: &tap{self: self}}, &rate.Sometimes{Interval: time.Hour}
+	nodetest.Eventually(t, "three connections", func() bool {
+		s.connect(t.Context(), "gateway-0", 0, nil, refusals)
+		return s.lastConn == 3
+	})
+	if got := log.String(); strings.Count(got, "\n") != 1 || !strings.Contains(got, "may lack this tap's key") {
+		t.Errorf("the log is:\n%s", got)
 	}
 }

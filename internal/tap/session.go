@@ -103,8 +103,9 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
 			frames := rate.NewLimiter(link.FrameRate, link.FrameBurst) // so that a new connection brings no new burst
+			refusals := &rate.Sometimes{Interval: time.Minute}
 			for ctx.Err() == nil {
-				s.connect(ctx, gateway, rank, frames)
+				s.connect(ctx, gateway, rank, frames, refusals)
 			}
 		})
 	}

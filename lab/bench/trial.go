@@ -92,8 +92,8 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 
 	var results []io.Reader
 	for i, cmd := range commands {
-		// Exit status 1 means that some answers were wrong, which is reported below.
-		if err := cmd.Wait(); err != nil && cmd.ProcessState.ExitCode() != 1 {
+		// A generator also fails if answers were wrong, or if there were none. It then still prints its result, which says so.
+		if err := cmd.Wait(); err != nil && outputs[i].Len() == 0 {
 			return nil, fmt.Errorf("tapseal load: %w: %s", err, &complaints[i])
 		}
 		results = append(results, &outputs[i])

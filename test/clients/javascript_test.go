@@ -15,17 +15,8 @@ import (
 
 // javaScriptLibraries installs the libraries of testdata/package.json in a folder of the test's own.
 func javaScriptLibraries(t *testing.T) map[string]library {
-	dir := t.TempDir()
-	check(t, os.CopyFS(dir, os.DirFS("testdata")))
-	install := exec.Command(harness.Tool(t, "npm"), "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
-	install.Dir = dir
-	output, err := install.CombinedOutput()
-	if err != nil {
-		t.Fatalf("npm ci: %v\n%s", err, output)
-	}
-	// The package brings its own Node.js on Linux. Elsewhere, the machine's must be version 22 or later.
-	own, _ := filepath.Glob(filepath.Join(dir, "node_modules/node-linux-*/bin/node"))
-	node := harness.Tool(t, append(own, "node")...)
+	dir := harness.InstallPackages(t, "testdata")
+	node := harness.NodeJS(t, dir)
 
 	libraries := map[string]library{}
 	for _, name := range []string{"openai", "vercel", "langchain", "agents"} {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -28,14 +27,7 @@ const telephone, desktop = 390, 1280
 
 // installAxe returns the source of axe-core, the accessibility checker.
 func installAxe(t *testing.T) string {
-	dir := t.TempDir()
-	must(0, os.CopyFS(dir, os.DirFS("testdata")))
-	install := exec.Command(harness.Tool(t, "npm"), "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
-	install.Dir = dir
-	output, err := install.CombinedOutput()
-	if err != nil {
-		t.Fatalf("npm ci: %v\n%s", err, output)
-	}
+	dir := harness.InstallPackages(t, "testdata")
 	return string(must(os.ReadFile(filepath.Join(dir, "node_modules/axe-core/axe.min.js"))))
 }
 

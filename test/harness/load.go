@@ -34,7 +34,7 @@ func (c *Cluster) StartLoad(flags ...string) (stop func() *load.Result) {
 
 func (c *Cluster) loadResult(ran Result) *load.Result {
 	c.t.Helper()
-	if ran.Exit != 0 {
+	if ran.Exit != 0 && !strings.Contains(ran.Stderr, "nothing was answered") { // the caller judges that, by the counts
 		c.t.Fatalf("tapseal load: exit status %d\n%s", ran.Exit, ran.Stderr)
 	}
 	result, err := load.Merged(strings.NewReader(ran.Stdout))

@@ -5,7 +5,7 @@
 // read the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
 // sites, and work without JavaScript.
 //
-// If [Options.Token] is set, the pages and the API require it. Otherwise they are served only to this
+// With a token or OpenID Connect, the pages and the API require a sign-in (login.go). Otherwise they are served only to this
 // machine. The exceptions, which are public by design, are the log of epochs' roots (epochlog.go) and
 // users' complaints about receipts (public.go).
 //
@@ -39,14 +39,17 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/notes"
+	"github.com/tapseal/tapseal/internal/office/signin"
 )
 
 // Options are the console's settings.
 type Options struct {
-	Token     string      // the password and bearer token; without one, only this machine may use the console
-	Webhook   string      // a URL to which each finding and each change of standing is posted
-	Witnesses []string    // outside witnesses of the epoch log, each as KEY@URL
-	TLS       *tls.Config // without it, plain HTTP
+	Token     string         // the password and bearer token; without it or SignIn, only this machine may use the console
+	SignIn    *signin.Client // if not nil, people can sign in by OpenID Connect
+	Webhook   string         // a URL to which each finding and each change of standing is posted
+	Witnesses []string       // outside witnesses of the epoch log, each as KEY@URL
+	TLS       *tls.Config    // without it, plain HTTP
 }
 
 //go:embed pages static
@@ -64,6 +67,7 @@ type console struct {
 	ledger *ledger.Client
 	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
+	notes  *notes.Book
 
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
@@ -76,7 +80,7 @@ type console struct {
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
-		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self),
+		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
 		pages:  parsePages(),
 		public: rate.NewLimiter(100, 100),
 	}
@@ -114,7 +118,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	self.Gauge("console_compute_budget_used", "Unexplained compute in the latest closed epoch, as a multiple of the accord's budget.", func() float64 {
 		return c.snapshot.Load().unexplainedCompute(self.Accord())
 	})
-	background := []func(context.Context){c.watch, c.watchReplicas}
+	background := []func(context.Context){c.watch, c.watchReplicas, c.notes.Run}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)
 		if err != nil {
@@ -176,12 +180,14 @@ func (c *console) handler() http.Handler {
 			private.Handle("GET "+apiPrefix+route.api, c.api(route.view))
 		}
 	}
+	c.noteRoutes(private)
 
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))
 	mux.Handle("GET /static/", http.FileServerFS(files))
 	mux.HandleFunc("POST /login", c.login)
 	mux.HandleFunc("POST /logout", c.logout)
+	c.providerRoutes(mux)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
@@ -190,7 +196,7 @@ func (c *console) handler() http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
+		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		mux.ServeHTTP(w, r)
 	}))
 }
@@ -341,13 +347,15 @@ type pageData struct {
 	Stale     bool
 	SignedIn  bool
 	View      any
+	Visitor   visitor
+	Notes     visibleNotes
 }
 
 // render writes a page. It renders into a buffer first, so that a template's error cannot leave half a
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.Token != "" && name != "login", value}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.locked() && name != "login", value, q.visitor(), q.visibleNotes()}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

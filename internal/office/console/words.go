@@ -51,6 +51,7 @@ var titles = map[string]string{
 	"guide":         "How to read this",
 	"login":         "Sign in",
 	"error":         "This cannot be shown",
+	"unsaved":       "Your note was not confirmed",
 }
 
 // A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.

@@ -84,7 +84,7 @@ func (n *Note) code(c *canon.Coder) {
 	version, nanoseconds := uint8(formatVersion), n.Time.UnixNano()
 	c.U8(&version)
 	c.Require(version == formatVersion, "a note of an unknown version")
-	c.Name(&n.Finding)
+	text(&n.Finding)
 	canon.I64(c, &nanoseconds)
 	n.Time = time.Unix(0, nanoseconds).UTC()
 	text(&n.Author)

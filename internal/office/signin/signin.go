@@ -215,11 +215,14 @@ func (c *Client) Person(r *http.Request) (Person, bool) {
 	return c.sessions.find(c.cookie(r, sessionCookie), time.Now())
 }
 
-// SignOut ends the browser's session, so that a copy of its cookie is useless too. The person's session at the provider
-// goes on. SignOut returns the address at which they can end that, or "" if the provider has none.
-func (c *Client) SignOut(w http.ResponseWriter, r *http.Request) (atProvider string) {
+// SignOut ends the browser's session, so that a copy of its cookie is useless too.
+func (c *Client) SignOut(w http.ResponseWriter, r *http.Request) {
 	c.sessions.end(c.cookie(r, sessionCookie))
 	c.setCookie(w, sessionCookie, "", -time.Second)
+}
+
+// SignOutURL returns the address at which people can end their session at the provider, or "" if it has none.
+func (c *Client) SignOutURL() string {
 	var document struct {
 		EndSession string `json:"end_session_endpoint"`
 	}

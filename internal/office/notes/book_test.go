@@ -1,0 +1,209 @@
+package notes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A replica lists whatever the test puts in it.
+type replica struct {
+	pb.UnimplementedReplicaServer
+
+	mu      sync.Mutex
+	notes   [][]byte
+	refuses bool
+	asked   int
+}
+
+func (r *replica) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
+	return new(pb.Progress), nil
+}
+
+func (r *replica) SaveNote(_ context.Context, note *pb.Data) (*pb.Empty, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.refuses {
+		return nil, status.Error(codes.InvalidArgument, "no")
+	}
+	r.notes = append(r.notes, slices.Clone(note.Data))
+	return new(pb.Empty), nil
+}
+
+func (r *replica) Notes(_ context.Context, cursor *pb.Cursor) (*pb.Facts, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.asked++
+	return &pb.Facts{Facts: r.notes[cursor.After:], Cursor: uint64(len(r.notes))}, nil
+}
+
+// serve runs the replicas until the test ends.
+func serve(t *testing.T, c *nodetest.Cluster, replicas ...*replica) {
+	office := []audit.Role{audit.Office}
+	for i, r := range replicas {
+		self := c.Self(fmt.Sprint("replica-", i))
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: office, pb.Replica_SaveNote_FullMethodName: office, pb.Replica_Notes_FullMethodName: office})
+		pb.RegisterReplicaServer(srv, r)
+		go srv.Serve(must(rpc.Listen(self.Node().Addr)))
+		t.Cleanup(srv.Stop)
+	}
+}
+
+func run(t *testing.T, b *Book) {
+	var running sync.WaitGroup
+	running.Go(func() { b.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+const finding = "bypassed/tap-0/1"
+
+func remark(text string) Note {
+	return Note{Finding: finding, Time: time.Now().UTC(), Author: "Ada", Account: "ada@office.example", Text: text}
+}
+
+func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
+	c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+	b := New(c.Self("office-0"))
+	genuine := remark("genuine")
+	// The forgers are even given the office's cipher, so that only the signature stops them.
+	selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
+	c.Sign(selfSigned, "replica-0")
+	altered.Ciphertext = selfSigned.Ciphertext
+	stored := audit.Marshal(b.encrypt(genuine))
+	forgers := []*replica{{notes: [][]byte{audit.Marshal(selfSigned)}}, {notes: [][]byte{audit.Marshal(altered)}}}
+	hider, honest := new(replica), &replica{notes: [][]byte{stored, stored}}
+	serve(t, c, forgers[0], forgers[1], hider, honest)
+	run(t, b)
+
+	nodetest.Eventually(t, "two replicas to be read", func() bool { return len(b.Missing().Unread) <= 2 })
+	for _, forger := range forgers {
+		nodetest.Eventually(t, "a forger's first answer to be dealt with", func() bool {
+			forger.mu.Lock()
+			defer forger.mu.Unlock()
+			return forger.asked >= 2
+		})
+	}
+	if got := b.All(); !slices.Equal(got, []Note{genuine}) {
+		t.Errorf("the notes are %+v", got)
+	}
+	if got := b.Missing(); !slices.Equal(got.Unread, []string{"replica-0", "replica-1"}) || got.Unreadable != 0 {
+		t.Errorf("missing: %+v", got)
+	}
+}
+
+func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
+	for refusing, confirmed := range []bool{true, true, false} {
+		c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
+		b := New(c.Self("office-0"))
+		_, err := b.Add(t.Context(), remark("a note"))
+		if (err == nil) != confirmed || (len(b.All()) == 1) != confirmed || errors.As(err, new(InvalidError)) {
+			t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.All())
+		}
+	}
+}
+
+func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {
+	self := nodetest.New(t, nil).Self("office-0")
+	stored := New(self).encrypt(remark("a note"))
+	old := self.Secrets.Draw
+	self.Secrets.Draw, _ = accord.NewDrawKey()
+	without := New(self)
+	self.Secrets.Retired = []audit.Key{old}
+	with := New(self)
+	without.insert(*stored)
+	with.insert(*stored)
+	if len(with.All()) != 1 || len(without.All()) != 0 || without.Missing().Unreadable != 1 {
+		t.Errorf("with the old key: %+v; without: %+v, %+v", with.All(), without.All(), without.Missing())
+	}
+}
+
+func TestTheLargestNoteFitsAndShortOnesLookAlike(t *testing.T) {
+	b := New(nodetest.New(t, nil).Self("office-0"))
+	wide := func(n int) string { return strings.Repeat("𝔸", n) }
+	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(999), Account: wide(999), Text: wide(MaxText), Saw: wide(9999)}
+	must(0, largest.tidy())
+	var stored audit.Note
+	must(0, audit.Unmarshal(audit.Marshal(b.encrypt(largest)), &stored))
+	if got := must(b.decrypt(&stored)); got != largest {
+		t.Errorf("the note came back as %+v", got)
+	}
+	if bare, short := b.encrypt(remark("")), b.encrypt(remark(strings.Repeat("x", 200))); len(bare.Ciphertext) != len(short.Ciphertext) {
+		t.Errorf("short notes take %d and %d bytes", len(bare.Ciphertext), len(short.Ciphertext))
+	}
+	stored.Ciphertext = make([]byte, audit.MaxNoteSize+1)
+	if audit.Unmarshal(audit.Marshal(&stored), new(audit.Note)) == nil {
+		t.Error("a replica would take a note that is too long")
+	}
+}
+
+// No replica is running, so a note that passed the checks would give another kind of error.
+func TestNotesAreLimited(t *testing.T) {
+	self := nodetest.New(t, nil).Self("office-0")
+	for want, prepare := range map[string]func(*Book, *Note){
+		"Give your name": func(_ *Book, n *Note) { n.Author, n.Account = " ", "" },
+		"one line":       func(_ *Book, n *Note) { n.Author, n.Account = "Ada\nOkafor", "" },
+		"Write a note":   func(_ *Book, n *Note) { n.Text = "\r\n" },
+		"at most 1000":   func(_ *Book, n *Note) { n.Text = strings.Repeat("x", MaxText+1) },
+		"UTF-8":          func(_ *Book, n *Note) { n.Text = "\xff" },
+		"This finding":   func(b *Book, _ *Note) { b.byFinding[finding] = make([]Note, MaxPerFinding) },
+		"in 24 hours":    func(b *Book, n *Note) { b.byFinding["another"] = slices.Repeat([]Note{*n}, MaxPerDay) },
+		"This accord": func(b *Book, _ *Note) {
+			for i := range audit.MaxNotes {
+				b.seen[audit.Hash{byte(i), byte(i >> 8)}] = true
+			}
+		},
+	} {
+		b, n := New(self), remark("a note")
+		prepare(b, &n)
+		_, err := b.Add(t.Context(), n)
+		if !errors.As(err, new(InvalidError)) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAFormThatIsSentTwiceShowsOnce(t *testing.T) {
+	b := New(nodetest.New(t, nil).Self("office-0"))
+	for i, text := range []string{"first", "first", "second", "first"} {
+		n := remark(text)
+		n.Time = time.Unix(int64(i), 0)
+		b.insert(*b.encrypt(n))
+	}
+	if got := b.On(finding); len(got) != 3 || got[1].Text != "second" {
+		t.Errorf("the notes are %+v", got)
+	}
+}
+
+// FuzzNote checks that what a replica sends has only one encoding, and that only the office's signature passes.
+func FuzzNote(f *testing.F) {
+	c := nodetest.New(f, nil)
+	genuine := audit.Marshal(New(c.Self("office-0")).encrypt(remark("a note")))
+	f.Add(genuine)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var note audit.Note
+		if audit.Unmarshal(data, &note) != nil {
+			return
+		}
+		if !slices.Equal(audit.Marshal(&note), data) {
+			t.Error("a second encoding")
+		}
+		if note.Verify(c.Accord) == nil && !slices.Equal(data, genuine) {
+			t.Error("a forgery")
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package deploy
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// followCeremony runs the shell blocks of the first three steps of docs/deployment.md, as one person who plays every party.
+// It changes only /etc/tapseal, and returns the accord's file.
+func followCeremony(t *testing.T) (accord string) {
+	guide, dir := string(must(os.ReadFile("../../docs/deployment.md"))), t.TempDir()
+	write(filepath.Join(dir, "hosts"), regexp.MustCompile("(?s)```\n(# address .*?)```").FindStringSubmatch(guide)[1])
+	steps := guide[strings.Index(guide, "**1. Each party"):strings.Index(guide, "**4. Each party")]
+	script := "tapseal keys new --dir /etc/tapseal/keys replica-{1..3} tap-{0,1} checker-{0..2} office-0\n" // the guide's "likewise"
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(steps, -1) {
+		script += block[1]
+	}
+	script += "tapseal accord check accord.toml --key /etc/tapseal/keys/checker-1.key\n"
+	shell := exec.CommandContext(t.Context(), harness.Tool(t, "bash"), "-ec", `tapseal() { "$0" "$@"; }; `+strings.ReplaceAll(script, "/etc/tapseal", "etc"), harness.Binary(t))
+	shell.Dir = dir
+	output, err := shell.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s%v\n%s", script, err, output)
+	}
+	return filepath.Join(dir, "accord.toml")
+}
+
+func TestTheGuidesCeremonyWorksAsWritten(t *testing.T) {
+	t.Parallel()
+	if shown := harness.Must(t, "accord", "check", followCeremony(t)); !strings.Contains(shown, "Example inspection") {
+		t.Errorf("the accord reads:\n%s", shown)
+	}
+}
+
+func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	wantFailure(t, 2, "see tapseal receipt verify --help", "receipt", "verify", "--bogus")
+	wantFailure(t, 2, "see tapseal export --help", "export", "--dir", dir)
+	wantFailure(t, 2, "see tapseal --help", "exprot")
+	wantFailure(t, 2, "epochs count from 1", "export", "--dir", dir, "--epoch=0", "--out", filepath.Join(dir, "bundle"))
+	wantFailure(t, 2, "epochs count from 1", "challenges", "--dir", dir, "--epoch=0")
+	wantFailure(t, 2, "nothing was answered", "load", "--links=http://127.0.0.1:1", "--rate=1000", "--duration=100ms", "--seed=1", "--quiet")
+
+	const keys = "there is no such key; the keys here are epoch, samples, "
+	wantFailure(t, 2, "sampels=3: "+keys, "up", "--dir", dir, "--policy=sampels=3")
+	wantFailure(t, 1, "accord.toml:2: policy.sampels: "+keys, "accord", "check", write(filepath.Join(dir, "accord.toml"), "[policy]\nsampels = 3\n"))
+	wantFailure(t, 2, "the keys here are accelerators, ", "up", "--dir", t.TempDir(), "--policy=compute.budgte=1")
+}
+
+// The two parts share a cluster only to save time.
+func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--vaults=3")
+	c.Chat(2)
+	c.WaitClosed(1)
+
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	c.Must("export", "--epoch=1", "--out", bundle)
+	if r := harness.Run(t, "verify", "--accord", followCeremony(t), bundle); r.Exit != 1 || !strings.HasPrefix(r.Stdout, "OTHER ACCORD") {
+		t.Errorf("under another accord: %+v", r)
+	}
+	var tampered audit.Bundle
+	check(audit.Unmarshal(must(os.ReadFile(bundle)), &tampered))
+	tampered.Published.Cosignatures[0].Signature[0]++
+	if r := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), write(bundle, string(audit.Marshal(&tampered)))); r.Exit != 1 || !strings.HasPrefix(r.Stdout, "UNSOUND") {
+		t.Errorf("with a forged cosignature: %+v", r)
+	}
+
+	// The tap is down for the amendment, so it cannot hear of it.
+	c.Stop("tap-0")
+	key, public := c.newKey("tap-0")
+	c.amend(func(t *audit.Terms) { nodeNamed(t, "tap-0").Key = public.Key })
+	c.Restart("tap-0")
+	harness.Eventually(t, "the tap to log why it is refused", func() bool {
+		return strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), "an amendment seems to have replaced this key")
+	})
+	for as, want := range map[string]string{"office-0": "amendment 1 replaced its key", "tap-0": "refuse the key of tap-0"} {
+		harness.Eventually(t, "status to say "+want, func() bool { return strings.Contains(c.Run("status", "--as", as).Stdout, want) })
+	}
+	c.RestartWith("tap-0", "--key", key, "--accord", c.desk.Accord())
+	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
+}
