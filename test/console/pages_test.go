@@ -120,6 +120,9 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	}
 	mismatch, dissent := fmt.Sprint("/findings/mismatch/operator/", bad.Epoch), fmt.Sprint("/findings/dissented/checker-2/", bad.Epoch)
 	get(t, c.Console+dissent, token)
+	harness.Eventually(t, "a note to be saved", func() bool {
+		return postNote(c, strings.TrimPrefix(mismatch, "/findings/"), "Asked the operator to explain: https://tickets.office.example/"+strings.Repeat("0", 64))
+	})
 
 	b := &crawler{
 		browser: newBrowser(t, chromium), console: c.Console, axe: axe, layout: string(must(os.ReadFile("testdata/layout.js"))),

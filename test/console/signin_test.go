@@ -2,6 +2,7 @@ package console
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,12 +13,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/notes"
+	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -103,10 +108,79 @@ func completeNotes(t *testing.T, c *harness.Cluster) (list console.NoteList) {
 	t.Helper()
 	harness.Eventually(t, "the office to read all the notes", func() bool {
 		list = console.NoteList{}
-		must(0, json.Unmarshal(get(t, c.Console+"/api/v1/notes", token), &list))
+		must(0, json.Unmarshal(get(t, c.Console+"/api/v1/notes?limit=1000", token), &list))
 		return len(list.Unread) == 0
 	})
 	return list
+}
+
+// startWithAFinding starts a cluster whose operator cheats, and returns an epoch with mismatches and the ID of its finding.
+func startWithAFinding(t *testing.T) (_ *harness.Cluster, bad harness.Epoch, id string) {
+	c := harness.Start(t, "--vaults=3", "--cheat=other-model")
+	c.Chat(4)
+	epochs := c.WaitClosed(c.Settle().Epoch)
+	bad = epochs[slices.IndexFunc(epochs, func(e harness.Epoch) bool { return e.Mismatch > 0 })]
+	return c, bad, fmt.Sprint("mismatch/operator/", bad.Epoch)
+}
+
+func waitListening(t *testing.T, c *harness.Cluster) {
+	harness.Eventually(t, "the console to listen", func() bool { status, _ := harness.Get(c.Console); return status != 0 })
+}
+
+// postNote sends a note with the token, and reports whether the office confirmed it.
+func postNote(c *harness.Cluster, finding, text string) (confirmed bool) {
+	body := must(json.Marshal(map[string]any{"finding": finding, "author": "Ada Okafor", "acknowledges": true, "text": text}))
+	r := must(http.NewRequest("POST", c.Console+"/api/v1/notes", bytes.NewReader(body)))
+	r.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(r)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// In each round, the office and another replica lose their disks just as a note is confirmed, while more are on their way.
+func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
+	longtest.Variant(t) // the next test loses those disks once
+	t.Parallel()
+	c, _, id := startWithAFinding(t)
+	var confirmed sync.Map
+	for round, replica := range c.Nodes("replica") {
+		post := func(number int) bool {
+			text := fmt.Sprint("note ", round, ".", number)
+			saved := postNote(c, id, text)
+			if saved {
+				confirmed.Store(text, nil)
+			}
+			return saved
+		}
+		harness.Eventually(t, "a first note to be saved", func() bool { return post(0) })
+		var writers sync.WaitGroup
+		answered := make(chan bool, 15)
+		for number := range cap(answered) {
+			writers.Go(func() { answered <- post(1 + number) })
+		}
+		<-answered
+		c.Wipe("office-0", replica.Name)
+		writers.Wait()
+		c.Restart("office-0", replica.Name)
+		c.WaitReady(replica.Name)
+		waitListening(t, c)
+
+		after := completeNotes(t, c).Notes
+		for text := range confirmed.Range {
+			if !slices.ContainsFunc(after, func(n notes.Note) bool { return n.Text == text }) {
+				t.Errorf("%s is lost", text)
+			}
+		}
+		// The next loss is a new fault only once this replica has its copies back.
+		wiped := replicapb.NewReplicaClient(c.As("office-0").RPC.Dial(replica.Name))
+		harness.Eventually(t, "the replica to copy the notes", func() bool {
+			page, _ := wiped.Notes(t.Context(), new(replicapb.Cursor))
+			return len(page.GetFacts()) >= len(after)
+		})
+	}
 }
 
 // An inspector signs in at a real provider, and acknowledges a finding in the browser. That changes no evidence, only
@@ -114,11 +188,7 @@ func completeNotes(t *testing.T, c *harness.Cluster) (list console.NoteList) {
 func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
 	t.Parallel()
 	chromium, packages := findChromium(t), harness.InstallPackages(t, "testdata/provider")
-	c := harness.Start(t, "--vaults=3", "--cheat=other-model")
-	c.Chat(4)
-	epochs := c.WaitClosed(c.Settle().Epoch)
-	bad := epochs[slices.IndexFunc(epochs, func(e harness.Epoch) bool { return e.Mismatch > 0 })].Epoch
-	id := fmt.Sprint("mismatch/operator/", bad)
+	c, bad, id := startWithAFinding(t)
 	page, api := c.Console+"/findings/"+id, c.Console+"/api/v1/findings/"+id
 
 	issuer := startProvider(t, packages, c.Console+"/login/callback")
@@ -128,7 +198,7 @@ func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
 	}
 	startOffice := func() {
 		c.RestartWith("office-0", flags...)
-		harness.Eventually(t, "the console to listen", func() bool { status, _ := harness.Get(c.Console); return status != 0 })
+		waitListening(t, c)
 	}
 	startOffice()
 	readFinding := func() (f console.Finding) {
@@ -138,7 +208,7 @@ func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
 		}
 		harness.Eventually(t, "the violation to show in full", func() bool {
 			must(0, json.Unmarshal(get(t, api, token), &answer))
-			return strings.HasPrefix(answer.Detail, fmt.Sprint(epochs[bad-1].Mismatch, " of")) && answer.Overall.Standing == "not-compliant"
+			return strings.HasPrefix(answer.Detail, fmt.Sprint(bad.Mismatch, " of")) && answer.Overall.Standing == "not-compliant"
 		})
 		return answer.Finding
 	}

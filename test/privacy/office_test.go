@@ -79,7 +79,7 @@ func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientCo
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Findings Observations ProbeReports Attestations Releases") {
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Findings Observations ProbeReports Attestations Releases SaveNote Notes") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := harness.Start(t, "--vaults=3")

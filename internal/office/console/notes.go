@@ -120,8 +120,7 @@ func (c *console) submitNote(w http.ResponseWriter, r *http.Request) {
 		c.render(w, q, refused.Status, "unsaved", noteForm{d, q.visitor(), refused.Message})
 		return
 	}
-	// The query differs from that of the page with the form, so that the browser loads the page again.
-	http.Redirect(w, r, (&url.URL{Path: "/findings/" + d.Finding, RawQuery: "saved", Fragment: "notes"}).String(), http.StatusSeeOther)
+	http.Redirect(w, r, (&url.URL{Path: "/findings/" + d.Finding, Fragment: "notes"}).String(), http.StatusSeeOther)
 }
 
 // visibleNotes gives templates the notes that a visitor may read.
