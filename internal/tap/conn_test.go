@@ -61,8 +61,10 @@ func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	gateway.SetAccord(withoutTheTap)
+	srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	linkpb.RegisterLinkServer(srv, talkativeGateway{})
 	var serving sync.WaitGroup
-	serving.Go(func() { gateway.RPC.Serve(t.Context(), gateway.RPC.Server()) })
+	serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
 	t.Cleanup(serving.Wait)
 
 	var log bytes.Buffer
