@@ -86,13 +86,13 @@ func (s *session) connect(ctx context.Context, gateway string, rank int, limiter
 		c.release(ctx, m)
 		m.recycle()
 	}
-	if c.heard.Load() == 0 && ctx.Err() == nil { // It will be tried several times a second.
-		refusals.Do(func() {
+	if c.heard.Load() != 0 {
+		s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+	} else if ctx.Err() == nil {
+		refusals.Do(func() { // not every time, since the tap tries again several times a second
 			s.self.Log.Warn("a gateway hangs up before it says anything; if this goes on, its accord may lack this tap's key", "gateway", gateway)
 		})
-		return
 	}
-	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 }
 
 // wake tells send that the batch has something in it.

@@ -1,16 +1,15 @@
 package tap
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -67,14 +66,23 @@ func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
 	serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
 	t.Cleanup(serving.Wait)
 
-	var log bytes.Buffer
-	self.Log = slog.New(slog.NewTextHandler(&log, nil))
-	s, refusals := &session{tap: &tap{self: self}}, &rate.Sometimes{Interval: time.Hour}
-	nodetest.Eventually(t, "three connections", func() bool {
-		s.connect(t.Context(), "gateway-0", 0, nil, refusals)
-		return s.lastConn == 3
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	self.Log = slog.New(slog.NewTextHandler(log, nil))
+	ctx, stop := context.WithCancel(t.Context())
+	s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
+	nodetest.Eventually(t, "three connections to end", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.lastConn > 3
 	})
-	if got := log.String(); strings.Count(got, "\n") != 1 || !strings.Contains(got, "may lack this tap's key") {
+	stop()
+	s.connections.Wait()
+	logged, _ := os.ReadFile(log.Name())
+	if got := string(logged); strings.Count(got, "gateway=") != 1 || !strings.Contains(got, "may lack this tap's key") {
 		t.Errorf("the log is:\n%s", got)
 	}
 }
