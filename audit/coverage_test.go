@@ -222,7 +222,20 @@ func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
 				}
 			}
 		}},
-		"a checker lies": {3000, 20000, func(in *inspection) { in.Reports[0].Delivered = math.MaxUint32 }},
+		"two checkers reach no link": {1000, 1000, func(in *inspection) {
+			for _, r := range in.Reports {
+				if r.Signer != "checker-0" {
+					r.Delivered = 0
+				}
+			}
+		}},
+		"all three probe faster, and one crashes halfway": {5500, 6000, func(in *inspection) {
+			for _, r := range in.Reports {
+				r.Delivered *= 2
+			}
+			in.Reports = slices.DeleteFunc(in.Reports, func(r *audit.ProbeReport) bool { return r.Signer == "checker-0" && r.Epoch > 50 })
+		}},
+		"a checker lies": {3000, 3170, func(in *inspection) { in.Reports[0].Delivered = math.MaxUint32 }},
 	} {
 		in := newInspection(t, 3)
 		for range 101 {
@@ -243,5 +256,44 @@ func TestAYearOfCoverageEvidenceIsSmall(t *testing.T) {
 	t.Logf("a watch takes %d bytes and a report on 64 links %d, which is %.1f MB in a year of hourly epochs", watch, report, float64(year)/1e6)
 	if year > 16e6 {
 		t.Error("that is too much for every replica to hold in memory")
+	}
+}
+
+// Whatever one checker reports, the figures and claims are what the other two support (P9).
+func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
+	type result struct {
+		state            audit.ClaimState
+		probes, receipts uint64
+	}
+	assess := func(lie func(*audit.ProbeReport)) (_ result, bound uint64) {
+		in := newInspection(t, 3)
+		for range 101 {
+			in.run(10)
+		}
+		for _, r := range in.Reports {
+			if r.Signer == "checker-1" {
+				lie(r)
+			}
+		}
+		c := audit.AssessCoverage(in.accord, in.CoverageEvidence)
+		return result{c.State, c.Links[0].Probes, c.Links[0].Receipts}, audit.ProbesIn(in.accord, in.Reports, in.Epochs[:100])
+	}
+	honest, sent := assess(func(*audit.ProbeReport) {})
+	if honest.state != audit.Holds || honest.probes == 0 || sent != 3000 {
+		t.Fatalf("with no lie: %+v", honest)
+	}
+	for name, lie := range map[string]func(*audit.ProbeReport){
+		"it reports none": func(r *audit.ProbeReport) { r.Delivered, r.Links[0] = 0, audit.LinkProbes{} },
+		"it reports too many": func(r *audit.ProbeReport) {
+			r.Delivered, r.Links[0] = math.MaxUint32, audit.LinkProbes{Sent: math.MaxUint16, Receipted: math.MaxUint16}
+		},
+		"it denies its receipts": func(r *audit.ProbeReport) {
+			r.Links[0].Receipted, r.Failures = 0, []audit.LinkFailure{{Tap: "tap-0", Length: time.Hour, Ongoing: true}}
+		},
+	} {
+		// One checker sends 1,000 probes, so five standard deviations are about 160.
+		if got, bound := assess(lie); got != honest || bound < sent-170 || bound > sent+170 {
+			t.Errorf("%s: %+v, and not %+v; %d probes in the traffic", name, got, honest, bound)
+		}
 	}
 }

@@ -54,7 +54,7 @@ groups:
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0
           or increase(tapseal_raft_repairs_total[1h]) > 0
-          or delta(tapseal_vault_damaged_files[1h]) > 0
+          or increase(tapseal_vault_damaged_files_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk"
@@ -73,6 +73,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets no receipts from {{ $value }} running links, so it would miss a bypass"
           runbook: docs/runbook.md#probes-get-no-receipts
+      - alert: TapsealCertificateExpiring
+        expr: tapseal_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The HTTPS certificate of {{ $labels.instance }} expires within a week"
+          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
+      - alert: TapsealCertificateRefused
+        expr: tapseal_certificate_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new HTTPS certificate, and still serves the old one"
+          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
       - alert: TapsealNewFinding
         expr: delta(tapseal_replica_findings[10m]) > 0
         labels: {severity: ticket}
@@ -146,7 +159,7 @@ groups:
           summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of 2 more"
           runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealOpeningsFailing
-        expr: delta(tapseal_vault_openings_failed[5m]) > 0 and tapseal_vault_openings_pending > 0
+        expr: increase(tapseal_vault_openings_failed_total[5m]) > 0 and tapseal_vault_openings_pending > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -187,7 +200,7 @@ groups:
           summary: "{{ $labels.instance }} has missed an amendment that other nodes have"
           runbook: docs/runbook.md#a-node-missed-an-amendment
       - alert: TapsealCallerOverQuota
-        expr: delta(tapseal_throttled[5m]) > 0
+        expr: increase(tapseal_throttled_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -37,6 +37,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [full-replicas](full-replicas.md) | How does a full replica free its own disk, and outlive a failed write? | It refuses new work first, and writes again from memory |
 | [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs |
+| [release](release.md) | How do parties get the same bytes, and what must a Helm chart not do? | A version in the source and an empty environment; no automatic genesis, and no automatic restart of a replica |
 | [file-layer](file-layer.md) | How do we stop taking a failed read for lost data? | One classifier, and proof of the loss before anything is discarded |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
@@ -47,6 +48,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [attacking-as-a-replica](attacking-as-a-replica.md) | What can one liar still do after the seal? | Signatures stop it from forging, but not from erasing; six holes were closed, and four attacks were left |
 | [saved-evidence](saved-evidence.md) | How do votes and findings outlive a replica that erases the ledger? | Each replica saves them on its own disk, and merges a majority's before it answers |
 | [one-verdict](one-verdict.md) | How does a challenge get only one verdict, under the right terms? | Replicas remember the first reveal, so checkers need no disk; seals name the accord's version |
+| [counts](counts.md) | How do the counts of epochs, probes and votes withstand one liar? | Replicas remember what they saw published; figures go by the median checker; a checker asks the replicas in turn |
+| [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
@@ -65,7 +68,9 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
+| [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
+| [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |

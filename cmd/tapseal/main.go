@@ -20,6 +20,7 @@ import (
 	"os"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -33,6 +34,7 @@ type commands struct {
 	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
 
 	Standing   standingCmd   `cmd:"" group:"Asking" help:"Say whether the operator is in compliance, and what was not checked."`
+	Report     reportCmd     `cmd:"" group:"Asking" help:"Write the report of a period, as one HTML page that prints."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
@@ -53,7 +55,9 @@ type commands struct {
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"For a rehearsal only: make the accord, every party's keys and the genesis at once."`
 
-	Version versionCmd `cmd:"" help:"Print the version of this binary."`
+	Completion  completionCmd    `cmd:"" help:"Print the script that completes commands and flags in a shell."`
+	Version     versionCmd       `cmd:"" help:"Print the version of this binary."`
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this binary."`
 }
 
 // A verificationError means that a check was completed and the evidence failed it, as opposed to a check
@@ -66,14 +70,16 @@ func main() {
 		kong.Name("tapseal"),
 		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": daemon.Version("tapseal")},
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	kongplete.Complete(parser) // exits if a shell is asking for completions
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
-		err = fmt.Errorf("%w; see tapseal --help", err)
+		err = fmt.Errorf("%w; see %s --help", err, commandOf(err))
 	} else {
 		err = command.Run()
 	}
@@ -84,6 +90,19 @@ func main() {
 		fmt.Fprintln(os.Stderr, `Is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	os.Exit(exitStatus(err))
+}
+
+// commandOf returns as much of the command as was parsed before a usage error, such as "tapseal receipt verify".
+func commandOf(usage error) string {
+	command := "tapseal"
+	if parsing, ok := errors.AsType[*kong.ParseError](usage); ok && parsing.Context != nil {
+		for _, step := range parsing.Context.Path {
+			if step.Command != nil {
+				command += " " + step.Command.Name
+			}
+		}
+	}
+	return command
 }
 
 func exitStatus(err error) int {

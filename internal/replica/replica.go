@@ -50,7 +50,7 @@ func Create(self *node.Self) error {
 	return lanes.Create(self)
 }
 
-// A replica is one running process of the role. Everything durable is in the fields ledger, lanes and evidence. The other fields
+// A replica is one running process of the role. Everything durable is in the fields ledger, lanes, evidence and notes. The other fields
 // are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
 // has no lock of its own.
 type replica struct {
@@ -59,6 +59,7 @@ type replica struct {
 	ledger   *raftkv.Store
 	lanes    *lanes.Store
 	evidence *savedEvidence
+	notes    *savedNotes
 
 	started time.Time // the zero of the stopwatch's clock
 
@@ -66,11 +67,13 @@ type replica struct {
 	lastHeard   atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
 	latest      atomic.Pointer[progress]        // the last status that was computed
 	stalled     atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
+	cosigned    atomic.Pointer[rules.Cosigned]  // nil until its file has been read; replaced by cosign
 	refusal     atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
 	halt        atomic.Pointer[error]           // why this replica has halted, or nil (see halt.go)
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	revealed    atomic.Pointer[audit.Revealed]  // what other nodes are told; replaced by watchReveals, and never modified
 	stopwatch   rules.Stopwatch
+	observer    rules.Observer
 	counts      rules.VoteCountCache // of the ledger
 	savedCounts rules.VoteCountCache // of the saved evidence
 	forks       sync.Map             // from audit.LaneID to an *audit.Fork that is not yet reported
@@ -90,7 +93,7 @@ type Options struct {
 	// Hurry makes the replica tick early, and so become the coordinator.
 	Hurry bool
 	// Tamper is called again and again with the ledger, and returns transactions that the replica commits unchecked.
-	Tamper func(*kv.View) []kv.Txn
+	Tamper func(rules.State) []kv.Txn
 	// Forget makes the replica save no evidence for itself, and so tell readers of none.
 	Forget bool
 }
@@ -128,6 +131,7 @@ func (r *replica) handOver(ctx context.Context) {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self), evidence: newSavedEvidence()}
+	r.notes = &savedNotes{self: self}
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
@@ -165,6 +169,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	g.Go(func() error { r.awaitReminder(ctx); return nil })
 	g.Go(func() error { r.logLoss(ctx); return nil })
 	g.Go(func() error { r.holdSpare(ctx); return nil })
+	g.Go(func() error { r.notes.copyFromPeers(ctx); return nil })
 	return g.Wait()
 }
 

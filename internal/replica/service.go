@@ -51,6 +51,9 @@ var access = rpc.Access{
 	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 
 	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
+
+	pb.Replica_SaveNote_FullMethodName: {audit.Office},
+	pb.Replica_Notes_FullMethodName:    {audit.Office, audit.Replica},
 }
 
 // A service answers the calls in proto/replicapb/replica.proto, which documents them.
@@ -303,7 +306,7 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	// Findings stand by themselves, so they are listed even if an epoch has been erased, or this replica has halted.
 	list := func(rules.State) (*pb.Facts, error) {
-		if err := s.copyEvidence(ctx); err != nil {
+		if err := errors.Join(s.copyEvidence(ctx), s.awaitSeconding(ctx)); err != nil {
 			return nil, err
 		}
 		page := s.evidence.page(s.forListing(), req.After, rules.State.SavedFindingsPage)
@@ -319,13 +322,6 @@ func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error
 		return page, toStatus(err)
 	}
 	return answerQueued(ctx, s, list)
-}
-
-func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		page, cursor := state.ObservationsPage(req.After, ledger.MaxBatch)
-		return factsReply(state, cursor, page...), nil
-	})
 }
 
 func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {

@@ -59,7 +59,7 @@ type conn struct {
 
 // connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
 // connection has ended, and each of its exchanges has been either released or failed.
-func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter) {
+func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter, refusals *rate.Sometimes) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
@@ -86,7 +86,13 @@ func (s *session) connect(ctx context.Context, gateway string, rank int, limiter
 		c.release(ctx, m)
 		m.recycle()
 	}
-	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+	if c.heard.Load() != 0 {
+		s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+	} else if ctx.Err() == nil {
+		refusals.Do(func() { // not every time, since the tap tries again several times a second
+			s.self.Log.Warn("a gateway hangs up before it says anything; if this goes on, its accord may lack this tap's key", "gateway", gateway)
+		})
+	}
 }
 
 // wake tells send that the batch has something in it.

@@ -2,7 +2,12 @@ package tap
 
 import (
 	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -41,5 +46,43 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 			t.Errorf("the connection ended with %v", err)
 		}
+	}
+}
+
+func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
+	cluster := nodetest.New(t, nil)
+	gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
+	amended := cluster.Accord.Terms
+	amended.Nodes = slices.Clone(amended.Nodes)
+	amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
+	withoutTheTap, err := audit.NewAccord(amended)
+	if err != nil {
+		t.Fatal(err)
+	}
+	gateway.SetAccord(withoutTheTap)
+	srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	linkpb.RegisterLinkServer(srv, talkativeGateway{})
+	var serving sync.WaitGroup
+	serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
+	t.Cleanup(serving.Wait)
+
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	self.Log = slog.New(slog.NewTextHandler(log, nil))
+	ctx, stop := context.WithCancel(t.Context())
+	s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
+	nodetest.Eventually(t, "three connections to end", func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.lastConn > 3
+	})
+	stop()
+	s.connections.Wait()
+	logged, _ := os.ReadFile(log.Name())
+	if got := string(logged); strings.Count(got, "gateway=") != 1 || !strings.Contains(got, "may lack this tap's key") {
+		t.Errorf("the log is:\n%s", got)
 	}
 }

@@ -5,12 +5,13 @@
 // read the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
 // sites, and work without JavaScript.
 //
-// If [Options.Token] is set, the pages and the API require it. Otherwise they are served only to this
+// With a token or OpenID Connect, the pages and the API require a sign-in (login.go). Otherwise they are served only to this
 // machine. The exceptions, which are public by design, are the log of epochs' roots (epochlog.go) and
 // users' complaints about receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
-// background, and overview.go, epochs.go and findings.go build the views from it. The templates are in
+// background, and overview.go, epochs.go and findings.go build the views from it. periodreport.go makes the report of a period,
+// history.go has the figures of the charts, and csv.go exports lists. The templates are in
 // pages/. docs/api.md describes the API.
 package console
 
@@ -26,6 +27,7 @@ import (
 	"html/template"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,18 +39,25 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/notes"
+	"github.com/tapseal/tapseal/internal/office/signin"
 )
 
 // Options are the console's settings.
 type Options struct {
-	Token     string      // the password and bearer token; without one, only this machine may use the console
-	Webhook   string      // a URL to which each finding and each change of standing is posted
-	Witnesses []string    // outside witnesses of the epoch log, each as KEY@URL
-	TLS       *tls.Config // without it, plain HTTP
+	Token     string         // the password and bearer token; without it or SignIn, only this machine may use the console
+	SignIn    *signin.Client // if not nil, people can sign in by OpenID Connect
+	Webhook   string         // a URL to which each finding and each change of standing is posted
+	Witnesses []string       // outside witnesses of the epoch log, each as KEY@URL
+	TLS       *tls.Config    // without it, plain HTTP
 }
 
 //go:embed pages static
 var files embed.FS
+
+func parsePages() *template.Template {
+	return template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html"))
+}
 
 // A console holds what all requests share. Background goroutines replace the snapshot and the list of
 // replicas atomically, and handlers only read them.
@@ -58,6 +67,7 @@ type console struct {
 	ledger *ledger.Client
 	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
+	notes  *notes.Book
 
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
@@ -70,8 +80,8 @@ type console struct {
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
-		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self),
-		pages:  template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html")),
+		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
+		pages:  parsePages(),
 		public: rate.NewLimiter(100, 100),
 	}
 	var replicas []Replica
@@ -101,13 +111,14 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})
+	// This is no counter: it is read from the ledger, so it does not start at 0 with the process.
 	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
 		return c.snapshot.Load().failed()
 	})
 	self.Gauge("console_compute_budget_used", "Unexplained compute in the latest closed epoch, as a multiple of the accord's budget.", func() float64 {
 		return c.snapshot.Load().unexplainedCompute(self.Accord())
 	})
-	background := []func(context.Context){c.watch, c.watchReplicas}
+	background := []func(context.Context){c.watch, c.watchReplicas, c.notes.Run}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)
 		if err != nil {
@@ -155,6 +166,8 @@ func (c *console) handler() http.Handler {
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
 		{"", "/epochs/{epoch}/bundle", "", (*query).bundle},
 		{"", "/evidence/{id...}", "", (*query).findingFile},
+		{"/report", "/report", "period-report", (*query).periodReport},
+		{"", "/report/file", "", (*query).periodReportFile},
 		{"", "/standing", "", (*query).standing},
 		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
@@ -167,12 +180,14 @@ func (c *console) handler() http.Handler {
 			private.Handle("GET "+apiPrefix+route.api, c.api(route.view))
 		}
 	}
+	c.noteRoutes(private)
 
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))
 	mux.Handle("GET /static/", http.FileServerFS(files))
 	mux.HandleFunc("POST /login", c.login)
 	mux.HandleFunc("POST /logout", c.logout)
+	c.providerRoutes(mux)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
@@ -181,7 +196,7 @@ func (c *console) handler() http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
+		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		mux.ServeHTTP(w, r)
 	}))
 }
@@ -245,11 +260,22 @@ func (q *query) pathNumber(name string) uint64 {
 	return n
 }
 
+// These are how many items of a list are returned, unless the query sets a limit. A page has fewer than the API, so that
+// it is not too long on a telephone.
+const itemsOnPage, itemsInAPI = 20, 50
+
 // paginate returns the part of a list that q asks for, and the query string of the next page if there
 // is one.
 func paginate[T any](q *query, all []T) (page []T, next string) {
+	if q.exporting() {
+		return all, ""
+	}
+	limit := uint64(itemsOnPage)
+	if strings.HasPrefix(q.URL.Path, apiPrefix) {
+		limit = itemsInAPI
+	}
 	start := min(int(q.number("offset", 0)), len(all))
-	end := min(start+min(max(int(q.number("limit", 50)), 1), 1000), len(all))
+	end := min(start+min(max(int(q.number("limit", limit)), 1), 1000), len(all))
 	if end < len(all) {
 		values := q.URL.Query()
 		values.Set("offset", strconv.Itoa(end))
@@ -275,10 +301,10 @@ type file struct {
 	data              []byte
 }
 
-// api returns a handler that serves a view as JSON, or as a file.
+// api returns a handler that serves a view as JSON, as CSV, or as a file.
 func (c *console) api(v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		value, refused := c.query(r).answer(v)
+		value, refused := c.query(r).answer(exportable(v))
 		f, isFile := value.(file)
 		switch {
 		case refused != nil:
@@ -321,13 +347,15 @@ type pageData struct {
 	Stale     bool
 	SignedIn  bool
 	View      any
+	Visitor   visitor
+	Notes     visibleNotes
 }
 
 // render writes a page. It renders into a buffer first, so that a template's error cannot leave half a
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.Token != "" && name != "login", value}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.locked() && name != "login", value, q.visitor(), q.visibleNotes()}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

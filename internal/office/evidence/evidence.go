@@ -75,8 +75,8 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 	if err != nil {
 		return nil, err
 	}
-	if r.alone(len(listings)) {
-		return nil, fmt.Errorf(`only %s answered, and it could leave out epochs and verdicts; "tapseal standing" says what is still known`, listings[0].replica)
+	if len(listings) < r.quorum() { // The others may be silent because they know that an epoch was erased.
+		return nil, fmt.Errorf(`only %d of the %d replicas answered, so epochs and verdicts may be missing; "tapseal standing" says what is still known`, len(listings), len(r.replicas))
 	}
 	epochs, trouble, err := r.recount(ctx, listings, nil)
 	if err != nil {
@@ -99,6 +99,10 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 			return err
 		}
 		l.epochs, err = replica.Epochs(ctx, uint64(last.Archived)+1, 0)
+		if err != nil {
+			return err
+		}
+		l.links, err = replica.Links(ctx)
 		return err
 	})
 	if err != nil {
@@ -106,10 +110,11 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	}
 	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived, Salvaged: last.Salvaged}
 	next.mergeFindings(last, listings)
-	next.Links, err = r.ledger.Links(ctx)
-	if err != nil {
-		return nil, err
+	var links [][]ledger.Link
+	for _, l := range listings {
+		links = append(links, l.links)
 	}
+	next.Links = ledger.AgreeOnLinks(r.self.Accord(), links)
 	next.Observed, err = r.observe(ctx, last.Observed) // after listing the epochs, so that the probe reports cover those epochs
 	if err != nil {
 		return nil, err
@@ -141,8 +146,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 }
 
 // mergeFindings gives r the findings of the last reading, and each further one that any replica listed. Of several
-// versions of a finding, it takes the one that most replicas list, and of those the earliest. A version that supersedes
-// the others comes before that.
+// versions of a finding, it takes the one that most replicas list, and of those the earliest.
 func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
 	r.Findings, r.cursors = last.Findings, map[string]uint64{}
 	maps.Copy(r.cursors, last.cursors)
@@ -171,9 +175,9 @@ func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
 		}
 		held := r.Findings[i]
 		lead := listedBy[f.Signed] - listedBy[held.Signed]
-		better := lead > 0 && !held.Supersedes(f) || lead == 0 && f.Precedes(held)
+		better := lead > 0 || lead == 0 && f.Precedes(held)
 		// One replica's word does not change what an earlier reading showed.
-		if f.Supersedes(held) || better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
+		if better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
 			r.Findings[i] = f
 		}
 	}
@@ -196,9 +200,14 @@ func (r *Reading) Doubt(now time.Time) string {
 // the result of [Reading.Doubt], or any other reason to distrust the reading, as doubt. Unless that is
 // empty, no claim holds.
 func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.Standing {
+	return r.StandingBetween(a, from, time.Time{}, doubt)
+}
+
+// StandingBetween is like [Reading.Standing], for a period that ends at to. If that is zero, the period runs until now.
+func (r *Reading) StandingBetween(a *audit.Accord, from, to time.Time, doubt string) audit.Standing {
 	return audit.Assess(a, audit.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
 		Salvaged: slices.Collect(maps.Values(r.Salvaged)),
-		Coverage: r.coverage(a, from), Probes: r.probes(a),
+		Coverage: r.coverage(a, from, to), Probes: r.probes(a),
 	})
 }

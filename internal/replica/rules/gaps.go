@@ -66,7 +66,7 @@ func (s State) gapEnd(g gap) (end time.Duration, ended bool) {
 	return max(end, g.start), ended
 }
 
-// LiveLanes returns the open lanes that have no gap yet. These are the lanes that replicas listen for.
+// LiveLanes returns the open lanes that have no gap yet.
 func (s State) LiveLanes() []audit.LaneID { return slices.DeleteFunc(s.OpenLanes(), s.HasGap) }
 
 // LastHeard holds the ledger time at which a majority last heard each live lane. Each replica keeps its own, in memory.
@@ -163,10 +163,19 @@ func (s State) explainGap(g gap) []kv.Txn {
 	case s.Now()-end >= probeWait:
 		f := g.finding(audit.TapReturned)
 		f.Next = laneClaims.at(successor(id)).get(s)
-		f.Length, f.Count = end-g.start, uint64(probes(audit.ProbeDark).below(id).count(s))
+		f.Length, f.Count = end-g.start, s.darkProbes(id)
 		return s.Report(f)
 	}
 	return nil
+}
+
+// darkProbes returns how many dark probes at least two checkers have each reported in a lane's gap.
+func (s State) darkProbes(id audit.LaneID) uint64 {
+	var counts []uint64
+	for _, checker := range s.Accord.Names(audit.Checker) {
+		counts = append(counts, uint64(probes(audit.ProbeDark).below(id).under(checker).count(s)))
+	}
+	return audit.MedianChecker(counts)
 }
 
 // ReportBypasses makes a finding of concealment (Bypassed) wherever two checkers got output from a link without a

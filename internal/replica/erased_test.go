@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// In these tests the liar erases what has no vote that would give the erasure away: the latest epochs, and the evidence of
+// coverage (P9).
+
+// newPublishedCluster starts four replicas, and returns once they have published epoch 1.
+func newPublishedCluster(t *testing.T, options Options) *cluster {
+	c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration = time.Second, time.Minute
+	}))
+	c.options = options
+	for _, name := range c.Accord.Names(audit.Replica) {
+		must(t, Create(c.Self(name)))
+		c.start(name)
+	}
+	c.await(func(s ledger.Status) bool { return s.Published >= 1 })
+	return c
+}
+
+// awaitReading waits until a replica can read the ledger. It may halt instead, if a write was under way during the erasure.
+func (c *cluster) awaitReading(name string) {
+	c.eventually(name+" reads the ledger", func() bool {
+		_, err := c.replicas[name].read(c.ctx)
+		return err == nil || c.replicas[name].halted() != nil
+	})
+}
+
+// wantEpochOrError checks that no honest replica gives a list of epochs that lacks the first.
+func (c *cluster) wantEpochOrError() {
+	c.t.Helper()
+	for _, name := range honestReplicas {
+		c.awaitReading(name)
+		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, 1, 0); err == nil && len(summaries) == 0 {
+			c.t.Errorf("%s lists no epoch, and does not say that one is missing", name)
+		}
+	}
+}
+
+func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
+	t.Parallel()
+	c := newPublishedCluster(t, Options{})
+	for _, name := range honestReplicas {
+		c.eventually(name+" has cosigned", func() bool {
+			_, cosigned := c.replicas[eraser].local().View.Get((&audit.Cosignature{Epoch: 1, Signed: audit.Signed{Signer: name}}).Key())
+			return cosigned
+		})
+	}
+	c.tamper(kv.Txn{DeletePrefix: []string{"seal/", "sealed/"}})
+	c.wantEpochOrError()
+
+	// The coordinator seals epoch 1 again, with another root. A restart does not make the replicas forget the first.
+	for _, name := range honestReplicas {
+		c.stops[name]()
+		c.start(name)
+		c.awaitReading(name)
+	}
+	c.wantEpochOrError()
+}
+
+func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testing.T) {
+	t.Parallel()
+	// Honest replicas would cosign again at once. Holding them up stands for a lying leader that drops their proposals.
+	var held atomic.Bool
+	c := newPublishedCluster(t, Options{BeforeSigning: func(s audit.Statement) {
+		if _, cosigning := s.(*audit.Cosignature); cosigning && held.Load() {
+			<-t.Context().Done()
+		}
+	}})
+	for _, name := range honestReplicas {
+		c.eventually(name+" lists the epoch", func() bool {
+			summaries, _ := c.office.Pinned(name).Epochs(c.ctx, 1, 0)
+			return len(summaries) > 0
+		})
+	}
+	held.Store(true)
+	var erase kv.Txn
+	for epoch := range c.status().Sealed + 2 {
+		erase.DeletePrefix = append(erase.DeletePrefix, fmt.Sprintf("%s/", (&audit.Seal{Epoch: epoch}).Key()))
+	}
+	c.tamper(erase)
+	c.wantEpochOrError()
+}
+
+func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
+	t.Parallel()
+	c := newPublishedCluster(t, Options{})
+	report := func(version uint32, sent uint16) *audit.ProbeReport {
+		r := &audit.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]audit.LinkProbes{{Sent: sent}}, len(c.Accord.Names(audit.Tap)))}
+		c.Sign(r, "checker-0")
+		return r
+	}
+	c.save("checker-0", report(2, 7))
+	list := func(name string) (o ledger.Observations) {
+		c.eventually(name+" lists watches", func() bool {
+			o, _, _ = c.office.Pinned(name).Observations(c.ctx, 0)
+			return len(o.Watches) > 0
+		})
+		return o
+	}
+	before := map[string]*audit.Watch{}
+	for _, name := range honestReplicas {
+		before[name] = list(name).Watches[0]
+	}
+
+	older := report(1, 0)
+	c.tamper(kv.Txn{DeletePrefix: []string{"watch/", "probes/"}, Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
+	for name, watch := range before {
+		o := list(name)
+		if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {
+			t.Errorf("%s lists the reports %+v", name, o.Reports)
+		}
+		if !slices.ContainsFunc(o.Watches, func(w *audit.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
+			t.Errorf("%s has lost %s", name, watch.Key())
+		}
+	}
+}
