@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -122,4 +123,25 @@ func TestABudgetFindingThatTheSealerLeavesOutIsMadeByTheCosigners(t *testing.T) 
 	c.tap("tap-0").serve(1)
 	c.tap("tap-0").serve(1)
 	c.finding(audit.RestartsOverBudget, "tap-0")
+}
+
+// The liar freezes an epoch as soon as it has its verdicts, though the third checker should have an hour more (P9).
+func TestAnEarlyFreezeMakesNoCheckerAbsent(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	epoch, n := c.mismatchedEpoch()
+	c.reviewedBundle(epoch)
+	c.tamper(rules.Freeze(epoch))
+	c.eventually("the epoch is archived", func() bool { return c.replicas[eraser].local().LastArchived() >= epoch })
+	c.wantMismatches(epoch, n)
+
+	// A later finding shows that the replicas have had their chance to make this one.
+	c.pass(3 * safeguardEvery)
+	c.reportBypass()
+	c.finding(audit.Bypassed, "tap-0")
+	findings, _, err := c.office.Findings(c.ctx, 0)
+	must(t, err)
+	if slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
+		t.Error("checker-2 is called absent")
+	}
 }
