@@ -38,3 +38,6 @@ We have not measured its effect on serving latency.
 The review named an early freeze. Reading the checker showed two easier ways. It took its work from one replica for as long as that one answered, and gave up a challenge on one replica's word that the epoch was frozen.
 So a liar could keep it from voting, and honest replicas would then find it absent. It now changes replica every 5 s, and needs two for a refusal.
 It also asks a majority which links are in a gap, since that decides which of its probes it counts.
+
+An early freeze still stops a slow checker's later votes. Taking those all the same would mean serving an archived epoch's openings, and letting an archived count change, so we did not build it.
+But a finding of absence now needs [two replicas](../docs/findings.md#two-signatures) that each timed the grace period, and the console shows other missing votes as cut off.
