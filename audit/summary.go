@@ -18,6 +18,19 @@ type Verdicts struct {
 // Pending returns how many challenges have no verdict yet.
 func (v Verdicts) Pending() uint32 { return v.Challenges - v.Match - v.Mismatch - v.Missed }
 
+// count adds one challenge.
+func (v *Verdicts) count(o Outcome) {
+	v.Challenges++
+	switch o {
+	case Match:
+		v.Match++
+	case Mismatch:
+		v.Mismatch++
+	case RevealMissed:
+		v.Missed++
+	}
+}
+
 func (v *Verdicts) code(c *canon.Coder) {
 	c.U32(&v.Challenges)
 	c.U32(&v.Match)
@@ -126,6 +139,9 @@ type Summary struct {
 
 	Bundle Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
 	Signed
+
+	// Breakdown is neither encoded nor signed. It is nil unless a reader has made it, from evidence that it verified.
+	Breakdown *Breakdown
 }
 
 func (*Summary) kind() string  { return "summary" }
@@ -226,17 +242,9 @@ func (b *Bundle) Count(a *Accord) *Summary {
 	}
 	bases := b.Published.Seal.Bases(a)
 	for i := range b.Challenges {
-		ch, counts := &b.Challenges[i], s.by(bases[i])
-		counts.Challenges++
+		ch := &b.Challenges[i]
 		verdict := ch.Verdict()
-		switch verdict.Outcome() {
-		case Match:
-			counts.Match++
-		case Mismatch:
-			counts.Mismatch++
-		case RevealMissed:
-			counts.Missed++
-		}
+		s.by(bases[i]).count(verdict.Outcome())
 		if ch.Reveal != nil {
 			s.Reveals++
 		}

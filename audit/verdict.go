@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -128,7 +129,8 @@ type Vote struct {
 	Index  uint32
 	Blob   Hash // the same as the reveal's, to show which opening was judged
 	Reason Reason
-	Tags   Tags // show that the checker really replayed; see [LazyVoters]
+	Model  uint16 // which model the exchange asked for, as [Accord.ModelNumber] gives it, or 0; it never affects a verdict
+	Tags   Tags   // show that the checker really replayed; see [LazyVoters]
 	Signed
 }
 
@@ -143,9 +145,34 @@ func (v *Vote) body(c *canon.Coder) {
 	c.U64(&v.Epoch)
 	c.U32(&v.Index)
 	v.Blob.code(c)
-	canon.Enum(c, &v.Reason, WorkDiffers)
+	reason := uint8(v.Reason)
+	if v.Model != 0 {
+		reason |= namesModel
+	}
+	c.U8(&reason)
+	if c.Reading() {
+		v.Reason, v.Model = Reason(reason&^namesModel), 0
+		c.Require(v.Reason <= WorkDiffers, "unknown code")
+	}
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
+	if reason&namesModel != 0 {
+		c.U16(&v.Model)
+		c.Require(v.Model != 0, "models are numbered from 1")
+	}
 	v.Tags.code(c)
+}
+
+// namesModel is set in the byte of a vote's reason if a model's number follows.
+const namesModel = 0x80
+
+// ModelNumber returns the position of the named model in these terms, from 1, or 0 if they do not declare it. A vote
+// has this number and not the name, so that it cannot repeat anything that a client wrote.
+func (a *Accord) ModelNumber(name string) uint16 {
+	number := slices.IndexFunc(a.Models, func(m Model) bool { return m.Name == name }) + 1
+	if number > math.MaxUint16 {
+		return 0
+	}
+	return uint16(number)
 }
 
 // Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
@@ -195,6 +222,22 @@ func (ch *Challenge) Add(reveals []*Reveal, votes []Vote) (changed bool) {
 
 // Verdict returns the challenge's verdict, or Undecided.
 func (ch *Challenge) Verdict() Reason { return Verdict(ch.Votes) }
+
+// Model returns the name of the declared model that the sampled exchange asked for, if two checkers agree on one, and
+// otherwise "". The challenge must have been verified.
+func (ch *Challenge) Model(a *Accord) string {
+	for i, v := range ch.Votes {
+		models := a.At(v.Epoch).Models
+		seconded := slices.ContainsFunc(ch.Votes[:i], func(w Vote) bool { return w.Model == v.Model })
+		if seconded && v.Model != 0 && int(v.Model) <= len(models) {
+			return models[v.Model-1].Name
+		}
+	}
+	return ""
+}
+
+// Idle reports whether the sample fell in idle work, and not in an answer.
+func (ch *Challenge) Idle() bool { return ch.Proof.Record.Finish == Worked }
 
 // Verify checks that the proof, the reveal and the votes are all valid, and all about the sample.
 func (ch *Challenge) Verify(a *Accord, s *Seal, sample Sample) error {

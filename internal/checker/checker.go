@@ -244,7 +244,7 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 
 // cast signs a vote on a reveal, and queues it for submit.
 func (c *checker) cast(ctx context.Context, reveal audit.Reveal, d decision) {
-	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason}
+	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason, Model: d.model}
 	if d.trace != nil {
 		vote.Tags = d.trace.Tags(c.self.Accord(), vote.Epoch, vote.Index, c.self.Name)
 	}

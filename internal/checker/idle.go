@@ -54,7 +54,7 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 		i, _ := slices.BinarySearch(job.Units, unit)
 		d := decision{reason: audit.WorkDiffers}
 		if matches(replayed, i) {
-			d = decision{audit.Replayed, &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.hashes[i].Text}}
+			d = decision{reason: audit.Replayed, trace: &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.hashes[i].Text}}
 		}
 		rs = append(rs, ruling{lane, audit.ByCredit, position, position + 1, d})
 	}

@@ -34,6 +34,7 @@ type ruling struct {
 // A decision is what a checker needs to cast a vote.
 type decision struct {
 	reason audit.Reason
+	model  uint16       // as in [audit.Vote]
 	trace  *audit.Trace // for the vote's tags; nil if it gets none
 }
 
@@ -106,7 +107,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		}
 	}
 	var rs rulings
-	trace := agreedTrace(opening, claimed, replayed)
+	model, trace := a.At(epoch).ModelNumber(opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
 		reason := audit.Replayed
 		switch {
@@ -119,7 +120,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		case replayed.hashes[i].Metadata != claimed[i].Metadata:
 			reason = audit.MetadataDiffers
 		}
-		rs = append(rs, newRulings(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, trace})...)
+		rs = append(rs, newRulings(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, model, trace})...)
 	}
 	return rs, nil
 }

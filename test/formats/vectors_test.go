@@ -163,6 +163,7 @@ func (e *epoch) judge(records []audit.Record) {
 		e.sign(ch.Reveal, "tap-0")
 		for _, name := range []string{"checker-0", "checker-1"} {
 			v := audit.Vote{Epoch: 1, Index: s.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
+			v.Model = uint16(1 - s.Index%2) // so that there are votes with a model and without
 			v.Tags = (&audit.Trace{Salt: audit.Salt(fixed("salt")), State: fixed("trace")}).Tags(e.accord, 1, s.Index, name)
 			e.sign(&v, name)
 			ch.Votes = append(ch.Votes, v)

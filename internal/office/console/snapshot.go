@@ -35,7 +35,7 @@ func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
 // no load on the replicas unless they open an epoch's evidence.
 func (c *console) watch(ctx context.Context) {
-	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v1"))
+	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v2"))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
 		next, err := reader.Next(ctx, c.snapshot.Load().Reading)

@@ -10,13 +10,14 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
 // A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// The cache's file has one line for each epoch: a MAC and a summary, in base64. The MAC is keyed with
+// The cache's file has one line for each epoch: a MAC, a summary and its breakdown, in base64. The MAC is keyed with
 // this node's secret key, so nobody else can plant a count. A line that is torn or forged is skipped, at
 // the cost of verifying that epoch again. The file therefore needs no fsync, and several processes may
 // append to it.
@@ -37,11 +38,19 @@ func newCache(self *node.Self, path string) *cache {
 			continue
 		}
 		mac, encoded, s := record[:sha256.Size], record[sha256.Size:], new(audit.Summary)
-		if hmac.Equal(mac, c.mac(encoded)) && audit.Unmarshal(encoded, s) == nil {
+		if hmac.Equal(mac, c.mac(encoded)) && canon.Decode(encoded, codeEntry(s)) == nil {
 			c.epochs[s.Epoch] = s
 		}
 	}
 	return c
+}
+
+// codeEntry describes the encoding of what the cache keeps of one epoch.
+func codeEntry(s *audit.Summary) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		c.Nested(func() []byte { return audit.Marshal(s) }, func(data []byte) error { return audit.Unmarshal(data, s) })
+		canon.Optional(c, &s.Breakdown, (*audit.Breakdown).Code)
+	}
 }
 
 func (c *cache) mac(encoded []byte) []byte {
@@ -65,7 +74,7 @@ func (c *cache) put(s *audit.Summary) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.epochs[s.Epoch] = s
-	if err := c.write(audit.Marshal(s)); err != nil {
+	if err := c.write(canon.Encode(codeEntry(s))); err != nil {
 		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
 	}
 }

@@ -159,7 +159,20 @@ func (r *Reader) countUnion(ctx context.Context, root audit.Hash, hints []hint) 
 			}
 		}
 	}
-	return union.Count(r.self.Accord())
+	count, _ := r.count(union) // Each bundle's draw has been verified, so this does not fail.
+	return count
+}
+
+// count returns the summary of a verified bundle, with its breakdown.
+func (r *Reader) count(b *audit.Bundle) (*audit.Summary, error) {
+	a := r.self.Accord()
+	breakdown, err := b.Breakdown(a)
+	if err != nil {
+		return nil, err
+	}
+	c := b.Count(a)
+	c.Breakdown = breakdown
+	return c, nil
 }
 
 // verified reports whether one of the reader's own summaries was made from a verified seal. Otherwise
@@ -209,13 +222,17 @@ func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *au
 		if err != nil {
 			return nil, err
 		}
-		c = bundle.Count(r.self.Accord())
+		c, err = r.count(bundle)
+		if err != nil {
+			return nil, err
+		}
 	} else {
 		published, err := replica.Seal(ctx, h.Epoch)
 		if err != nil {
 			return nil, err
 		}
 		c = published.Summary()
+		c.Breakdown = published.Seal.Breakdown()
 	}
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {
