@@ -121,12 +121,20 @@ func Load(path string) (*audit.Accord, error) {
 }
 
 // Update writes an accord with its amendments, atomically replacing any file at path.
-func Update(path string, a *audit.Accord) error {
+func Update(path string, a *audit.Accord) error { return replace(path, fileOf(a), 0o644) }
+
+// Encode returns what [Update] writes.
+func Encode(a *audit.Accord) ([]byte, error) {
+	text, err := toml.Marshal(fileOf(a))
+	return append([]byte(versionLine+"\n"), text...), err
+}
+
+func fileOf(a *audit.Accord) file {
 	f := file{Terms: a.At(0).Terms, Loss: a.Loss()}
 	for _, m := range a.Amendments() {
 		f.Amendments = append(f.Amendments, signedAmendment{EncodeAmendment(&m)})
 	}
-	return replace(path, f, 0o644)
+	return f
 }
 
 // EncodeAmendment returns an amendment as one line of text.

@@ -112,7 +112,7 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 		t.Fatalf("docs/api.md lists %d addresses", len(routes))
 	}
 	for _, route := range routes {
-		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])
+		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{tap}", "tap-0", "{name}", "nano", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])
 		if body := api("%s", path); json.Valid(body) {
 			for _, field := range regexp.MustCompile(`"(\w+)":`).FindAllSubmatch(body, -1) {
 				if quoted := "`" + string(field[1]) + "`"; !strings.Contains(docs, quoted) {

@@ -33,13 +33,6 @@ func installAxe(t *testing.T) string {
 
 var numbers = regexp.MustCompile(`\d+`)
 
-// shape returns what the addresses of one kind of page have in common: the path without its numbers, and the names of
-// the parameters.
-func shape(address *url.URL) string {
-	parts := []string{numbers.ReplaceAllString(address.Path, "N")}
-	return strings.Join(append(parts, slices.Sorted(maps.Keys(address.Query()))...), "?")
-}
-
 // A crawler finds the console's pages by following links, and checks one page of each shape.
 type crawler struct {
 	*browser
@@ -49,16 +42,19 @@ type crawler struct {
 	seen        map[string]bool
 }
 
-// crawl checks the pages at the given paths, and all that can be reached from them.
+// crawl checks the pages at the given paths, and all that can be reached from them. An address's shape is its path without
+// the numbers. Only the first page of each shape is opened, but a link with other parameters must at least work.
 func (c *crawler) crawl(paths ...string) {
 	for i := 0; i < len(paths); i++ {
 		address := must(url.Parse(paths[i]))
-		if c.seen[shape(address)] {
+		shape := numbers.ReplaceAllString(address.Path, "N")
+		variant := fmt.Sprint(shape, slices.Sorted(maps.Keys(address.Query())))
+		if c.seen[variant] {
 			continue
 		}
-		c.seen[shape(address)] = true
-		if c.isPage(paths[i]) {
-			paths = append(paths, c.check(paths[i], shape(address))...)
+		c.seen[variant] = true
+		if c.isPage(paths[i]) && c.heights[shape] == 0 {
+			paths = append(paths, c.check(paths[i], shape)...)
 		}
 	}
 }
@@ -80,7 +76,7 @@ func (c *crawler) isPage(path string) (html bool) {
 func (c *crawler) check(path, name string) []string {
 	c.do(chromedp.Navigate(c.console + path))
 	c.until("true")
-	run(c.browser, chromedp.Evaluate[bool](c.axe+"; true"))
+	run(c.browser, chromedp.Evaluate[bool](c.axe+`; document.querySelectorAll("details").forEach(d => d.open = true); true`))
 	for _, width := range []int{desktop, telephone} {
 		c.do(chromedp.EmulateViewport(int64(width), 800))
 		c.until(fmt.Sprint("innerWidth == ", width))
@@ -88,7 +84,7 @@ func (c *crawler) check(path, name string) []string {
 			c.t.Errorf("%s at %d px: %s", path, width, fault)
 		}
 		if *gallery != "" {
-			file := fmt.Sprintf("%d%s.png", width, strings.NewReplacer("/", "-", "?", "+").Replace(name))
+			file := fmt.Sprintf("%d%s.png", width, strings.ReplaceAll(name, "/", "-"))
 			must(0, os.WriteFile(filepath.Join(*gallery, file), run(c.browser, chromedp.FullScreenshot(100)), 0o644))
 		}
 	}
@@ -112,12 +108,8 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	chromium, axe := findChromium(t), installAxe(t)
 	c := harness.Start(t, "--taps=2", "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
 	c.Chat(40)
-	var bad harness.Epoch
-	for _, e := range c.WaitClosed(c.Settle().Epoch) {
-		if e.Mismatch > bad.Mismatch {
-			bad = e
-		}
-	}
+	amendLater(t, c)
+	bad := worstEpoch(c)
 	mismatch, dissent := fmt.Sprint("/findings/mismatch/operator/", bad.Epoch), fmt.Sprint("/findings/dissented/checker-2/", bad.Epoch)
 	get(t, c.Console+dissent, token)
 	harness.Eventually(t, "a note to be saved", func() bool {
@@ -132,9 +124,12 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	b.check("/", "/login")
 	b.signIn()
 	b.check("/no-such-page", "/error")
-	b.crawl(fmt.Sprint("/epochs/", bad.Epoch), mismatch, dissent, "/") // these first, since they are the fullest of their shapes
+	b.crawl(fmt.Sprint("/epochs/", bad.Epoch), mismatch, dissent, "/search?q=mismatch", "/") // these first, since they are the fullest of their shapes
 
-	for _, want := range []string{"/findings", "/epochs", "/epochs/N?verdict", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/guide"} {
+	for _, want := range []string{
+		"/findings", "/epochs", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/links", "/links/tap-N", "/models",
+		"/models/nano", "/accord", "/search", "/guide",
+	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)
 		}

@@ -79,6 +79,16 @@ func (p Period) Position(t time.Time) float64 {
 	return min(max(100*float64(t.Sub(p.From))/float64(max(p.To.Sub(p.From), 1)), 0), 100)
 }
 
+// A timeline is one link's bar. Watched is how much of its width, in percent, the replicas have reported on.
+type timeline struct {
+	Watched float64
+	Marks   []gapMark
+}
+
+func plotTimeline(p Period, through time.Time, gaps []Gap) timeline {
+	return timeline{p.Position(through), plotMarks(p, gaps)}
+}
+
 // plotMarks lays out gaps on a timeline. It skips a gap that the last mark of the same kind already
 // covers, which bounds the size of the page. The more serious kinds come last, so that they are drawn
 // on top.

@@ -10,9 +10,9 @@
 // users' complaints about receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
-// background, and overview.go, epochs.go and findings.go build the views from it. periodreport.go makes the report of a period,
-// history.go has the figures of the charts, and csv.go exports lists. The templates are in
-// pages/. docs/api.md describes the API.
+// background. overview.go, epochs.go, findings.go, breakdown.go, terms.go and search.go build the views from it.
+// periodreport.go makes the report of a period, history.go has the figures of the charts, and csv.go exports
+// lists. The templates are in pages/. docs/api.md describes the API.
 package console
 
 import (
@@ -168,6 +168,14 @@ func (c *console) handler() http.Handler {
 		{"", "/evidence/{id...}", "", (*query).findingFile},
 		{"/report", "/report", "period-report", (*query).periodReport},
 		{"", "/report/file", "", (*query).periodReportFile},
+		{"/downloads/epochs/{epoch}", "/downloads/epochs/{epoch}", "", (*query).epochDownload},
+		{"/downloads/findings/{id...}", "/downloads/findings/{id...}", "", (*query).findingDownload},
+		{"/links", "/links", "links", (*query).linkList},
+		{"/links/{tap}", "/links/{tap}", "link", (*query).link},
+		{"/models", "/models", "models", (*query).modelList},
+		{"/models/{name...}", "/models/{name...}", "model", (*query).model},
+		{"/accord", "/terms", "accord", (*query).terms},
+		{"/search", "/search", "search", (*query).search},
 		{"", "/standing", "", (*query).standing},
 		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
@@ -295,10 +303,18 @@ func (r *refusal) Error() string { return r.Message }
 func notFound(message string) error   { return &refusal{http.StatusNotFound, message} }
 func badRequest(message string) error { return &refusal{http.StatusBadRequest, message} }
 
-// A file is a view's result that the API serves as raw bytes, and not as JSON.
+// A file is a view's result that is served as raw bytes, and not as JSON or a page.
 type file struct {
 	contentType, name string
 	data              []byte
+}
+
+func (f file) send(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", f.contentType)
+	if f.name != "" {
+		w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)
+	}
+	w.Write(f.data)
 }
 
 // api returns a handler that serves a view as JSON, as CSV, or as a file.
@@ -312,11 +328,7 @@ func (c *console) api(v view) http.HandlerFunc {
 		case !isFile:
 			writeJSON(w, http.StatusOK, value)
 		default:
-			w.Header().Set("Content-Type", f.contentType)
-			if f.name != "" {
-				w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)
-			}
-			w.Write(f.data)
+			f.send(w)
 		}
 	}
 }
@@ -327,12 +339,15 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 	json.NewEncoder(w).Encode(value)
 }
 
-// page returns a handler that renders a view with the named template.
+// page returns a handler that renders a view with the named template, or sends the file that the view returns.
 func (c *console) page(name string, v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		q := c.query(r)
-		if value, refused := q.answer(v); refused != nil {
+		value, refused := q.answer(v)
+		if refused != nil {
 			c.render(w, q, refused.Status, "error", refused)
+		} else if f, isFile := value.(file); isFile {
+			f.send(w)
 		} else {
 			c.render(w, q, http.StatusOK, name, value)
 		}

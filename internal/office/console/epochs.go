@@ -2,7 +2,8 @@ package console
 
 import (
 	"encoding/hex"
-	"fmt"
+	"maps"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -16,8 +17,13 @@ import (
 
 // Totals are the sums of some epochs' traffic and verdicts.
 type Totals struct {
-	Exchanges    uint64 `json:"exchanges"`
-	Bytes        uint64 `json:"bytes"`
+	Exchanges uint64 `json:"exchanges"`
+	Bytes     uint64 `json:"bytes"`
+	Verdicts
+}
+
+// Verdicts counts some challenges by how they ended.
+type Verdicts struct {
 	Challenges   uint64 `json:"challenges"`
 	Match        uint64 `json:"match"`
 	Mismatch     uint64 `json:"mismatch"`
@@ -25,16 +31,23 @@ type Totals struct {
 	Pending      uint64 `json:"pending"`
 }
 
+func (sum *Verdicts) add(v audit.Verdicts) {
+	sum.Challenges += uint64(v.Challenges)
+	sum.Match += uint64(v.Match)
+	sum.Mismatch += uint64(v.Mismatch)
+	sum.RevealMissed += uint64(v.Missed)
+	sum.Pending += uint64(v.Pending())
+}
+
+func (t *Totals) add(traffic audit.Totals, v audit.Verdicts) {
+	t.Exchanges += traffic.Exchanges
+	t.Bytes += traffic.Bytes
+	t.Verdicts.add(v)
+}
+
 func total(epochs ...*audit.Summary) (t Totals) {
 	for _, e := range epochs {
-		v := e.Verdicts()
-		t.Exchanges += e.Totals.Exchanges
-		t.Bytes += e.Totals.Bytes
-		t.Challenges += uint64(v.Challenges)
-		t.Match += uint64(v.Match)
-		t.Mismatch += uint64(v.Mismatch)
-		t.RevealMissed += uint64(v.Missed)
-		t.Pending += uint64(v.Pending())
+		t.add(e.Totals, e.Verdicts())
 	}
 	return t
 }
@@ -101,10 +114,10 @@ func newEpochs(summaries []*audit.Summary) []Epoch {
 	return epochs
 }
 
-func newestFirst(epochs []*audit.Summary) []*audit.Summary {
-	epochs = slices.Clone(epochs)
-	slices.Reverse(epochs)
-	return epochs
+func newestFirst[T any](oldestFirst []T) []T {
+	list := slices.Clone(oldestFirst)
+	slices.Reverse(list)
+	return list
 }
 
 // EpochList is a page of epochs, newest first.
@@ -134,6 +147,7 @@ func signature(s audit.Signed) Signature {
 // EpochDetail is an epoch with a page of its challenges.
 type EpochDetail struct {
 	Epoch
+	Began        time.Time             `json:"began"`
 	Compute      *audit.ComputeAccount `json:"compute"`   // nil if the epoch has no account
 	ByCredit     uint64                `json:"by_credit"` // how many of the challenges were drawn by credit
 	Previous     audit.Hash            `json:"previous"`
@@ -141,7 +155,28 @@ type EpochDetail struct {
 	DrawProof    string                `json:"draw_proof,omitempty"`
 	List         []Challenge           `json:"challenge_list"`
 	Next         string                `json:"next,omitempty"`
-	Verdict      string                `json:"-"` // the verdict by which List is filtered, if any
+	Listed       int                   `json:"listed"` // how many challenges pass the filter
+	Filter       Filter                `json:"-"`
+	Following    uint64                `json:"-"` // the next epoch, or 0 if it is not published
+}
+
+// Preceding returns the epoch before, or 0.
+func (d EpochDetail) Preceding() uint64 { return d.Epoch.Epoch - 1 }
+
+// A Filter picks some of an epoch's challenges. A field that is empty lets all pass.
+type Filter struct{ Verdict, Link, Model string }
+
+func (f Filter) passes(e *drawnEpoch, i int) bool {
+	ch := &e.Challenges[i]
+	return (f.Verdict == "" || f.Verdict == ch.Verdict().Outcome().String()) &&
+		(f.Link == "" || f.Link == e.samples[i].Lane.Tap) && (f.Model == "" || f.Model == ch.Model(e.accord))
+}
+
+// With returns the query string of the same filter, but with the given verdict.
+func (f Filter) With(verdict string) string {
+	values := url.Values{"verdict": {verdict}, "link": {f.Link}, "model": {f.Model}}
+	maps.DeleteFunc(values, func(_ string, v []string) bool { return v[0] == "" })
+	return "?" + values.Encode()
 }
 
 func (q *query) epoch() (any, error) {
@@ -149,7 +184,11 @@ func (q *query) epoch() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := EpochDetail{Epoch: newEpoch(summary), Previous: summary.Previous, List: []Challenge{}, Verdict: q.FormValue("verdict")}
+	d := EpochDetail{Epoch: newEpoch(summary), Previous: summary.Previous, List: []Challenge{}, Began: q.snapshot.began(summary)}
+	d.Filter = Filter{q.FormValue("verdict"), q.FormValue("link"), q.FormValue("model")}
+	if summary.Epoch < uint64(len(q.snapshot.Epochs)) {
+		d.Following = summary.Epoch + 1
+	}
 	d.Compute, d.ByCredit = q.snapshot.account(summary.Epoch), uint64(summary.ByCredit.Challenges)
 	for _, co := range summary.Cosignatures {
 		d.Cosignatures = append(d.Cosignatures, signature(co.Signed))
@@ -164,10 +203,11 @@ func (q *query) epoch() (any, error) {
 	d.DrawProof = hex.EncodeToString(e.Draw.Proof[:])
 	var indexes []int
 	for i := range e.Challenges {
-		if d.Verdict == "" || d.Verdict == e.Challenges[i].Verdict().Outcome().String() {
+		if d.Filter.passes(e, i) {
 			indexes = append(indexes, i)
 		}
 	}
+	d.Listed = len(indexes)
 	indexes, d.Next = paginate(q, indexes)
 	for _, i := range indexes {
 		d.List = append(d.List, e.challenge(i))
@@ -177,14 +217,19 @@ func (q *query) epoch() (any, error) {
 
 // A Challenge is one sample, with its proof, reveal and votes.
 type Challenge struct {
-	Epoch   uint64  `json:"epoch"`
-	Index   int     `json:"index"`
-	By      string  `json:"by"`
-	Verdict string  `json:"verdict"`
-	Reason  string  `json:"reason"`
-	Proof   Proof   `json:"proof"`
-	Reveal  *Reveal `json:"reveal"`
-	Votes   []Vote  `json:"votes"`
+	Epoch uint64 `json:"epoch"`
+	Index int    `json:"index"`
+	By    string `json:"by"`
+	// The sample was recorded between the seal before its epoch and its epoch's own. A record has no time of its own.
+	After   time.Time `json:"recorded_after"`
+	Before  time.Time `json:"recorded_before"`
+	Model   string    `json:"model"` // the one that two checkers name, or ""
+	Idle    bool      `json:"idle"`  // the sample is of idle work, which has no model
+	Verdict string    `json:"verdict"`
+	Reason  string    `json:"reason"`
+	Proof   Proof     `json:"proof"`
+	Reveal  *Reveal   `json:"reveal"`
+	Votes   []Vote    `json:"votes"`
 }
 
 // A Proof shows that the drawn record is in its epoch. Path leads from the record to LaneRoot, which
@@ -226,7 +271,9 @@ func dissents(ch *audit.Challenge, v audit.Vote) bool {
 // A drawnEpoch is a verified bundle, with the samples that its draw expands to.
 type drawnEpoch struct {
 	*audit.Bundle
-	samples []audit.Sample
+	samples      []audit.Sample
+	accord       *audit.Accord
+	began, ended time.Time
 }
 
 // evidence returns an epoch's verified bundle, from the cache or from the replicas.
@@ -239,18 +286,32 @@ func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	samples, err := bundle.Draw.Samples(q.console.self.Accord(), &bundle.Published.Seal)
-	return &drawnEpoch{bundle, samples}, err
+	return q.expand(bundle)
 }
 
-// savedEvidence returns the bundle that replicas saved of an epoch with a failed verdict, which outlives the epoch's erasure.
-func (q *query) savedEvidence(epoch uint64) (*drawnEpoch, error) {
+// evidenceOfFailure is like evidence. But if a lying replica has erased an epoch's failed verdicts from the ledger, it
+// returns the bundle that the other replicas saved.
+func (q *query) evidenceOfFailure(epoch uint64) (*drawnEpoch, error) {
+	e, err := q.evidence(epoch)
+	if q.snapshot.Salvaged[epoch] == nil || err == nil && e.Count(e.accord).Failures() > 0 {
+		return e, err
+	}
 	bundle, err := q.console.ledger.Failure(q.Context(), epoch)
 	if err != nil {
 		return nil, err
 	}
-	samples, err := bundle.Draw.Samples(q.accord, &bundle.Published.Seal)
-	return &drawnEpoch{bundle, samples}, err
+	return q.expand(bundle)
+}
+
+func (q *query) expand(b *audit.Bundle) (*drawnEpoch, error) {
+	a := q.console.self.Accord() // Fetching the bundle may have brought amendments that q.accord lacks.
+	samples, err := b.Draw.Samples(a, &b.Published.Seal)
+	sealed := b.Published.Summary()
+	began := sealed.Time.Add(-sealed.Length)
+	if b.Previous != nil {
+		began = b.Previous.Summary().Time
+	}
+	return &drawnEpoch{b, samples, a, began, sealed.Time}, err
 }
 
 func (e *drawnEpoch) challenge(i int) Challenge {
@@ -258,6 +319,7 @@ func (e *drawnEpoch) challenge(i int) Challenge {
 	head, record := &e.Published.Seal.Entry(sample.Lane).Head, &ch.Proof.Record
 	c := Challenge{
 		Epoch: sample.Epoch, Index: i, By: sample.By.String(),
+		After: e.began, Before: e.ended, Model: ch.Model(e.accord), Idle: ch.Idle(),
 		Verdict: ch.Verdict().Outcome().String(), Reason: ch.Verdict().String(), Votes: []Vote{},
 		Proof: Proof{
 			Tap: sample.Lane.Tap, Lane: sample.Lane.Number, Index: ch.Proof.Index,
@@ -296,5 +358,5 @@ func (q *query) bundle() (any, error) {
 	if !q.snapshot.Epochs[epoch-1].Closed() {
 		return nil, notFound("The evidence is complete once every challenge has a verdict.")
 	}
-	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", epoch), audit.Marshal(e.Bundle)}, nil
+	return bundleFile(e.Bundle), nil
 }

@@ -284,10 +284,11 @@ func (q *query) report() (any, error) {
 			return r, nil
 		}
 	}
-	e, err := q.evidence(f.Epoch)
-	if f.recorded == nil && q.snapshot.Salvaged[f.Epoch] != nil && (err != nil || e.Count(q.accord).Failures() == 0) {
-		e, err = q.savedEvidence(f.Epoch)
+	fetch := q.evidence
+	if f.recorded == nil {
+		fetch = q.evidenceOfFailure
 	}
+	e, err := fetch(f.Epoch)
 	if err != nil {
 		return nil, err
 	}

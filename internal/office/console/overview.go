@@ -51,10 +51,11 @@ type Overview struct {
 
 // An Item is something that needs attention.
 type Item struct {
-	Severity Severity `json:"severity"`
-	Text     string   `json:"text"`
-	Detail   string   `json:"detail,omitempty"`
-	Page     string   `json:"page,omitempty"`
+	Severity Severity  `json:"severity"`
+	Text     string    `json:"text"`
+	Detail   string    `json:"detail,omitempty"`
+	Page     string    `json:"page,omitempty"`
+	Time     time.Time `json:"time,omitzero"` // of its latest finding
 }
 
 // A Checker is one checker's participation in the period. Its backlog covers all time.
@@ -215,7 +216,7 @@ func groupFindings(findings []*Finding) (items []Item) {
 		}
 	}
 	for _, f := range latest {
-		item := Item{Severity: f.Severity, Text: f.Title, Detail: f.Detail, Page: "/findings/" + f.ID}
+		item := Item{Severity: f.Severity, Text: f.Title, Detail: f.Detail, Page: "/findings/" + f.ID, Time: f.Time}
 		if more := counts[f.cause] - 1; more > 0 {
 			item.Detail += fmt.Sprintf(" This period has %s like it.", count(more, "more finding"))
 		}

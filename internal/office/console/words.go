@@ -32,7 +32,7 @@ var helpers = template.FuncMap{
 	"periods":    func() []Period { return periods },
 	"filename":   filename,
 	"curve":      plotCurve,
-	"marks":      plotMarks,
+	"timeline":   plotTimeline,
 	"timeAtMost": timeAtMost,
 	"zeroHash":   func(h audit.Hash) bool { return h == audit.Hash{} },
 	"hours":      audit.FormatHours,
@@ -44,14 +44,20 @@ var titles = map[string]string{
 	"findings":      "Findings",
 	"finding":       "Finding",
 	"report":        "Report of a finding",
-	"period-report": "Report of a period",
 	"epochs":        "Epochs",
 	"epoch":         "Epoch",
 	"challenge":     "Challenge",
+	"links":         "Links",
+	"link":          "Link",
+	"models":        "Models",
+	"model":         "Model",
+	"accord":        "The accord",
+	"search":        "Search",
 	"guide":         "How to read this",
 	"login":         "Sign in",
 	"error":         "This cannot be shown",
 	"unsaved":       "Your note was not confirmed",
+	"period-report": "Report of a period",
 }
 
 // A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.
@@ -188,6 +194,19 @@ func duration(d time.Duration) string {
 		return count(int(d.Round(time.Hour)/time.Hour), "hour")
 	}
 	return count(int(d/day), "day")
+}
+
+// exactDuration is like duration, but rounds nothing.
+func exactDuration(d time.Duration) string {
+	for _, unit := range []struct {
+		length time.Duration
+		name   string
+	}{{day, "day"}, {time.Hour, "hour"}, {time.Minute, "minute"}, {time.Second, "second"}, {time.Millisecond, "millisecond"}} {
+		if d%unit.length == 0 {
+			return count(uint64(d/unit.length), unit.name)
+		}
+	}
+	return d.String()
 }
 
 // sentence turns a phrase into a sentence. It capitalises the first word, unless that is a node's name

@@ -1,0 +1,86 @@
+package console
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// This file packs evidence into a ZIP file together with the accord that verifies it, so that an inspector can hand
+// over one file.
+
+// instructions is the text of a download's README.txt. Its arguments are the evidence's file, the accord's name and
+// identity, and the date.
+const instructions = `Evidence from the inspection under the accord %[2]q, downloaded on %[4]s UTC.
+It has hashes, counts and signed votes, and no user's text.
+
+To check it, with no network and without trusting the office:
+
+1. Make sure that accord.toml is the accord that the parties agreed to, because anybody can
+   make up evidence for an accord of their own. This prints its identity:
+
+       tapseal accord check accord.toml
+
+   It should be %[3]s.
+   Compare that with a copy that you got from somebody else, such as the operator.
+
+2. Verify the evidence:
+
+       tapseal verify --accord accord.toml %[1]s
+
+   The first words that it prints are the result: ALL MATCH, NOTHING CHECKED, FINDING or
+   VIOLATION for evidence that is sound, and UNSOUND for a file that proves nothing.
+`
+
+// epochDownload packs an epoch's bundle. One failed verdict is evidence by itself, so an epoch that has one need not be
+// closed.
+func (q *query) epochDownload() (any, error) {
+	e, err := q.evidenceOfFailure(q.pathNumber("epoch"))
+	if err != nil {
+		return nil, err
+	}
+	if counted := e.Count(e.accord); !counted.Closed() && counted.Failures() == 0 {
+		return nil, notFound("The evidence is complete once every challenge has a verdict. Try again shortly.")
+	}
+	return q.withAccord(bundleFile(e.Bundle))
+}
+
+// findingDownload packs a finding that the ledger holds.
+func (q *query) findingDownload() (any, error) {
+	finding, err := q.findingFile()
+	if err != nil {
+		return nil, err
+	}
+	return q.withAccord(finding.(file))
+}
+
+func bundleFile(b *audit.Bundle) file {
+	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", b.Draw.Epoch), audit.Marshal(b)}
+}
+
+func (q *query) withAccord(evidence file) (any, error) {
+	a := q.console.self.Accord() // Fetching the evidence may have brought amendments that q.accord lacks.
+	terms, err := accord.Encode(a)
+	if err != nil {
+		return nil, err
+	}
+	readme := fmt.Appendf(nil, instructions, evidence.name, a.Name, a.ID(), date(q.now))
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	for _, f := range []file{{name: "README.txt", data: readme}, {name: "accord.toml", data: terms}, evidence} {
+		w, err := archive.CreateHeader(&zip.FileHeader{Name: f.name, Method: zip.Deflate, Modified: q.now})
+		if err == nil {
+			_, err = w.Write(f.data)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	err = archive.Close()
+	return file{"application/zip", strings.TrimSuffix(evidence.name, path.Ext(evidence.name)) + ".zip", packed.Bytes()}, err
+}

@@ -1,0 +1,145 @@
+package console
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// This file has the view of the accord: its terms in plain words, its parties, and its amendments.
+
+// Terms is the accord as it applies to the open epoch.
+type Terms struct {
+	Name        string      `json:"name"`
+	Accord      audit.Hash  `json:"accord"`
+	Version     audit.Hash  `json:"version"`
+	Began       time.Time   `json:"began,omitzero"`        // when epoch 1 did; zero until it is sealed
+	Predecessor *audit.Hash `json:"predecessor,omitempty"` // the accord that this one succeeds, whose record was lost
+	Models      []string    `json:"models"`
+	Rules       []Rule      `json:"rules"`
+	Operator    audit.Key   `json:"operator_key"`
+	Parties     []Party     `json:"parties"`
+	Amendments  []Amendment `json:"amendments"` // newest first
+}
+
+// A Rule is one term of the policy.
+type Rule struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	Means string `json:"means"`
+}
+
+// A Party is all the nodes of one role.
+type Party struct {
+	Role  audit.Role `json:"role"`
+	Title string     `json:"title"`
+	Does  string     `json:"does"`
+	Nodes []Node     `json:"nodes"`
+}
+
+// A Node is a machine that the accord names.
+type Node struct {
+	Name string    `json:"name"`
+	Key  audit.Key `json:"key"`
+}
+
+// An Amendment is a change to the terms, whose signatures by the operator and the office have been verified.
+type Amendment struct {
+	Number  uint64    `json:"number"`
+	From    uint64    `json:"from_epoch"`
+	InForce bool      `json:"in_force"`
+	Since   time.Time `json:"since,omitzero"`
+	Changes []string  `json:"changes"` // as [accord.Changes] gives them
+}
+
+var parties = []Party{
+	{Role: audit.Gateway, Title: "The operator's gateways", Does: "They run the models, and can talk only to taps and vaults."},
+	{Role: audit.Vault, Title: "The operator's vaults", Does: "They keep every answer, and hand over those that are challenged."},
+	{Role: audit.Tap, Title: "Taps", Does: "A sealed box on each link records every answer before its user gets it. Both sides trust them."},
+	{Role: audit.Replica, Title: "Replicas", Does: "Neutral parties keep the record, and a majority of them seals each epoch."},
+	{Role: audit.Checker, Title: "Checkers", Does: "Independent parties compute each challenged answer again. Two make a verdict."},
+	{Role: audit.Office, Title: "The office", Does: "It draws the challenges, verifies the evidence, and signs amendments."},
+}
+
+// versions returns the terms that apply to the open epoch, and then each earlier version, newest first.
+func (q *query) versions() []*audit.Accord {
+	current := q.accord.At(uint64(len(q.snapshot.Epochs)) + 1)
+	versions := []*audit.Accord{current}
+	for _, m := range slices.Backward(current.Amendments()) {
+		versions = append(versions, current.At(m.From-1))
+	}
+	return versions
+}
+
+func (q *query) terms() (any, error) {
+	a, epochs := q.versions()[0], q.snapshot.Epochs
+	t := Terms{Name: a.Name, Accord: a.ID(), Version: a.Version(), Rules: rules(&a.Policy), Operator: a.Operator, Amendments: []Amendment{}}
+	if len(epochs) > 0 {
+		t.Began = q.snapshot.began(epochs[0])
+	}
+	if loss := a.Loss(); loss != nil {
+		t.Predecessor = &loss.Predecessor
+	}
+	for _, m := range a.Models {
+		t.Models = append(t.Models, m.Name)
+	}
+	for _, p := range parties {
+		for _, n := range a.Nodes {
+			if n.Role == p.Role {
+				p.Nodes = append(p.Nodes, Node{n.Name, n.Key})
+			}
+		}
+		t.Parties = append(t.Parties, p)
+	}
+	for _, m := range slices.Backward(q.accord.Amendments()) {
+		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= uint64(len(epochs))+1}
+		shown.Changes = append([]string{}, accord.Changes(q.accord.At(m.From-1).Terms, m.Terms)...)
+		if before, err := q.snapshot.epoch(m.From - 1); err == nil {
+			shown.Since = before.Time.UTC()
+		}
+		t.Amendments = append(t.Amendments, shown)
+	}
+	return t, nil
+}
+
+// rules puts a policy into words. The values are exact, unlike the console's other figures.
+func rules(p *audit.Policy) []Rule {
+	exact := func(d audit.Duration) string { return exactDuration(d.Duration) }
+	volume := Rule{"Volume", "None declared", "Samples do not grow with the traffic, so filler can raise the amount of bad output that could hide."}
+	if p.DeclaresVolume() {
+		volume.Value = count(p.VolumeRequests, "request") + " and " + count(p.VolumeBytes, "byte")
+		volume.Means = fmt.Sprintf("An epoch with more traffic gets more samples in proportion, up to %s.", number(p.MaxSamples))
+	}
+	capacity := Rule{"Capacity", "None declared", "Compute is not accounted for."}
+	if c := p.Compute; c.Declared() {
+		capacity.Value = count(c.Accelerators, "accelerator")
+		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Up to %s%% of their time may stay unexplained.",
+			number(c.Rate), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
+	}
+	schedule := Rule{"Release schedule", "None set", "Signalling through correct answers is not limited."}
+	if s := p.Schedule; s.On() {
+		schedule.Value = count(s.Bytes, "byte") + " every " + exact(s.Tick)
+		schedule.Means = fmt.Sprintf("Taps send each answer at this rate. The operator's own stalls and cuts may signal %s on a link in an epoch.", count(s.Budget, "bit"))
+	}
+	return []Rule{
+		{"Epoch", exact(p.Epoch), "Traffic is sealed this often."},
+		{"Samples", number(p.Samples), "At least this many challenges are drawn from an epoch of that length, if it had traffic."},
+		volume, capacity, schedule,
+		{"Deadline", exact(p.Deadline), "If the operator reveals nothing for this long, all that it still owes count as missed."},
+		{"Overdue", exact(p.Overdue), "A stage of the audit may be this late. A later seal or later reveals stop the service."},
+		{"Grace", exact(p.Grace), "The replicas wait this long for the third checker's votes."},
+		{"Receipt window", exact(p.ReceiptWindow), "Receipts can be looked up for this long after their epoch is finished."},
+		{"Silence", exact(p.Silence), "A tap that goes unheard for longer has its lane closed."},
+		{"Probes", "Every " + exact(p.Probe), "On average, each checker tests each link this often."},
+		{"Largest request", count(p.MaxBody, "byte"), "Taps refuse a larger one."},
+		{"Longest answer", count(p.MaxTokens, "token"), "It must also end within " + exact(p.MaxAge) + "."},
+		{"Gap budget", exact(p.GapBudget), "A link may be out for this long in an epoch."},
+		{"Restart budget", number(p.RestartBudget), "A tap may restart this many times in an epoch."},
+		{"Refusal budget", count(p.RefusalBudget, "request"), "The operator may refuse this many on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
+		{"Abort budget", count(p.AbortBudget, "answer"), "The operator may cut this many short on a link in an epoch, of " + count(p.UnansweredBudget, "byte") + " in all."},
+	}
+}
