@@ -106,7 +106,7 @@ func (c *crawler) faults() []string {
 func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	t.Parallel()
 	chromium, axe := findChromium(t), installAxe(t)
-	c := harness.Start(t, "--taps=2", "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c := harness.Start(t, "--taps=2", "--vaults=3", "--policy=probe=1000h", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
 	c.Chat(40)
 	amendLater(t, c)
 	bad := worstEpoch(c)
@@ -128,7 +128,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 
 	for _, want := range []string{
 		"/findings", "/epochs", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/links", "/links/tap-N", "/models",
-		"/models/nano", "/accord", "/search", "/guide",
+		"/models/nano", "/accord", "/report", "/search", "/guide",
 	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)
