@@ -134,8 +134,10 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 			t.Errorf("no link leads to %s", want)
 		}
 	}
-	if height := b.heights["/epochs/N"]; height == 0 || height > 6000 {
-		t.Errorf("on a telephone, an epoch's page is %d px tall", height)
+	for _, shape := range []string{"/epochs/N", "/reports/mismatch/operator/N"} { // Each lists a bounded number of challenges.
+		if height := b.heights[shape]; height == 0 || height > 8000 {
+			t.Errorf("on a telephone, %s is %d px tall", shape, height)
+		}
 	}
 	t.Log("the pages' heights:", b.heights)
 

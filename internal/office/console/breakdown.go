@@ -82,7 +82,7 @@ func (q *query) summariseLinks() (LinkList, error) {
 		}
 	}
 	for _, f := range q.snapshot.findings {
-		if l := byTap[f.Subject]; l != nil && (s.Period.length == 0 || f.Time.After(q.now.Add(-s.Period.length))) {
+		if l := byTap[f.Subject]; l != nil && s.coverage.Includes(f.Epoch, f.Time) {
 			l.Findings++
 			if f.Severity == Violation {
 				l.Violations++
