@@ -31,6 +31,13 @@ func fetch[T any](t *testing.T, c *harness.Cluster, format string, args ...any) 
 	return value
 }
 
+// startCheating starts a cluster that has mismatches and dissents, and no traffic but the test's. However busy the
+// machine is, every sample is revealed and gets three votes.
+func startCheating(t *testing.T) *harness.Cluster {
+	return harness.Start(t, "--taps=2", "--vaults=3", "--deadline=10m", "--policy=grace=1h", "--policy=probe=1000h",
+		"--cheat=other-model=0.9", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+}
+
 // amendLater enacts an amendment that applies long after any test has ended.
 func amendLater(t *testing.T, c *harness.Cluster) {
 	dir := t.TempDir()
@@ -55,16 +62,21 @@ func worstEpoch(c *harness.Cluster) harness.Epoch {
 // every challenge, without asking the office.
 func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--taps=2", "--vaults=3", "--policy=probe=1000h", "--cheat=other-model=0.9", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c := startCheating(t)
 	models, requests := map[string]string{"tap-0": "nano", "tap-1": "small"}, map[string]int{"tap-0": 7, "tap-1": 4}
+	refused := map[string]int{} // A request that a busy cluster refuses may be on record all the same.
 	var receipt string
 	for i, tap := range []string{"tap-0", "tap-1"} {
 		for n := range requests[tap] {
-			answer := harness.Post(c.Links[i], strings.Replace(harness.Request(fmt.Sprint("Question ", n), 30, false), "nano", models[tap], 1))
-			if !answer.Whole() {
-				t.Fatalf("%s answered %+v", tap, answer)
-			}
-			receipt = answer.Receipt
+			body := strings.Replace(harness.Request(fmt.Sprint("Question ", n), 30, false), "nano", models[tap], 1)
+			harness.Eventually(t, "an answer from "+tap, func() bool {
+				answer := harness.Post(c.Links[i], body)
+				if !answer.Whole() {
+					refused[tap]++
+				}
+				receipt = answer.Receipt
+				return answer.Whole()
+			})
 		}
 	}
 	bad := worstEpoch(c)
@@ -91,7 +103,9 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 		agrees := func() bool {
 			for tap, model := range models {
 				link, ofModel := fetch[counts](t, c, "/links/%s?period=all", tap), fetch[counts](t, c, "/models/%s?period=all", model)
-				if n, failed := challenges[tap], mismatches[tap]; link != (counts{requests[tap], n, failed}) || ofModel != (counts{0, n, failed}) {
+				want, extra := counts{0, challenges[tap], mismatches[tap]}, link.Exchanges-requests[tap]
+				link.Exchanges = 0
+				if link != want || ofModel != want || extra < 0 || extra > refused[tap] {
 					return false
 				}
 			}
@@ -135,11 +149,13 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 		b.until(`document.querySelector("[type=search]").focus(), true`)
 		must(chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: receipt}))
 		b.do(chromedp.KeyEvent(kb.Enter))
-		b.sees("This receipt is on record, in epoch", "It was signed by tap-1.")
+		b.until(`location.search != ""`)
 		release := base64.RawURLEncoding.EncodeToString(audit.Marshal(&must(audit.ParseReceipt(receipt)).Release))
 		if got := run(b, chromedp.Location()); got != c.Console+"/search?q=release."+release {
 			t.Errorf("the browser asked for %s", got)
 		}
+		b.open(run(b, chromedp.Location()))
+		b.sees("This receipt is on record, in epoch", "It was signed by tap-1.")
 		withoutScript := `const box = document.querySelector("[type=search]"); box.value = ` + quote(receipt) + `; box.form.checkValidity()`
 		if run(b, chromedp.Evaluate[bool](withoutScript)) {
 			t.Error("without the script, the form would send a whole receipt")

@@ -74,8 +74,7 @@ func (c *crawler) isPage(path string) (html bool) {
 
 // check opens a page, reports its faults at each width, and returns the paths of its links.
 func (c *crawler) check(path, name string) []string {
-	c.do(chromedp.Navigate(c.console + path))
-	c.until("true")
+	c.open(c.console + path)
 	run(c.browser, chromedp.Evaluate[bool](c.axe+`; document.querySelectorAll("details").forEach(d => d.open = true); true`))
 	for _, width := range []int{desktop, telephone} {
 		c.do(chromedp.EmulateViewport(int64(width), 800))
@@ -106,8 +105,10 @@ func (c *crawler) faults() []string {
 func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	t.Parallel()
 	chromium, axe := findChromium(t), installAxe(t)
-	c := harness.Start(t, "--taps=2", "--vaults=3", "--policy=probe=1000h", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
-	c.Chat(40)
+	c := startCheating(t)
+	for i := range 12 {
+		harness.WaitAnswer(t, c.Links[i%2], harness.Request(fmt.Sprint("Question ", i), 40, false))
+	}
 	amendLater(t, c)
 	bad := worstEpoch(c)
 	mismatch, dissent := fmt.Sprint("/findings/mismatch/operator/", bad.Epoch), fmt.Sprint("/findings/dissented/checker-2/", bad.Epoch)
@@ -150,6 +151,15 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 			t.Errorf("a spoilt page's faults lack %q: %s", want, faults)
 		}
 	}
+}
+
+// open loads a page, again and again while the office says that it cannot reach the replicas.
+func (b *browser) open(address string) {
+	harness.Eventually(b.t, address, func() bool {
+		b.do(chromedp.Navigate(address))
+		b.until("true")
+		return run(b, chromedp.Evaluate[int](`performance.getEntriesByType("navigation")[0].responseStatus`)) != http.StatusServiceUnavailable
+	})
 }
 
 // holdStill keeps pages from updating themselves, which they do not do in a hidden tab.
