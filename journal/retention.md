@@ -198,4 +198,3 @@ deadline is a chance for an outage to look like a refusal, and a permanent seal 
 - **Repair was slow.** It ran at 5 MB/s in the runs above, and on real machines, because a small vault rebuilt one segment at a time and each waits for peers and
   then for a sync. Six at once took it from 7.3-7.6 to 14.6-16.1 MB/s, with all nine vaults sharing three threads. It now fetches them in batches
   ([full-vault.md](full-vault.md#repair)). A vault should be small enough to refill in a fraction of an epoch, which at the full load means dozens of them.
-- There is one retention key, with no rotation.

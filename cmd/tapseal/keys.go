@@ -16,6 +16,8 @@ type keysCmd struct {
 	Opening  keysOpeningCmd  `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
 	Accept   keysAcceptCmd   `cmd:"" help:"As a checker, add the opening key to your own key file."`
 	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
+
+	Retention keysRetentionCmd `cmd:"" help:"As the operator, rotate the key that encrypts what the vaults store."`
 }
 
 type keysNewCmd struct {

@@ -60,7 +60,7 @@ func Keygen(dir, name string, previous Secrets) error {
 		if err != nil {
 			return fmt.Errorf("%s needs the operator's key to be made first: %w", name, err)
 		}
-		s.Retention = operator.Retention
+		s.copyRetention(operator)
 	case audit.Office:
 		s.retire(s.Draw)
 		s.Draw, public.Draw = NewDrawKey()

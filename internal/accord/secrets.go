@@ -17,6 +17,10 @@ type Secrets struct {
 	Opening   audit.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers
 	Retention audit.Key `toml:"retention,omitempty"` // encrypts what the vaults store; shared by gateways and vaults
 
+	// While the retention key is being rotated (retention.go), vaults also decrypt with these.
+	NextRetention audit.Key   `toml:"next_retention,omitzero"`
+	OldRetention  []audit.Key `toml:"old_retention,omitempty"`
+
 	// ReplaysFor is set only in a replayer's file. It is no secret, but the public key of that replayer's checker.
 	ReplaysFor audit.Key `toml:"replays_for,omitzero"`
 

@@ -41,7 +41,7 @@ func (s *Self) Monitor() http.Handler {
 			return
 		}
 		fmt.Fprintln(w, "ready")
-		if details := s.details.Load(); details != nil {
+		if details := s.details.Load(); details != nil && details.Note != nil {
 			fmt.Fprintln(w, details.Note())
 		}
 	})

@@ -110,15 +110,15 @@ func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
 
 // Details is what a role says about its health, beyond whether it is ready.
 type Details struct {
-	// Note returns a line for /readyz to print while the node is ready.
+	// Note, if set, returns a line for /readyz to print while the node is ready.
 	Note func() string
 	// Answer answers a yes-or-no question from another node. The role defines the questions, and only
-	// vaults have any so far. The question arrives as the service name in a gRPC health check, and any node
+	// the operator's nodes have any. The question arrives as the service name in a gRPC health check, and any node
 	// of the accord may ask it.
 	Answer func(question string) bool
 }
 
-// SetDetails installs the role's details. Both of their functions must be set.
+// SetDetails installs the role's details. Answer must be set.
 func (s *Self) SetDetails(d Details) { s.details.Store(&d) }
 
 // answer passes another node's question to the role. If the role has installed no details, known is false.

@@ -71,9 +71,10 @@ type Ack struct {
 	Synced uint64 `protobuf:"varint,1,opt,name=synced,proto3" json:"synced,omitempty"`
 	// The vault still stores shards, but keeps its remaining space for exchanges that are under way.
 	NearlyFull bool `protobuf:"varint,2,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	// Set only in the first Ack: the fingerprint of the vault's retention key. A gateway
-	// does not use a vault that has another key, because that vault could open nothing.
-	Key           uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Set only in the first Ack: the fingerprints of the vault's retention key, and of the others that it has
+	// during a rotation. A gateway does not use a vault that lacks its key, because that vault could open nothing.
+	Key           uint64   `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
+	OtherKeys     []uint64 `protobuf:"fixed64,4,rep,packed,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (x *Ack) GetKey() uint64 {
 		return x.Key
 	}
 	return 0
+}
+
+func (x *Ack) GetOtherKeys() []uint64 {
+	if x != nil {
+		return x.OtherKeys
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -745,12 +753,14 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
 	"\x19proto/vaultpb/vault.proto\x12\x05vault\" \n" +
 	"\x06Shards\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\"P\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\"o\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\x06R\x03key\"=\n" +
+	"\x03key\x18\x03 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"other_keys\x18\x04 \x03(\x06R\totherKeys\"=\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"K\n" +

@@ -65,6 +65,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.ready)
+	self.SetDetails(node.Details{Answer: func(question string) bool { return retention.AnswerAsGateway(self.Secrets, question) }})
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })
 

@@ -32,7 +32,7 @@ const (
 	redial = 50 * time.Millisecond
 )
 
-var errOtherKey = errors.New("it has another retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key")
+var errOtherKey = errors.New("it lacks this gateway's retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key, and restart each vault after a key is added")
 
 // health is a gateway's view of a vault. A higher value is better.
 type health int32
@@ -173,11 +173,12 @@ func (v *vaultQueue) run() {
 func (v *vaultQueue) runStream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
+	key := shard.Fingerprint(v.client.self.Secrets.Retention[:])
 	stream, err := v.client.self.RPC.Stream(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
 	for ack := new(vaultpb.Ack); err == nil; {
 		before := ack.Synced
 		err = stream.RecvMsg(ack)
-		if err == nil && ack.Key != 0 && ack.Key != shard.Fingerprint(v.client.self.Secrets.Retention[:]) {
+		if err == nil && ack.Key != 0 && !slices.Contains(append(ack.OtherKeys, ack.Key), key) {
 			return errOtherKey
 		} else if err == nil {
 			err = v.acknowledged(stream, ack.Synced-before, ack.NearlyFull)

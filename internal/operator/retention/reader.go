@@ -167,7 +167,7 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
 	}
 	name := stripes[block][0].Segment
-	coder := shard.NewCoder(r.self.Secrets.Retention[:], name)
+	coder := coderFor(r.self.Secrets, stripes[name.Start])
 	var compressed []byte
 	for b := name.Start; b <= block; b++ {
 		if stream.Kind == shard.Copies && b > name.Start {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -53,7 +54,8 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 		}
 		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull}
 		if last == nil {
-			ack.Key = shard.Fingerprint(s.self.Secrets.Retention[:])
+			keys := retention.Fingerprints(s.self.Secrets)
+			ack.Key, ack.OtherKeys = keys[0], keys[1:]
 		}
 		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull
 		if ctx.Err() == nil && changed {

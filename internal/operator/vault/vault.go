@@ -34,6 +34,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -159,7 +160,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 			if question == askRevealing {
 				return v.revealing != nil && v.revealing()
 			}
-			return v.report().Answer(question)
+			return retention.AnswerAsVault(v.self.Secrets, question) || v.report().Answer(question)
 		},
 	})
 	srv := v.self.RPC.Server(access)

@@ -1,0 +1,86 @@
+package accord
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file has the three steps by which the operator rotates the retention key, as changes to its key files.
+// A vault must have a key before any gateway encrypts with it, and must keep it until that data is pruned.
+// Package retention checks both against the running nodes.
+//
+// Each step takes effect in operator.key, and is then copied to the nodes' files. Every step can be
+// repeated, so one that was interrupted is simply run again.
+
+// RetentionKeys returns every key that stored data may be under, beginning with the one that gateways encrypt with.
+func (s Secrets) RetentionKeys() []audit.Key {
+	keys := append([]audit.Key{s.Retention}, s.OldRetention...)
+	if s.NextRetention != (audit.Key{}) {
+		keys = append(keys, s.NextRetention)
+	}
+	return keys
+}
+
+// AddRetentionKey makes the next retention key, unless there is one already.
+func (s *Secrets) AddRetentionKey() {
+	if s.NextRetention == (audit.Key{}) {
+		s.NextRetention = NewSecret()
+	}
+}
+
+// UseNextRetentionKey makes the next key, if there is one, the key that gateways encrypt with.
+func (s *Secrets) UseNextRetentionKey() {
+	if s.NextRetention != (audit.Key{}) {
+		s.OldRetention = append(slices.Clip(s.OldRetention), s.Retention)
+		s.Retention, s.NextRetention = s.NextRetention, audit.Key{}
+	}
+}
+
+// DropOldRetentionKeys forgets the keys that were used before the present one.
+func (s *Secrets) DropOldRetentionKeys() { s.OldRetention = nil }
+
+func (s *Secrets) copyRetention(from Secrets) {
+	s.Retention, s.NextRetention, s.OldRetention = from.Retention, from.NextRetention, from.OldRetention
+}
+
+// ChangeRetentionKeys applies one step of a rotation to operator.key in dir, and to the key files of the named nodes.
+//
+// It changes nothing if a node has a key that operator.key lacks, and that may still be needed. That happens when
+// operator.key is an old copy. The exception is a node's old keys, which an interrupted step may have left behind.
+func ChangeRetentionKeys(dir string, nodes []string, step func(*Secrets)) error {
+	names := append([]string{OperatorName}, nodes...)
+	path := func(name string) string { return filepath.Join(dir, name+".key") }
+	files := make([]Secrets, len(names))
+	for i, name := range names {
+		s, err := LoadSecrets(path(name))
+		if err != nil {
+			return fmt.Errorf("a rotation needs the key files of the operator and of all its nodes: %w", err)
+		}
+		files[i] = s
+		s.DropOldRetentionKeys()
+		for _, key := range s.RetentionKeys() {
+			if !slices.Contains(files[0].RetentionKeys(), key) {
+				return fmt.Errorf("%s has a retention key that %s lacks, so one of them is an old copy: put the latest in its place", path(name), path(OperatorName))
+			}
+		}
+	}
+	step(&files[0])
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	for i, name := range names {
+		files[i].copyRetention(files[0])
+		// Sync each rename, so that after a crash no node's file is ahead of the operator's.
+		if err := errors.Join(replace(path(name), files[i], 0o600), folder.Sync()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

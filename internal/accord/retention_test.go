@@ -1,0 +1,60 @@
+package accord
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T) {
+	dir, nodes := t.TempDir(), []string{"gateway-0", "vault-0"}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := func(name string) string { return filepath.Join(dir, name+".key") }
+	load := func(name string) Secrets {
+		s, err := LoadSecrets(path(name))
+		check(err)
+		return s
+	}
+	for _, name := range append([]string{OperatorName}, nodes...) {
+		check(Keygen(dir, name, Secrets{}))
+	}
+	oldOperator, vault := load(OperatorName), load("vault-0")
+
+	for i, step := range []struct {
+		apply   func(*Secrets)
+		keys    int
+		usesOld bool
+	}{{(*Secrets).AddRetentionKey, 2, true}, {(*Secrets).UseNextRetentionKey, 2, false}, {(*Secrets).DropOldRetentionKeys, 1, false}} {
+		check(ChangeRetentionKeys(dir, nodes[:1], step.apply)) // as if it had stopped before the vault's file
+		want := load(OperatorName).RetentionKeys()
+		check(ChangeRetentionKeys(dir, nodes, step.apply))
+		if len(want) != step.keys || (want[0] == oldOperator.Retention) != step.usesOld {
+			t.Fatalf("step %d leaves %d keys, or encrypts with the wrong one", i, len(want))
+		}
+		added := "vault-" + string(rune('1'+i))
+		check(Keygen(dir, added, Secrets{}))
+		for _, name := range []string{OperatorName, "gateway-0", "vault-0", added} {
+			if !slices.Equal(load(name).RetentionKeys(), want) {
+				t.Errorf("after step %d, %s has other keys", i, name)
+			}
+		}
+	}
+	if load("vault-0").Signing != vault.Signing {
+		t.Error("the vault's signing key changed")
+	}
+
+	current := load("vault-0").Retention
+	check(os.Remove(path(OperatorName)))
+	check(oldOperator.Save(path(OperatorName)))
+	err := ChangeRetentionKeys(dir, nodes, (*Secrets).AddRetentionKey)
+	if err == nil || !strings.Contains(err.Error(), "an old copy") || load("vault-0").Retention != current {
+		t.Errorf("with an old operator.key: %v", err)
+	}
+}
