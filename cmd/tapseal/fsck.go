@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -58,6 +59,9 @@ func (c fsckCmd) Run() error {
 
 // check checks the folder as a vault's if it holds shards, and otherwise as a replica's.
 func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
+	if err := daemon.CheckFormat(c.Data); err != nil {
+		return nil, err
+	}
 	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {
 		r, err := store.Check(vault.Folder(c.Data))
 		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err

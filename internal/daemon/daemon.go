@@ -91,6 +91,12 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 		}
 		defer lock.Close()
 	}
+	if err := CheckFormat(f.Data); err != nil {
+		return err
+	}
+	if err := markFormat(f.Data, dataFormat); err != nil {
+		return err
+	}
 	if f.Monitor != "" {
 		monitor, err := f.serveMonitor(self)
 		if err != nil {

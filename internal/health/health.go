@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // timeout is how long a node has to answer before it counts as down.
@@ -40,6 +41,8 @@ const (
 	Failing    State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
 	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Lost       State = "lost"           // some confirmed data is gone
+
+	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does
 )
 
 // A Line is the health of one node, of the ledger, or of the stored data.
@@ -82,6 +85,8 @@ var advice = map[audit.Role]map[State]string{
 	},
 }
 
+const versionAdvice = "upgrade the older of the two, by way of a release that speaks both versions; nodes with no version in common refuse each other"
+
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
 // Survey returns a line for the ledger, one for each node of the accord, and one for the data that the vaults store.
@@ -114,6 +119,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			if number := lastNewKey(self.Accord(), n.Name); number > 0 && (line.State == Down || line.State == NotReady) {
 				line.Advice = fmt.Sprintf("amendment %d replaced its key: if it still has the old one, restart it with the new key and the amended accord.toml; otherwise, %s", number, line.Advice)
 			}
+			if refusal := incompatible(n, outside, inside); refusal != nil {
+				line = Line{n.Name, Incompatible, refusal.Error(), versionAdvice}
+			}
 			lines[i] = line
 		})
 	}
@@ -127,6 +135,12 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	if err != nil && outside == nil {
 		first = Line{"ledger", Down, "no tap is in touch with the replicas", "start the taps, and check their network; ask the office about the replicas"}
+	}
+	refused := func(n audit.Node) bool {
+		return n.Role == rpc.Upstream(self.Node().Role) && incompatible(n, self) != nil
+	}
+	if err != nil && slices.ContainsFunc(nodes, refused) {
+		first = Line{"ledger", Incompatible, "this build cannot read it from the nodes that are incompatible; they may be serving all the same", versionAdvice}
 	}
 	if errors.Is(err, ledger.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
@@ -143,6 +157,16 @@ func lastNewKey(a *audit.Accord, name string) int {
 		}
 	}
 	return 0
+}
+
+// incompatible returns the error with which any of the identities, which may be nil, refused a node's protocol version.
+func incompatible(n audit.Node, selves ...*node.Self) (err error) {
+	for _, self := range selves {
+		if self != nil {
+			err = cmp.Or(err, self.RPC.Incompatible(n.Name))
+		}
+	}
+	return err
 }
 
 // checkNode finds out whether a node is ready, from whichever side of the taps can reach it. A tap has an address on

@@ -80,8 +80,11 @@ func callerOf(ctx context.Context) callerInfo {
 func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
 	conn := &peerConn{secure, e, state}
 	e.peers.Store(conn, nil)
-	n, err := e.Peer(state)
-	if err != nil { // an amendment retired the peer's key during the handshake
+	n, err := e.Peer(state) // an amendment may have retired the peer's key during the handshake
+	if err == nil {
+		err = e.checkVersion(n, state)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, n, err
 	}

@@ -60,6 +60,7 @@ type Endpoint struct {
 	peers     sync.Map     // the set of open connections, as *peerConn
 	accounts  sync.Map     // from a caller's name to its *account
 	throttled atomic.Int64 // how often a caller has been held to its quota
+	versions  versionChecks
 
 	mu     sync.Mutex
 	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name

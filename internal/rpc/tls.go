@@ -5,15 +5,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-// selfSigned wraps a key in a certificate. Peers read nothing from it but the key.
+// selfSigned wraps a key in a certificate. Peers read nothing from it but the key and the protocol versions (version.go).
 func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
-	template := new(x509.Certificate)
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: spoken.commonName()}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }

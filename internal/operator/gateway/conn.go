@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
@@ -277,9 +278,14 @@ func nextFrame(a *audit.Accord, pieces []link.Piece) (n, size int) {
 func (c *conn) send(ctx context.Context) error {
 	heartbeat := time.NewTicker(link.HeartbeatInterval)
 	defer heartbeat.Stop()
+	var noteTold sync.Once
 	for data := []byte(nil); ; {
-		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {
+		refusing := c.ready() != nil
+		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity}); err != nil {
 			return err
+		}
+		if !refusing {
+			noteTold.Do(func() { c.told.Store(rpc.Caller(c.stream.Context()).Name, nil) })
 		}
 		select {
 		case f := <-c.frames:

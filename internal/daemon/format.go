@@ -1,0 +1,53 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// This file stops a node from running on a data folder that a later release has written. Each store has a version of
+// its own, but a store cannot notice a file that it has never heard of, and would take the data in it for lost.
+
+// dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
+// an earlier build would misread or overlook.
+const dataFormat = 1
+
+// A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
+// such file is of format 1.
+const formatMark = "format-"
+
+// CheckFormat fails if a data folder is of a later format than this build knows. The folder may be missing.
+func CheckFormat(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot tell the data folder's format: %w", err)
+	}
+	for _, entry := range entries {
+		digits, marked := strings.CutPrefix(entry.Name(), formatMark)
+		if format, err := strconv.Atoi(digits); marked && err == nil && format > dataFormat {
+			return fmt.Errorf("%s is a data folder of format %d, and this release reads only up to format %d: run the later release that wrote it", dir, format, dataFormat)
+		}
+	}
+	return nil
+}
+
+// markFormat durably marks a data folder as being of a format. It must come before the first write in that format.
+func markFormat(dir string, format int) error {
+	if format == 1 {
+		return nil
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return errors.Join(os.WriteFile(filepath.Join(dir, fmt.Sprint(formatMark, format)), nil, 0o600), folder.Sync())
+}

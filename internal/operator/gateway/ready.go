@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// tapsGrace is how long after its start a gateway waits for its taps to connect. A running tap dials at least four times
+// a second, so one that takes this long is taken to be down.
+const tapsGrace = 5 * time.Second
+
+// readyForTaps is what /readyz reports. It is like ready, but also waits until the gateway's taps have been told that it is
+// serving. Otherwise a rolling upgrade could stop a link's other gateway while the tap has no connection to this one.
+func (g *gateway) readyForTaps() error {
+	if err := g.ready(); err != nil || time.Since(g.started) > tapsGrace {
+		return err
+	}
+	for _, tap := range g.self.Accord().Nodes {
+		if _, told := g.told.Load(tap.Name); !told && slices.Contains(tap.Gateways, g.self.Name) {
+			return fmt.Errorf("waiting a few seconds for %s to connect", tap.Name)
+		}
+	}
+	return nil
+}
