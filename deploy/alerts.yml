@@ -118,6 +118,19 @@ groups:
         annotations:
           summary: "The witness {{ $labels.witness }} is not cosigning the epoch log"
           runbook: docs/runbook.md#a-witness-is-behind-or-has-seen-another-history
+      - alert: TapsealArchiveBehind
+        expr: tapseal_archive_missing_objects > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The evidence archive lacks {{ $value }} objects; the office's log says why"
+          runbook: docs/runbook.md#the-archive-is-behind-or-holds-something-unsound
+      - alert: TapsealArchiveUnsound
+        expr: tapseal_archive_unsound_objects > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} objects in the evidence archive are damaged or false"
+          runbook: docs/runbook.md#the-archive-is-behind-or-holds-something-unsound
       - alert: TapsealTapRefusing
         expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable"}[5m])) > 1
         for: 5m

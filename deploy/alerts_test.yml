@@ -55,6 +55,19 @@ tests:
           - {labels: '{alertname="TapsealCertificateExpiring",instance="soon"}', value: 1}
           - {labels: '{alertname="TapsealCertificateRefused",instance="later"}', value: 1}
 
+  - name: an archive that stays behind or holds something unsound is raised, and an upload under way is not
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_archive_missing_objects{instance="away"}', values: 1x40}
+      - {series: 'tapseal_archive_missing_objects{instance="busy"}', values: 0 1 1 0x37}
+      - {series: 'tapseal_archive_unsound_objects{instance="damaged"}', values: 0 1x39}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate='firing'}[40m]))
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TapsealArchiveBehind",instance="away"}', value: 1}
+          - {labels: '{alertname="TapsealArchiveUnsound",instance="damaged"}', value: 1}
+
   - name: a failed write is raised for an hour after the replica has recovered
     interval: 1m
     input_series:

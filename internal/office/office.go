@@ -8,7 +8,7 @@
 // text.
 //
 // Start at the step method in office.go. Package evidence gathers what the office's standing is judged
-// from, and package console displays it.
+// from, and package console displays it. Package archive keeps a copy of the evidence elsewhere.
 package office
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
@@ -44,8 +45,8 @@ type office struct {
 }
 
 // Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
-// public address.
-func Run(ctx context.Context, self *node.Self, options console.Options) error {
+// public address. If archiveAt names a folder or an s3:// URL, it copies every epoch's evidence there.
+func Run(ctx context.Context, self *node.Self, options console.Options, archiveAt string) error {
 	if len(options.Witnesses) > 0 && self.Node().Public == "" {
 		return errors.New("witnesses need the console: give the office a public address in the accord")
 	}
@@ -63,6 +64,13 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
 	}
 	g, ctx := errgroup.WithContext(ctx)
+	if archiveAt != "" {
+		store, err := archive.Open(archiveAt, self.Accord().ID())
+		if err != nil {
+			return err
+		}
+		g.Go(func() error { archive.Run(ctx, self, store, o.accepted.Load); return nil })
+	}
 	g.Go(func() error { o.follow(ctx); return nil })
 	for _, replica := range self.Accord().Names(audit.Replica) {
 		g.Go(func() error { o.remind(ctx, replica); return nil })

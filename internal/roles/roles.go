@@ -33,6 +33,7 @@ type Flags struct {
 	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, for trials and programs. Off loopback it needs this or --oidc-issuer."`
 	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
 	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
+	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR|URL" help:"Office: copy every epoch's evidence to this folder, or to s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
 	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
@@ -96,7 +97,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if err != nil {
 			return err
 		}
-		return office.Run(ctx, self, console.Options{Token: f.Token, SignIn: signIn, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS})
+		return office.Run(ctx, self, console.Options{Token: f.Token, SignIn: signIn, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS}, f.Archive)
 	default:
 		return fmt.Errorf("this binary cannot run a %s", role)
 	}

@@ -23,8 +23,9 @@ const alertRules = "../../deploy/alerts.yml"
 // alerts or the guides name must exist.
 func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	t.Parallel()
-	// A witness that is never reached, so that the office has the witnesses' gauges.
-	c := harness.Start(t, "--node-flag=office=--witness=witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@http://127.0.0.1:1")
+	// A witness that is never reached, so that the office has the witnesses' gauges, and an archive likewise.
+	c := harness.Start(t, "--node-flag=office=--witness=witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@http://127.0.0.1:1",
+		"--node-flag=office=--archive="+t.TempDir())
 	c.Chat(10)
 	harness.Post(c.Links[0], "{") // so that errors have been counted
 	c.WantClean()
