@@ -68,8 +68,9 @@ func TestTheRetentionKeyRotatesWithNoLostReveal(t *testing.T) {
 	chat()
 	refused("drop", "gateway-1 does not answer")
 	restart("gateway-1")
-	wipe("vault-2") // vault-4 has not restarted since "use", and must decrypt with what it knows as the next key
+	wipe("vault-2")
 	wipe("vault-3")
+	restart("vault-0", "vault-1", "vault-4") // so that none is left for which the old key is still the main one
 	refused("drop", "still hold data that the new key does not decrypt")
 
 	c.Restart("office-0")

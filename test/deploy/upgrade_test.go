@@ -2,11 +2,13 @@ package deploy
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
@@ -106,4 +108,20 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 		lines := slices.DeleteFunc(harness.Lines[health.Line](t, result.Stdout), func(l health.Line) bool { return l.State != health.Incompatible })
 		return result.Exit == 1 && len(lines) == 1 && lines[0].Name == "vault-0" && strings.Contains(lines[0].Detail, "it speaks protocol version")
 	})
+}
+
+// A busy gateway drains for long enough that the tap finds the other one meanwhile. An idle one is gone at once, so here
+// all depends on the other's /readyz.
+func TestAQuietLinkServesWhileItsGatewaysAreRestartedInTurn(t *testing.T) {
+	longtest.Variant(t) // the rolling upgrade restarts gateways too
+	t.Parallel()
+	c := harness.Start(t, "--vaults=3")
+	for i := range 6 {
+		name := fmt.Sprint("gateway-", i%2)
+		c.Stop(name)
+		c.Chat(1)
+		time.Sleep(time.Second) // so that the tap's attempts to connect slow down, as in a real restart
+		c.Restart(name)
+		c.WaitReady(name)
+	}
 }
