@@ -51,6 +51,9 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [counts](counts.md) | How do the counts of epochs, probes and votes withstand one liar? | Replicas remember what they saw published; figures go by the median checker; a checker asks the replicas in turn |
 | [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
+| [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds |
+| [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
+| [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
 | [dilution](dilution.md) | What if the operator floods the draw, or keeps answers out of it? | Samples grow with the traffic, taps share a ceiling by the last seal, and what cannot be drawn counts as bad |
