@@ -80,12 +80,14 @@ func (s *Seal) body(c *canon.Coder) {
 
 // Root returns the epoch's root, which is the Merkle root over the seal's header and entries. It does
 // not depend on which replica signed the seal.
-func (s *Seal) Root() Hash {
+func (s *Seal) Root() Hash { return s.tree().Root() }
+
+func (s *Seal) tree() Tree {
 	leaves := []Hash{LeafHash(canon.Append([]byte(tagPrefix+"epoch\n"), s.header))}
 	for i := range s.Cut {
 		leaves = append(leaves, LeafHash(canon.Encode(s.Cut[i].code)))
 	}
-	return NewTree(leaves).Root()
+	return NewTree(leaves)
 }
 
 // Totals returns how many exchanges and bytes, and how much credit, the epoch holds.

@@ -126,3 +126,20 @@ func (c *Client) askReleases(ctx context.Context, releases []audit.Release, comp
 		return statuses, nil
 	})
 }
+
+// InclusionPath returns the path from an unmasked release's record to the cosignatures of its epoch, which p must be.
+// The path proves itself, so one replica's answer is enough, and a wrong one makes it ask the next.
+func (c *Client) InclusionPath(ctx context.Context, p *audit.Published, release *audit.Release) (*audit.InclusionPath, error) {
+	request := &replicapb.ReleasesRequest{Releases: [][]byte{audit.Marshal(release)}, Prove: true}
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.InclusionPath, error) {
+		reply, err := r.Releases(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		var record audit.Proof
+		if len(reply.Statuses) != 1 || record.Unmarshal(reply.Statuses[0].Proof) != nil {
+			return nil, errors.New("the answer has no proof of the release's record")
+		}
+		return p.InclusionPath(release, record)
+	})
+}

@@ -26,6 +26,8 @@ type releaseLookup struct {
 	rules.Location
 	status ledger.ReleaseStatus
 	proof  *audit.Proof // set if the lane has a different record at the release's index
+
+	included *audit.Proof // of the release's own record; set if the status is Sealed
 }
 
 // lookUp finds what became of each release. state must come from a quorum read that began after the releases were
@@ -162,7 +164,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 	case !lookup.release.Matches(&p.Record):
 		lookup.proof = &p
 	case lookup.Epoch > 0 && lookup.Epoch <= published:
-		lookup.status = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: lookup.Epoch}
+		lookup.status, lookup.included = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: lookup.Epoch}, &p
 	default:
 		lookup.status.State = ledger.Committed
 	}

@@ -380,7 +380,11 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Rel
 					return nil, err
 				}
 			}
-			reply.Statuses = append(reply.Statuses, &pb.ReleaseStatus{State: pb.ReleaseStatus_State(q.status.State), Epoch: q.status.Epoch})
+			found := &pb.ReleaseStatus{State: pb.ReleaseStatus_State(q.status.State), Epoch: q.status.Epoch}
+			if req.Prove && q.status.State == ledger.Sealed {
+				found.Proof = q.included.Marshal()
+			}
+			reply.Statuses = append(reply.Statuses, found)
 		}
 		return reply, nil
 	})

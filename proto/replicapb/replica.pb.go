@@ -1077,6 +1077,7 @@ type ReleasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Releases      [][]byte               `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
 	Complain      bool                   `protobuf:"varint,2,opt,name=complain,proto3" json:"complain,omitempty"` // make a finding of each that is missing
+	Prove         bool                   `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`       // add a proof to each status that is SEALED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,10 +1126,18 @@ func (x *ReleasesRequest) GetComplain() bool {
 	return false
 }
 
+func (x *ReleasesRequest) GetProve() bool {
+	if x != nil {
+		return x.Prove
+	}
+	return false
+}
+
 type ReleaseStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         ReleaseStatus_State    `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.replica.ReleaseStatus_State" json:"state,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // an audit.Proof of the record, under its lane's head in that epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1184,13 @@ func (x *ReleaseStatus) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ReleaseStatus) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 type ReleaseStatuses struct {
@@ -1306,13 +1322,15 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"6\n" +
 	"\fOpeningReply\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"I\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"_\n" +
 	"\x0fReleasesRequest\x12\x1a\n" +
 	"\breleases\x18\x01 \x03(\fR\breleases\x12\x1a\n" +
-	"\bcomplain\x18\x02 \x01(\bR\bcomplain\"\xb6\x01\n" +
+	"\bcomplain\x18\x02 \x01(\bR\bcomplain\x12\x14\n" +
+	"\x05prove\x18\x03 \x01(\bR\x05prove\"\xcc\x01\n" +
 	"\rReleaseStatus\x12:\n" +
 	"\x05state\x18\x01 \x01(\x0e2$.tapseal.replica.ReleaseStatus.StateR\x05state\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"S\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aMISSING\x10\x01\x12\v\n" +

@@ -47,6 +47,9 @@ func (e *epoch) schedule() {
 	}
 	receipt.Release.MaskIndex(claim.Mask)
 	signed(&receipt.Release)
+	inclusion := &audit.Inclusion{Release: receipt.Release, Epoch: 1}
+	audit.Sign(a, inclusion, "office-0", secrets("office-0").SigningKey())
+	must(0, inclusion.Verify(a))
 
 	choices := audit.Choices{Begins: 100, Waits: 30, OnTime: 5000, Stalls: 20, Errors: 3, SteeringBits: 21100, OwnBits: 18}
 	head := signed(&audit.Head{Lane: lane, Size: index + 1, Root: fixed("root"), Counters: audit.Counters{Choices: choices}})
@@ -57,5 +60,6 @@ func (e *epoch) schedule() {
 		"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "claim": hex.EncodeToString(signed(claim)),
 		"exchange": exchange, "releases": releases, "record": hex.EncodeToString(record.Append(nil)), "index": index, "receipt": string(receipt.Append(nil)),
 		"head": hex.EncodeToString(head), "bits": math.Round(1000*terms.Policy.Schedule.Bits(choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
+		"accord": audit.Hex(a.Marshal()), "inclusion": audit.Hex(audit.Marshal(inclusion)),
 	}
 }

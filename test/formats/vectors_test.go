@@ -75,6 +75,7 @@ func fixedAccord() *audit.Accord {
 type epoch struct {
 	accord   *audit.Accord
 	bundle   audit.Bundle
+	records  []audit.Record
 	receipts []audit.Receipt
 	texts    []audit.Hash
 	served   []link.Opening // each exchange, as far as it went, with no leaves
@@ -93,6 +94,7 @@ func workedExample() *epoch {
 	e := &epoch{accord: a, vectors: object{"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
 	e.vectors["profile"] = a.Models[0].Digest()
 	records := e.serve()
+	e.records = records
 	e.seal(records)
 	e.judge(records)
 	e.observe()
@@ -258,6 +260,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
 
 	e.vectors["compute"] = computeExample(t)
+	e.vectors["accord"], e.vectors["inclusion"] = accordVectors(t), inclusionVectors(t)
 
 	got := append(must(json.MarshalIndent(e.vectors, "", "  ")), '\n')
 	if *update {
