@@ -6,8 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/receipt"
 )
 
 // receiptComplainCmd lets any user ask the office whether an answer was really recorded. Each tap writes its
@@ -21,18 +20,22 @@ type receiptComplainCmd struct {
 }
 
 func (c receiptComplainCmd) Run(ctx context.Context) error {
-	receipt, err := audit.ParseReceipt(c.Receipt)
+	r, err := audit.ParseReceipt(c.Receipt)
 	if err != nil {
 		return err
 	}
-	ruling, err := console.Complain(ctx, c.Console, &receipt.Release)
+	console, err := receipt.NewConsole(c.Console, nil)
 	if err != nil {
 		return err
 	}
-	err = printRows(c.outputFlags, []console.Ruling{ruling}, "STATUS\tEPOCH", func(r console.Ruling) string {
-		return fmt.Sprintf("%s\t%d", r.Status, r.Epoch)
+	status, err := console.Complain(ctx, &r.Release)
+	if err != nil {
+		return err
+	}
+	err = printRows(c.outputFlags, []receipt.Status{status}, "STATUS\tEPOCH", func(s receipt.Status) string {
+		return fmt.Sprintf("%s\t%d", s.State, s.Epoch)
 	})
-	if err == nil && ruling.Status == ledger.Missing.String() {
+	if err == nil && status.State == receipt.Missing {
 		err = verificationError{errors.New("the lane lacks this receipt: the office will record a finding of concealment")}
 	}
 	return err

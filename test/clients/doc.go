@@ -1,5 +1,5 @@
 // Package clients tests a running cluster with the clients that people really use: the quick-starts of the
-// common libraries, curl, and a browser.
+// common libraries, curl, and a browser. It also tests our own packages that check receipts, in Go and JavaScript.
 //
 // The JavaScript quick-starts are in testdata, with pinned versions. They need npm and its registry, so they
 // are long tests. To see the count of those that work, run

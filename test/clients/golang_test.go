@@ -41,7 +41,11 @@ func parseCity(text string) (string, error) {
 }
 
 func goLibrary(t *testing.T, baseURL, model, api string) func(string) error {
-	client := openai.NewClient(option.WithBaseURL(baseURL), option.WithAPIKey("any"))
+	return goLibraryWith(t, baseURL, model, api)
+}
+
+func goLibraryWith(t *testing.T, baseURL, model, api string, options ...option.RequestOption) func(string) error {
+	client := openai.NewClient(append(options, option.WithBaseURL(baseURL), option.WithAPIKey("any"))...)
 	run := map[string]func(context.Context, *openai.Client, string, string, bool) (string, error){
 		"chat": chatQuickStart, "responses": responsesQuickStart,
 	}[api]

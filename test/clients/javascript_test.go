@@ -13,9 +13,11 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// javaScriptLibraries installs the libraries of testdata/package.json in a folder of the test's own.
-func javaScriptLibraries(t *testing.T) map[string]library {
+// javaScriptLibraries installs the libraries of testdata/package.json, and our own package, in a folder of the test's own.
+// Their scripts get the given settings in their environment.
+func javaScriptLibraries(t *testing.T, settings ...string) map[string]library {
 	dir := harness.InstallPackages(t, "testdata")
+	check(t, os.CopyFS(filepath.Join(dir, "node_modules/tapseal"), os.DirFS("../../js")))
 	node := harness.NodeJS(t, dir)
 
 	libraries := map[string]library{}
@@ -24,6 +26,7 @@ func javaScriptLibraries(t *testing.T) map[string]library {
 			script := exec.Command(node, filepath.Join(dir, "main.mjs"), name, api)
 			// Without the last setting, the Agents SDK would send a trace of each run to OpenAI.
 			script.Env = []string{"OPENAI_BASE_URL=" + baseURL, "OPENAI_API_KEY=any", "MODEL=" + model, "OPENAI_AGENTS_DISABLE_TRACING=1"}
+			script.Env = append(script.Env, settings...)
 			return startScript(t, script)
 		}
 	}

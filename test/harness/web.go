@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,6 +10,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,4 +54,35 @@ func SelfSigned(t testing.TB, others ...net.IP) (certFile, keyFile string) {
 	check(os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600))
 	check(os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
 	return certFile, keyFile
+}
+
+// Retrying returns a proxy to a link or a console. It repeats any request that is refused with 503, as one may honestly be on
+// a busy machine, for tests that are about something else.
+func Retrying(target string) http.Handler {
+	address, _ := url.Parse(target)
+	proxy := httputil.NewSingleHostReverseProxy(address)
+	proxy.Transport = retryingTransport{}
+	return proxy
+}
+
+type retryingTransport struct{}
+
+func (retryingTransport) RoundTrip(r *http.Request) (_ *http.Response, err error) {
+	var body []byte
+	if r.Body != nil {
+		if body, err = io.ReadAll(r.Body); err != nil {
+			return nil, err
+		}
+	}
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(100 * time.Millisecond) {
+		attempt := r.Clone(r.Context())
+		if len(body) > 0 {
+			attempt.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		response, err := http.DefaultTransport.RoundTrip(attempt)
+		if err != nil || response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			return response, err
+		}
+		response.Body.Close()
+	}
 }

@@ -35,6 +35,7 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
 		"internal/disk", "internal/failpoint", "internal/merkle", "internal/rpc", "internal/sleep",
 		"proto/lanepb", "proto/raftkvpb", "proto/replicapb",
+		"js", // only files, which the console sends to browsers
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
 		for _, name := range dependencies(t, root+"/...") {

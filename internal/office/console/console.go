@@ -7,7 +7,7 @@
 //
 // With a token or OpenID Connect, the pages and the API require a sign-in (login.go). Otherwise they are served only to this
 // machine. The exceptions, which are public by design, are the log of epochs' roots (epochlog.go) and
-// users' complaints about receipts (public.go).
+// what users need to check their receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
 // background. overview.go, epochs.go, findings.go, breakdown.go, terms.go and search.go build the views from it.
@@ -31,8 +31,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -75,14 +73,14 @@ type console struct {
 	snapshot atomic.Pointer[snapshot]
 	replicas atomic.Pointer[[]Replica]
 	bundles  bundleCache
-	public   *rate.Limiter // limits the calls to the replicas that anyone can cause without the token
+	public   *publicLimits
 }
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
 		pages:  parsePages(),
-		public: rate.NewLimiter(100, 100),
+		public: newPublicLimits(),
 	}
 	var replicas []Replica
 	for _, name := range self.Accord().Names(audit.Replica) {
@@ -199,14 +197,13 @@ func (c *console) handler() http.Handler {
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
-	mux.Handle("POST "+ComplaintPath, c.api((*query).complain))
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return c.withPublicRoutes(http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		mux.ServeHTTP(w, r)
-	}))
+	})))
 }
 
 const apiPrefix = "/api/v1"

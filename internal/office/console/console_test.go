@@ -444,7 +444,7 @@ func FuzzComplaint(f *testing.F) {
 	f.Add(unsigned)
 	f.Add([]byte(`{"receipt": "ts1.secret"}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if w := c.do("POST", ComplaintPath, string(body)); w.Code != http.StatusBadRequest || bytes.Contains(w.Body.Bytes(), []byte("secret")) {
+		if w := c.do("POST", apiPrefix+"/complaints", string(body)); w.Code != http.StatusBadRequest || bytes.Contains(w.Body.Bytes(), []byte("secret")) {
 			t.Fatalf("status %d, %s", w.Code, w.Body)
 		}
 	})

@@ -1,88 +1,97 @@
 package console
 
 import (
-	"bytes"
-	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/js"
 )
 
-// This file lets anyone complain, without the token. A complaint asks the replicas whether the answer
-// for which a user holds a receipt was really recorded. The file also has the client for complaints,
-// which the command line uses.
+// This file has the routes with which users check their receipts. They need no sign-in, and pages of any origin may
+// call them. receipts.go has the calls that reach the replicas, and limits.go bounds the work that they can cause.
 
-// ComplaintPath is where a user posts a complaint.
-const ComplaintPath = apiPrefix + "/complaints"
+// maxPublicBody leaves room for maxLookups releases with the longest names, in base64.
+const maxPublicBody = 128 << 10
 
-// A complaint is the body that a user posts. It holds only the receipt's release, which is the part that
-// the tap signed ([audit.Release]). The rest of a receipt includes a salt, with which the office could
-// test guesses at the user's text, so a whole receipt is never accepted.
-type complaint struct {
-	Release []byte `json:"release"`
+// receiptPagePolicy keeps the page that handles users' text from submitting a form, or talking to another site.
+const receiptPagePolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// withPublicRoutes serves the routes for users, and passes any other request to rest.
+//
+// These routes read no cookie and no token, so a foreign page gains nothing by having a browser call them.
+func (c *console) withPublicRoutes(rest http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, h http.Handler) { mux.Handle(pattern, c.servePublic(h)) }
+	handle("GET /receipt", c.page("receipt", func(*query) (any, error) { return nil, nil }))
+	handle("GET /js/", http.StripPrefix("/js", http.FileServerFS(js.Files)))
+	handle("GET /accord.toml", c.api((*query).accordFile))
+	handle("GET "+apiPrefix+"/accord", c.api((*query).publicAccord))
+	for path, v := range map[string]view{"/receipts": (*query).lookUpReceipts, "/complaints": (*query).complain} {
+		handle("POST "+apiPrefix+path, c.api(v))
+		handle("OPTIONS "+apiPrefix+path, http.HandlerFunc(preflight))
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, pattern := mux.Handler(r); pattern == "" {
+			rest.ServeHTTP(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
 
-// A Ruling is the answer to a complaint. It says whether the release's record is in its lane. If the
-// record is missing, a finding of concealment follows.
-type Ruling struct {
-	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
-	Epoch  uint64 `json:"epoch,omitempty"`
+// servePublic adds what all public routes share: their headers, and the limits on a request's size and rate.
+func (c *console) servePublic(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Access-Control-Allow-Origin", "*")
+		h.Set("Content-Security-Policy", receiptPagePolicy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cache-Control", "no-store")
+		if !c.public.allowCaller(r, requestCost) {
+			writeJSON(w, errBusy.Status, errBusy)
+			return
+		}
+		r.Body = http.MaxBytesReader(w, r.Body, maxPublicBody)
+		next.ServeHTTP(w, r)
+	}
 }
 
-// complain passes a user's complaint to the replicas. Anyone may call it, so it checks the signature
-// and a rate limit first.
-func (q *query) complain() (any, error) {
-	var c complaint
-	var release audit.Release
+func preflight(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Methods", "POST")
+	w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// A publicAccord is the accord as clients fetch it. Only Accord can be verified. The rest is for people.
+type publicAccord struct {
+	ID         audit.Hash `json:"id"`
+	Name       string     `json:"name"`
+	Amendments int        `json:"amendments"`
+	Accord     []byte     `json:"accord"` // from audit.Accord.Marshal
+}
+
+func (q *query) publicAccord() (any, error) {
+	if !q.console.public.allow(q.Request, accordCost) {
+		return nil, errBusy
+	}
+	a := q.accord
+	return publicAccord{a.ID(), a.Name, len(a.Amendments()), a.Marshal()}, nil
+}
+
+func (q *query) accordFile() (any, error) {
+	if !q.console.public.allow(q.Request, accordCost) {
+		return nil, errBusy
+	}
+	text, err := accord.Encode(q.accord)
+	return file{contentType: "application/toml", name: "accord.toml", data: text}, err
+}
+
+// decodeBody reads a JSON body into v, and reports whether it has only the fields of v.
+func (q *query) decodeBody(v any) bool {
 	decoder := json.NewDecoder(q.Body)
 	decoder.DisallowUnknownFields()
-	if decoder.Decode(&c) != nil || audit.Unmarshal(c.Release, &release) != nil {
-		return nil, badRequest(`Send {"release": BASE64} and nothing else, as "tapseal receipt complain" does.`)
-	}
-	if release.Verify(q.accord) != nil {
-		return nil, badRequest("No tap of this accord signed that release.")
-	}
-	if !q.console.public.Allow() {
-		return nil, &refusal{http.StatusTooManyRequests, "Too many complaints at once. Try again shortly."}
-	}
-	status, err := q.console.ledger.Complain(q.Context(), release)
-	return Ruling{status.State.String(), status.Epoch}, err
+	return decoder.Decode(v) == nil
 }
-
-// Complain hands a release to the office whose console is at the given address.
-func Complain(ctx context.Context, office string, release *audit.Release) (Ruling, error) {
-	body, err := json.Marshal(complaint{audit.Marshal(release)})
-	if err != nil {
-		return Ruling{}, err
-	}
-	response, err := postJSON(ctx, strings.TrimSuffix(office, "/")+ComplaintPath, body)
-	if err != nil {
-		return Ruling{}, err
-	}
-	defer response.Body.Close()
-	var answer struct {
-		Ruling
-		refusal
-	}
-	err = json.NewDecoder(response.Body).Decode(&answer)
-	if response.StatusCode != http.StatusOK {
-		return Ruling{}, fmt.Errorf("the office answered %s: %s", response.Status, answer.Message)
-	}
-	return answer.Ruling, err
-}
-
-func postJSON(ctx context.Context, url string, body []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	r.Header.Set("Content-Type", "application/json")
-	return noRedirects.Do(r)
-}
-
-// noRedirects is a client that follows no redirects. Following one could turn a POST into a GET, whose
-// success would not mean that the body was delivered.
-var noRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}

@@ -1,11 +1,13 @@
 package console
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -158,3 +160,16 @@ func (h *webhook) remember(line string) error {
 	_, err = f.WriteString(line)
 	return errors.Join(err, f.Close())
 }
+
+func postJSON(ctx context.Context, url string, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Content-Type", "application/json")
+	return noRedirects.Do(r)
+}
+
+// noRedirects is a client that follows no redirects. Following one could turn a POST into a GET, whose
+// success would not mean that the body was delivered.
+var noRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}

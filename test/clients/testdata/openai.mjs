@@ -2,11 +2,15 @@
 import assert from "node:assert/strict";
 import OpenAI from "openai";
 import { zodFunction, zodResponseFormat, zodResponsesFunction, zodTextFormat } from "openai/helpers/zod";
+import { Verifier } from "tapseal";
 import {
   CalendarEvent, eventText, followUp, getWeather, image, join, model, question, wantText, weather, weatherQuestion,
 } from "./common.mjs";
 
-const client = new OpenAI();
+// If it is given a console, the client checks the receipt of every answer.
+const { TAPSEAL_CONSOLE: office, TAPSEAL_ACCORD: accordId } = process.env;
+const verifier = office && (await Verifier.create({ console: office, accordId }));
+const client = new OpenAI({ fetch: verifier?.wrapFetch() });
 const user = (content) => ({ role: "user", content });
 
 const completions = client.chat.completions;

@@ -1,0 +1,84 @@
+package console
+
+import (
+	"context"
+	"hash/maphash"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// This file bounds the work that strangers can cause. The office calls the replicas for them under its own key, with
+// which it must also draw samples, so a flood of lookups must never use up that key's quota.
+
+// Work is counted in units. One is about the cost of looking up one release: a signature to check, and a record to read.
+const (
+	requestCost = 1  // of any request, to its caller's allowance alone
+	accordCost  = 16 // of sending the accord
+	proofCost   = 16 // of one proof of inclusion, for which the office verifies a seal
+
+	callerRate = 500  // units a second from one address, with a burst of twice that
+	totalRate  = 2000 // likewise from all addresses together
+
+	complaintRate = 100             // complaints a second; counted apart, so that lookups cannot crowd them out
+	replicaCalls  = 4               // how many lookups may be at the replicas at once
+	queueTimeout  = 5 * time.Second // how long a lookup waits to be one of those
+)
+
+var errBusy = &refusal{http.StatusTooManyRequests, "Too many requests at once. Try again in a second."}
+
+// publicLimits are the token buckets of the public routes. They are safe for concurrent use.
+type publicLimits struct {
+	// Addresses share a fixed number of buckets, so that no number of callers can use up memory. The seed keeps an
+	// attacker from choosing whose bucket it shares.
+	callers [1024]*rate.Limiter
+	seed    maphash.Seed
+
+	total, complaints *rate.Limiter
+	calls             chan struct{} // holds one element for each lookup at the replicas
+	now               func() time.Time
+}
+
+func newPublicLimits() *publicLimits {
+	l := &publicLimits{
+		seed: maphash.MakeSeed(), now: time.Now, calls: make(chan struct{}, replicaCalls),
+		total: rate.NewLimiter(totalRate, 2*totalRate), complaints: rate.NewLimiter(complaintRate, complaintRate),
+	}
+	for i := range l.callers {
+		l.callers[i] = rate.NewLimiter(callerRate, 2*callerRate)
+	}
+	return l
+}
+
+// allow charges work to the caller, and then to everyone. A caller who is over its own limit costs the others nothing.
+func (l *publicLimits) allow(r *http.Request, cost int) bool {
+	return l.allowCaller(r, cost) && l.total.AllowN(l.now(), cost)
+}
+
+func (l *publicLimits) allowCaller(r *http.Request, cost int) bool {
+	return l.bucket(r.RemoteAddr).AllowN(l.now(), cost)
+}
+
+// bucket returns a caller's bucket. An IPv6 caller is known by its /64, because it can use any address in that.
+func (l *publicLimits) bucket(hostPort string) *rate.Limiter {
+	remote, _ := netip.ParseAddrPort(hostPort)
+	caller := remote.Addr().Unmap()
+	if caller.Is6() {
+		caller = netip.PrefixFrom(caller, 64).Masked().Addr()
+	}
+	return l.callers[maphash.Comparable(l.seed, caller)%uint64(len(l.callers))]
+}
+
+// takeTurn waits until a lookup may call the replicas. Unless it fails, the caller must call done afterwards.
+func (l *publicLimits) takeTurn(ctx context.Context) (done func(), _ error) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	select {
+	case l.calls <- struct{}{}:
+		return func() { <-l.calls }, nil
+	case <-ctx.Done():
+		return nil, errBusy
+	}
+}

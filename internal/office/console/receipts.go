@@ -1,0 +1,134 @@
+package console
+
+import (
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// This file asks the replicas, on a user's behalf, whether the answer for which that user holds a receipt was really
+// recorded.
+//
+// A user sends only the receipt's release, which is the part that the tap signed ([audit.Release]). The rest of a
+// receipt includes a salt, with which the office could test guesses at the user's text, so a whole receipt is never
+// accepted.
+
+// The most releases in one request, without and with proofs.
+const (
+	maxLookups = 256
+	maxProofs  = 16
+)
+
+// A complaint is the body that a user posts to report a receipt.
+type complaint struct {
+	Release []byte `json:"release"`
+}
+
+// A ruling says whether a release's record is in its lane.
+type ruling struct {
+	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
+	Epoch  uint64 `json:"epoch,omitempty"`
+	Proof  []byte `json:"proof,omitempty"` // an audit.Inclusion, if it is sealed and the user asked for one
+}
+
+// signedRelease decodes a release, and refuses one that no tap signed. Otherwise anyone could find out how long
+// each lane is.
+func (q *query) signedRelease(data []byte) (release audit.Release, _ error) {
+	if audit.Unmarshal(data, &release) != nil {
+		return release, badRequest(`Send only the release of a receipt, in base64, as "tapseal receipt" does.`)
+	}
+	if release.Verify(q.accord) != nil {
+		return release, badRequest("No tap of this accord signed that release.")
+	}
+	return release, nil
+}
+
+// complain looks up one release. If its record is missing, a finding of concealment follows.
+func (q *query) complain() (any, error) {
+	var request complaint
+	if !q.decodeBody(&request) {
+		return nil, badRequest(`Send {"release": BASE64} and nothing else, as "tapseal receipt complain" does.`)
+	}
+	release, err := q.signedRelease(request.Release)
+	if err != nil {
+		return nil, err
+	}
+	if !q.console.public.complaints.Allow() {
+		return nil, errBusy
+	}
+	status, err := q.console.ledger.Complain(q.Context(), release)
+	return ruling{Status: status.State.String(), Epoch: status.Epoch}, err
+}
+
+// lookUpReceipts returns a ruling for each of some releases, and changes nothing.
+func (q *query) lookUpReceipts() (any, error) {
+	releases, prove, err := q.readLookups()
+	if err != nil {
+		return nil, err
+	}
+	done, err := q.console.public.takeTurn(q.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	statuses, err := q.console.ledger.Releases(q.Context(), releases)
+	if err != nil {
+		return nil, err
+	}
+	rulings, seals := make([]ruling, len(releases)), map[uint64]*audit.Published{}
+	for i, status := range statuses {
+		rulings[i] = ruling{Status: status.State.String(), Epoch: status.Epoch}
+		if prove && status.State == ledger.Sealed {
+			if rulings[i].Proof, err = q.prove(&releases[i], status.Epoch, seals); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return map[string][]ruling{"receipts": rulings}, nil
+}
+
+// readLookups reads the body of a lookup. It charges for the work before it checks any signature.
+func (q *query) readLookups() (releases []audit.Release, prove bool, err error) {
+	var request struct {
+		Releases [][]byte `json:"releases"`
+		Prove    bool     `json:"prove"`
+	}
+	understood := q.decodeBody(&request)
+	n, most, cost := len(request.Releases), maxLookups, 1
+	if request.Prove {
+		most, cost = maxProofs, proofCost
+	}
+	if !understood || n == 0 || n > most {
+		return nil, false, badRequest(fmt.Sprintf(
+			`Send {"releases": [BASE64]} with from 1 to %d releases, or with "prove": true and at most %d.`, maxLookups, maxProofs))
+	}
+	if !q.console.public.allow(q.Request, n*cost) {
+		return nil, false, errBusy
+	}
+	releases = make([]audit.Release, n)
+	for i, data := range request.Releases {
+		if releases[i], err = q.signedRelease(data); err != nil {
+			return nil, false, err
+		}
+	}
+	return releases, request.Prove, nil
+}
+
+// prove returns the encoded proof of inclusion of a release that two replicas have placed in the given epoch. seals
+// caches the epochs that it has fetched.
+func (q *query) prove(release *audit.Release, epoch uint64, seals map[uint64]*audit.Published) (_ []byte, err error) {
+	proof := &audit.Inclusion{Release: *release, Epoch: epoch}
+	if !release.Masked() {
+		if seals[epoch] == nil {
+			if seals[epoch], err = q.console.ledger.Seal(q.Context(), epoch); err != nil {
+				return nil, err
+			}
+		}
+		if proof.Path, err = q.console.ledger.InclusionPath(q.Context(), seals[epoch], release); err != nil {
+			return nil, err
+		}
+	}
+	q.console.self.Sign(proof)
+	return audit.Marshal(proof), nil
+}

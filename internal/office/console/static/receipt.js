@@ -1,0 +1,121 @@
+// The public page that checks a receipt. All the checking is done by the package in js/, which sends the office only
+// the release of a receipt. Whatever comes from a user or a file is put in the page as text, never as markup.
+
+import { base64, utf8 } from "/js/bytes.js";
+import { ReceiptError, Verifier } from "/js/index.js";
+
+const maxLines = 200;
+const receiptComments = /(?<![^\n]): tapseal-receipt ([^\n]*)/g; // not ^ and $, which also match at a U+2028 in the text
+
+const byID = (id) => document.getElementById(id);
+
+/** The colour, heading and explanation of each outcome. */
+const outcomes = {
+  sealed: ["good", "On record", ({ epoch, provedBy }) => provedBy === "replicas"
+    ? `The receipt covers your request and answer. This browser has verified that they are part of epoch ${epoch}, which a majority of the neutral replicas signed.`
+    : `The receipt covers your request and answer. The office has signed that they are part of epoch ${epoch}. This accord's release schedule allows no fuller proof.`],
+  committed: ["warn", "Valid, with no proof yet", () =>
+    "The receipt covers your request and answer, and the office says that they are recorded. Check again once their epoch is published, to get a proof."],
+  expired: ["unknown", "Valid, but too old to look up", () =>
+    "The receipt covers your request and answer. The replicas have since deleted the records of that time, so nobody can say whether it was among them."],
+  missing: ["bad", "Not on record", () =>
+    "The operator's tap signed this receipt, but its answer is not on record. That is concealment. Please report it: the office will not see your text."],
+  invalid: ["bad", "Not valid", ({ message }) => `${message[0].toUpperCase()}${message.slice(1)}.`],
+  unknown: ["unknown", "Not checked", ({ message }) => `The check could not be finished: ${message}`],
+};
+
+function element(name, properties, ...children) {
+  const e = Object.assign(document.createElement(name), properties);
+  e.append(...children);
+  return e;
+}
+
+/** Checks one exchange, and never throws. The result has its status, and the exchange with any new proof. */
+async function judge(verifier, line) {
+  let exchange;
+  try {
+    exchange = { ...JSON.parse(line) };
+  } catch {
+    return { status: "invalid", message: "this line is not a saved exchange" };
+  }
+  try {
+    return { ...(await verifier.check(exchange)), ...(await verifier.prove(exchange)) };
+  } catch (error) {
+    return { status: error instanceof ReceiptError ? "invalid" : "unknown", message: error.message };
+  }
+}
+
+function show(verifier, result, label) {
+  const [tone, heading, explain] = outcomes[result.status];
+  const item = element("li", { className: tone }, element("h3", {}, label + heading), element("p", {}, explain(result)));
+  if (result.events) {
+    const text = result.events.map(({ kind, text }) => (kind === "call" ? `\n${text} ` : text)).join("");
+    const summary = `The answer of ${result.model}, through ${result.tap}${result.ended ? "" : ", as far as it was saved"}`;
+    item.append(element("details", { translate: false }, element("summary", {}, summary), element("pre", {}, text)));
+  }
+  if (result.status === "missing") item.append(reportButton(verifier, result.exchange.receipt));
+  byID("results").append(item);
+}
+
+function reportButton(verifier, receipt) {
+  const reply = element("span", { role: "status" });
+  const onclick = () => verifier.complain(receipt).then(
+    ({ status }) => (reply.textContent = status === "missing" ? " Reported. The office will record a finding." : ` The office now finds it ${status}.`),
+    (error) => (reply.textContent = ` Not reported: ${error.message}`),
+  );
+  return element("p", {}, element("button", { onclick }, "Report it to the office"), reply);
+}
+
+/** Checks the lines of a file, shows the results, and offers the file again with the new proofs. */
+async function checkAll(lines) {
+  const [summary, save] = [byID("summary"), byID("save")];
+  if (lines.length === 0 || lines.length > maxLines) throw new Error(`this page takes from 1 to ${maxLines} exchanges. For more, use the command below.`);
+  const verifier = await Verifier.create({ console: location.origin });
+  let sealed = 0;
+  const saved = [];
+  for (const [i, line] of lines.entries()) {
+    const result = await judge(verifier, line);
+    show(verifier, result, lines.length > 1 ? `${i + 1}. ` : "");
+    saved.push(`${result.status === "sealed" ? JSON.stringify(result.exchange) : line}\n`);
+    if (result.status === "sealed") sealed++;
+  }
+  summary.textContent = `${sealed} of ${lines.length} proved to be on record.`;
+  URL.revokeObjectURL(save.href);
+  Object.assign(save, { href: URL.createObjectURL(new Blob(saved, { type: "application/jsonl" })), hidden: sealed === 0 });
+}
+
+function setEnabled(enabled) {
+  for (const control of document.querySelectorAll("#file, #check button")) control.disabled = !enabled;
+}
+
+/** Runs one check at a time. readLines returns the exchanges, each as a line of JSON. */
+async function run(readLines) {
+  setEnabled(false);
+  byID("results").replaceChildren();
+  [byID("outcome").hidden, byID("save").hidden, byID("summary").textContent] = [false, true, "Checking…"];
+  byID("outcome").focus();
+  try {
+    await checkAll(await readLines());
+  } catch (error) {
+    byID("summary").textContent = `Nothing was checked: ${error.message}`;
+  }
+  setEnabled(true);
+}
+
+function pasted() {
+  const [request, response] = [byID("request").value, byID("response").value];
+  if (!request.trim() || !response.trim()) throw new Error("paste both the request and the response, since a receipt is a proof about them.");
+  const receipt = byID("receipt").value.trim() || [...response.matchAll(receiptComments)].at(-1)?.[1];
+  return [JSON.stringify({ request: base64(utf8(request)), response: base64(utf8(response.replace(receiptComments, ""))), receipt })];
+}
+
+byID("check").addEventListener("submit", (event) => {
+  event.preventDefault();
+  run(pasted);
+});
+byID("file").addEventListener("change", async ({ target }) => {
+  const [file] = target.files;
+  if (file) await run(async () => (await file.text()).split("\n").filter((line) => line.trim()));
+  target.value = ""; // so that choosing the same file checks it again
+});
+setEnabled(true);

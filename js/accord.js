@@ -1,0 +1,93 @@
+// The accord: the agreement that lists every node's key. See "The accord" and "Statements" in docs/formats.md.
+
+import { Reader, expect, hex, join, sha256, signedBy, tag } from "./bytes.js";
+
+/** Reads a set of terms, and keeps what a client needs of them. */
+function readTerms(r) {
+  const name = r.name();
+  r.take(32); // nonce
+  const operator = r.take(32);
+  r.take(2 * 32); // opening_key and draw_key
+  r.take(9 * 8 + 2 * 4); // the policy's durations, samples and max_body
+  const maxTokens = r.u32();
+  r.take(4 + 5 * 8 + 4); // its budgets and volume
+  r.take(40); // Compute
+  if (r.bool()) r.take(47); // Schedule
+  r.list(skipModel);
+  return { name, operator, maxTokens, nodes: r.list(readNode) };
+}
+
+function skipModel(r) {
+  r.name();
+  r.name(); // engine
+  r.take(3 * 32); // weights, tokenizer and template
+  for (let i = 0; i < 3; i++) r.name(); // build, flags and hardware
+  r.u32(); // context
+  r.list(() => r.name()); // accepts
+  r.take(2 + 2 * 8); // the limits on metadata, and the work of a token
+  r.list(() => [r.bytes(), r.take(3 * 4 + 1), r.bytes(), r.hash()]); // known answers
+}
+
+function readNode(r) {
+  const node = { name: r.name(), role: r.name(), key: r.take(32) };
+  r.name(); // addr
+  r.name(); // public
+  r.list(() => r.name()); // gateways
+  return node;
+}
+
+function readAmendment(r) {
+  return r.statement(() => ({
+    proposal: r.span(() => ({ number: r.u64(), from: r.u64(), terms: readTerms(r) })),
+    agreement: r.take(64),
+  }));
+}
+
+/** An Accord is some first terms, with the amendments that have been verified against them. */
+export class Accord {
+  #id;
+  #versions; // the first terms and then each amendment's, with the epoch from which they apply
+
+  /** Decodes an accord, and verifies its amendments. The caller must compare its id with one that it trusts. */
+  static async parse(encoded) {
+    const [first, amendments] = Reader.decode(encoded, (r) => [r.span(readTerms), r.list(readAmendment)]);
+    const a = new Accord();
+    a.#id = await sha256(tag("accord"), first.encoded);
+    a.#versions = [{ from: 0n, terms: first }];
+    for (const amendment of amendments) await a.#amend(amendment);
+    return Object.assign(a, { encoded, id: hex(a.#id), name: first.name, maxTokens: first.maxTokens, amendments: amendments.length });
+  }
+
+  async #amend(amendment) {
+    const { number, from, terms, encoded } = amendment.proposal;
+    const last = this.#versions.at(-1);
+    expect(number === BigInt(this.#versions.length) && from > last.from, `amendment ${number} does not follow the one before`);
+    await this.verify("amendment", amendment, "office", from);
+    const agreed = await signedBy(last.terms.operator, amendment.agreement, join([this.domain("agreement"), encoded]));
+    expect(agreed, `the operator did not sign amendment ${number}`);
+    this.#versions.push({ from, terms });
+  }
+
+  domain(purpose) {
+    return join([tag(purpose), this.#id]);
+  }
+
+  /** How many replicas form a quorum. */
+  get majority() {
+    return Math.floor(this.#versions[0].terms.nodes.filter((node) => node.role === "replica").length / 2) + 1;
+  }
+
+  /**
+   * Throws unless the statement's signer has the role, and signed it with the key that it had in the epoch or a later one.
+   * A cosignature signs a message of its own, in place of its encoding.
+   */
+  async verify(kind, statement, role, epoch, message = join([this.domain(kind), statement.signed])) {
+    const inForce = this.#versions.findLastIndex((version) => version.from <= epoch);
+    const nodes = this.#versions.slice(inForce).flatMap((version) => version.terms.nodes);
+    const keys = nodes.filter((node) => node.name === statement.signer && node.role === role).map((node) => [hex(node.key), node.key]);
+    for (const key of new Map(keys).values()) {
+      if (await signedBy(key, statement.signature, message)) return;
+    }
+    throw new Error(`the ${kind} lacks a valid signature by "${statement.signer}" as ${role}`);
+  }
+}

@@ -1,0 +1,23 @@
+/**
+ * A ReceiptError says why an answer must not be believed. Its code is "missing" if there was no receipt, "invalid" if
+ * a receipt or a proof is not for this exchange, or "truncated" if a stream stopped before its last event.
+ */
+export class ReceiptError extends Error {
+  name = "ReceiptError";
+
+  constructor(code, message, options) {
+    super(message, options);
+    this.code = code;
+  }
+}
+
+export const missingReceipt = () => new ReceiptError("missing", "the answer has no receipt, so it may have gone around the audit");
+
+/** Runs a check, and turns any way in which it fails into a ReceiptError. */
+export async function orInvalid(check) {
+  try {
+    return await check();
+  } catch (cause) {
+    throw new ReceiptError("invalid", `the receipt is invalid: ${cause.message}`, { cause });
+  }
+}

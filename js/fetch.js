@@ -1,0 +1,179 @@
+// Wraps fetch, so that no byte of an answer gets through until a receipt has been verified for it.
+
+import { base64, fromUTF8, utf8 } from "./bytes.js";
+import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
+import { checkBodies } from "./exchange.js";
+import { parseReceipt, verifyRelease } from "./receipt.js";
+import { readRequest } from "./request.js";
+
+const receiptComment = ": tapseal-receipt ";
+
+/** The most characters that are held for one stream. It is far above the longest answer. */
+const maxStream = 256 << 20;
+
+/**
+ * How many times as long as a check took, a stream waits before its next one. Each check covers the whole exchange so far,
+ * so checking every receipt would take quadratic time. Instead a check takes the latest receipt, which covers all the text
+ * before it. The last check never waits.
+ */
+const restFactor = 4;
+
+/** See Verifier.wrapFetch in index.d.ts. */
+export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {}) {
+  return async (input, init) => {
+    const original = new Request(input, init);
+    const body = new Uint8Array(await original.arrayBuffer());
+    const headers = new Headers(original.headers);
+    headers.set("Tapseal-Receipts", "every-release");
+    // A redirect could lead to the one path whose body is not checked, so none is followed.
+    const { method, url } = original;
+    const signal = init?.signal ?? input.signal;
+    const response = await fetch(url, { ...init, method, headers, signal, body: body.length > 0 ? body : undefined, redirect: "manual" });
+    const listsModels = method === "GET" && /\/v1\/models(\/|$)/.test(new URL(url).pathname);
+    if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
+    if (response.status !== 200) {
+      await response.body?.cancel();
+      throw missingReceipt();
+    }
+    const check = checkerFor(verifier, body, onVerified);
+    const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
+    return withBody(response, streamed ? verifiedStream(response.body, check) : verifiedWhole(response, check));
+  };
+}
+
+/** Returns a function that checks the response to a request as far as it has come. If last is set, it must have ended. */
+function checkerFor(verifier, requestBody, onVerified) {
+  let request;
+  return async (body, receipt, last) => {
+    if (!receipt) throw missingReceipt();
+    const { release } = await orInvalid(() => parseReceipt(receipt));
+    // An amendment may have given the tap a new key. If that cannot be fetched, the check below says that the key is unknown.
+    await verifyRelease(verifier.accord, release).catch(() => verifier.refresh().catch(() => {}));
+    const { ended } = await orInvalid(() => {
+      request ??= readRequest(fromUTF8(requestBody), verifier.accord.maxTokens);
+      return checkBodies(verifier.accord, request, body, receipt);
+    });
+    if (!last) return;
+    if (!ended) throw new ReceiptError("truncated", "the stream stopped before its last event");
+    await onVerified?.({ request: base64(requestBody), response: base64(utf8(body)), receipt });
+  };
+}
+
+/** Returns a copy of a response whose body is the texts that a source yields. Cancelling that calls the source's cancel. */
+function withBody(response, { texts, cancel }) {
+  const body = new ReadableStream({
+    async pull(controller) {
+      const { value, done } = await texts.next();
+      if (done) controller.close();
+      else controller.enqueue(utf8(value));
+    },
+    cancel,
+  });
+  const headers = new Headers(response.headers);
+  headers.delete("Content-Length");
+  headers.delete("Content-Encoding");
+  const copy = new Response(body, { status: response.status, statusText: response.statusText, headers });
+  return Object.defineProperty(copy, "url", { value: response.url });
+}
+
+function verifiedWhole(response, check) {
+  async function* texts() {
+    const bytes = await response.arrayBuffer();
+    const body = await orInvalid(() => fromUTF8(bytes));
+    await check(body, response.headers.get("Tapseal-Receipt"), true);
+    yield body;
+  }
+  return { texts: texts() };
+}
+
+function verifiedStream(source, check) {
+  const inbox = new Inbox(source);
+  async function* texts() {
+    try {
+      for (let verified = 0; ; ) {
+        await inbox.news();
+        const { text, covered, receipt, stopped, failure } = inbox;
+        const last = stopped && !failure;
+        const body = last ? text : text.slice(0, covered);
+        const began = performance.now();
+        if (last || body.length > verified) await check(body, receipt, last);
+        inbox.restUntil = performance.now() + restFactor * (performance.now() - began);
+        if (body.length > verified) yield body.slice(verified);
+        if (failure) throw failure;
+        if (last) return;
+        verified = body.length;
+      }
+    } finally {
+      await inbox.cancel();
+    }
+  }
+  return { texts: texts(), cancel: () => inbox.cancel() };
+}
+
+/** An Inbox receives a stream as fast as it comes, so that the tap never finds the client slow. */
+class Inbox {
+  text = ""; // the events so far, without the receipts' comments
+  receipt = ""; // the latest
+  covered = 0; // how much of text came before that receipt
+  stopped = false;
+  failure = null; // why it stopped, unless the body simply ended
+  restUntil = 0; // until this time, a new receipt is not news
+
+  #reader;
+  #hasNewReceipt = false;
+  #wake = () => {};
+
+  constructor(source) {
+    this.#reader = source.getReader();
+    this.#receive()
+      .catch((error) => (this.failure = error))
+      .finally(() => {
+        this.stopped = true;
+        this.#wake();
+      });
+  }
+
+  async #receive() {
+    const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+    for (let partial = "", done = false; !done; ) {
+      const next = await this.#reader.read();
+      done = next.done;
+      partial += await orInvalid(() => decoder.decode(next.value, { stream: !done }));
+      if (this.text.length + partial.length > maxStream) throw new ReceiptError("invalid", "the stream is longer than any answer");
+      const blocks = partial.split("\n\n");
+      partial = blocks.pop();
+      for (const block of blocks) this.#add(block);
+      if (done) this.text += partial;
+    }
+  }
+
+  #add(block) {
+    if (!block.startsWith(receiptComment)) {
+      this.text += `${block}\n\n`;
+      return;
+    }
+    [this.receipt, this.covered, this.#hasNewReceipt] = [block.slice(receiptComment.length), this.text.length, true];
+    this.#wake();
+  }
+
+  /** Waits until the stream has stopped, or there is a new receipt and the rest is over. */
+  async news() {
+    while (!this.stopped) {
+      const rest = this.restUntil - performance.now();
+      if (this.#hasNewReceipt && rest <= 0) break;
+      let timer;
+      await new Promise((resolve) => {
+        this.#wake = resolve;
+        if (this.#hasNewReceipt) timer = setTimeout(resolve, rest);
+      });
+      clearTimeout(timer);
+    }
+    this.#hasNewReceipt = false;
+  }
+
+  /** Hangs up. The stream then counts as failed, so that what has come is not mistaken for all of it. */
+  async cancel() {
+    if (!this.stopped) this.failure ??= new Error("the stream was cancelled");
+    await this.#reader.cancel().catch(() => {}); // it rejects only if the stream has failed already
+  }
+}

@@ -1,0 +1,109 @@
+// Checks the receipts of a Tapseal link. index.d.ts documents the interface, and docs/formats.md specifies every byte.
+//
+// Read this file first. fetch.js wraps fetch, and exchange.js checks one request and its answer.
+
+import { Accord } from "./accord.js";
+import { base64, expect, fromBase64, fromUTF8 } from "./bytes.js";
+import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
+import { checkBodies, restoreLineEnds } from "./exchange.js";
+import { wrapFetch } from "./fetch.js";
+import { encodeRelease, parseReceipt, verifyProof } from "./receipt.js";
+import { readRequest } from "./request.js";
+
+export { ReceiptError };
+
+const statuses = ["committed", "sealed", "expired", "missing"];
+const maxRetries = 30;
+
+export class Verifier {
+  #console; // a URL, or undefined offline
+  #id;
+  #accord;
+  #fetch;
+
+  static async create({ console: address, accordId, fetch = globalThis.fetch }) {
+    expect(globalThis.crypto?.subtle, "checking receipts needs WebCrypto, which a browser gives only to pages served over https");
+    expect(accordId === undefined || /^[0-9a-f]{64}$/i.test(accordId), "an accord's identity is 64 hexadecimal digits");
+    expect(address || accordId, "a verifier needs a console, or an accord's identity");
+    const v = new Verifier();
+    [v.#id, v.#fetch] = [accordId?.toLowerCase(), fetch];
+    if (!address) return v;
+    expect(/^https?:\/\//.test(address), "the console's address must start with https:// or http://");
+    const { protocol, hostname } = new URL(address);
+    const authenticated = protocol === "https:" || /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+    expect(accordId || authenticated, `anyone on the way to ${address} could send another accord: use https, or pin the accord's identity`);
+    v.#console = address.replace(/\/$/, "");
+    await v.refresh();
+    return v;
+  }
+
+  get accord() {
+    return this.#accord;
+  }
+
+  async refresh() {
+    if (this.#console) await this.#learn((await this.#call("accord")).accord);
+  }
+
+  /** Adopts an accord in base64, from a source that need not be trusted. It never goes back to fewer amendments. */
+  async #learn(encoded) {
+    const accord = await Accord.parse(fromBase64(encoded));
+    this.#id ??= accord.id;
+    expect(accord.id === this.#id, `expected the accord ${this.#id}, but got another one, ${accord.id}`);
+    if (!this.#accord || accord.amendments > this.#accord.amendments) this.#accord = accord;
+  }
+
+  wrapFetch(options) {
+    expect(this.#accord, "wrapping fetch needs the accord, and so a console");
+    return wrapFetch(this, options);
+  }
+
+  async check(exchange) {
+    if (!exchange.receipt) throw missingReceipt();
+    return orInvalid(async () => {
+      if (exchange.accord) await this.#learn(exchange.accord);
+      const accord = this.#accord;
+      expect(accord, "the exchange was saved without the accord, so checking it needs a console");
+      const request = readRequest(fromUTF8(fromBase64(exchange.request)), accord.maxTokens);
+      const body = restoreLineEnds(fromUTF8(fromBase64(exchange.response)));
+      const { release, events, ended } = await checkBodies(accord, request, body, exchange.receipt);
+      const proved = exchange.proof ? await verifyProof(accord, release, fromBase64(exchange.proof)) : {};
+      return { model: request.model, tap: release.signer, events, ended, ...proved };
+    });
+  }
+
+  async prove(exchange) {
+    const { epoch, provedBy } = await this.check(exchange);
+    if (provedBy) return { status: "sealed", epoch, provedBy, exchange };
+    const { release } = parseReceipt(exchange.receipt);
+    const { status, proof } = (await this.#call("receipts", { releases: [encodeRelease(release)], prove: true })).receipts?.[0] ?? {};
+    expect(statuses.includes(status), "the office did not answer with a status");
+    if (status !== "sealed") return { status, exchange };
+    await this.refresh(); // a proof may be signed with keys that are newer than the receipt
+    const proved = await verifyProof(this.#accord, release, fromBase64(proof ?? "")).catch((cause) => {
+      throw new Error(`the office says that the receipt is sealed, but does not prove it: ${cause.message}`, { cause });
+    });
+    return { status, ...proved, exchange: { ...exchange, proof, accord: base64(this.#accord.encoded) } };
+  }
+
+  async complain(receipt) {
+    const { status, epoch } = await this.#call("complaints", { release: encodeRelease(parseReceipt(receipt).release) });
+    expect(statuses.includes(status), "the office did not answer with a status");
+    return { status, epoch };
+  }
+
+  /** Calls the console's public API, and retries while the office limits the rate. */
+  async #call(name, request) {
+    expect(this.#console, "only the office's console can look a receipt up, and none was given");
+    const [fetch, url] = [this.#fetch, `${this.#console}/api/v1/${name}`];
+    const post = request && { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request) };
+    for (let retries = 0; ; retries++) {
+      const response = await fetch(url, { ...post, credentials: "omit", redirect: "error", signal: AbortSignal.timeout(60_000) });
+      const answer = await response.json().catch(() => null);
+      if (response.status === 200 && answer) return answer;
+      const reason = answer?.error ?? "Is that the address of the office's console?";
+      expect(response.status === 429 && retries < maxRetries, `${url} answered ${response.status}: ${reason}`);
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+    }
+  }
+}

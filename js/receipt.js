@@ -1,0 +1,119 @@
+// Receipts, and the proofs of inclusion that back them. See "Receipts" and "Proofs of inclusion" in docs/formats.md.
+
+import { Reader, base64, equal, expect, fromBase64url, includes, join, leafHash, sha256, u32, utf8 } from "./bytes.js";
+
+/** The finish reasons that a client treats specially. A receipt may have any from 0 to 9. */
+export const Finish = { open: 0, stop: 1, length: 2, rejected: 9 };
+
+export const isComplete = (finish) => finish === Finish.stop || finish === Finish.length;
+
+const readLane = (r) => `${r.name()}/${r.u64()}`;
+
+const readRelease = (r) => r.span(() => r.statement(() => ({ lane: readLane(r), index: r.u64(), pieces: r.u32(), root: r.hash() })));
+
+/** Decodes a receipt, which it does not verify. */
+export function parseReceipt(text) {
+  expect(!text.startsWith("ts1."), "a receipt of format version 1, which only a release of that version can check");
+  expect(text.startsWith("ts2."), "not a receipt");
+  return Reader.decode(fromBase64url(text.slice("ts2.".length)), (r) => {
+    const receipt = { release: readRelease(r), leaf: r.u32(), path: r.path(), salt: r.hash(), blinded: r.hash(), finish: r.u8() };
+    expect(receipt.finish <= 9, "an unknown code for the finish reason");
+    const [prompt, completion, reasoning] = isComplete(receipt.finish) ? [r.u32(), r.u32(), r.u32()] : [0, 0, 0];
+    return { ...receipt, usage: { prompt, completion, reasoning } };
+  });
+}
+
+/** Returns a release as the office takes it. That is all of a receipt that ever leaves this machine. */
+export const encodeRelease = (release) => base64(join([["release".length], "release", release.encoded]));
+
+/** Throws unless the tap of the release's lane signed it, with any key that it has had. */
+export async function verifyRelease(accord, release) {
+  expect(release.lane.startsWith(`${release.signer}/`), `the release of lane ${release.lane} is signed by "${release.signer}"`);
+  await accord.verify("release", release, "tap", 0n);
+}
+
+/** Throws unless the receipt's frame includes the exchange with this encoded request and this text. */
+export async function checkCovers(accord, receipt, request, text) {
+  const { release, finish, usage } = receipt;
+  const end = finish === Finish.open ? [] : join([[0xff, finish], u32(usage.prompt), u32(usage.completion), u32(usage.reasoning)]);
+  const digest = await leafHash(await sha256(accord.domain("text"), receipt.salt, request, text, end), receipt.blinded);
+  expect(receipt.leaf < release.pieces, "the receipt is for no piece of its frame");
+  expect(await includes(release.root, release.pieces + 1, receipt.leaf, digest, receipt.path), "the receipt is not for this request and response");
+}
+
+function readRecord(r) {
+  const kind = r.u8();
+  r.take(2 + 4 + 2 * 8); // finish, by, conn, first and frame
+  const number = r.u64();
+  r.take(4 + 8 + 16); // size, credit and nonce
+  const digest = r.hash();
+  r.take(3 * 8); // Totals
+  return { kind, number, digest };
+}
+
+function readEntry(r) {
+  const head = r.statement(() => {
+    const fields = { lane: readLane(r), size: r.u64(), root: r.hash() };
+    r.take(27 * 8); // Counters
+    if (r.bool()) r.take(7 * 8); // Choices
+    return fields;
+  });
+  const fromSize = r.u64();
+  r.take(3 * 8 + 1); // from and closed
+  return { head, fromSize };
+}
+
+function readInclusionPath(r) {
+  return {
+    index: r.u64(), record: r.span(readRecord), toLaneRoot: r.path(),
+    entry: r.span(readEntry), leaf: r.u32(), leaves: r.u32(), toEpochRoot: r.path(),
+    epochRoot: r.hash(), earlier: r.path(),
+    cosignatures: r.list(() => r.statement(() => ({ epoch: r.u64(), logRoot: r.hash() }))),
+  };
+}
+
+function readInclusion(r) {
+  expect(r.name() === "inclusion", "not a proof of inclusion");
+  return r.statement(() => ({ release: readRelease(r), epoch: r.u64(), path: r.bool() ? readInclusionPath(r) : null }));
+}
+
+/**
+ * Verifies that a release, which must have been verified itself, is in a published epoch. It returns that epoch, and
+ * whose signatures say so: "replicas", or under a release schedule only the "office".
+ */
+export async function verifyProof(accord, release, encoded) {
+  const proof = Reader.decode(encoded, readInclusion);
+  expect(equal(proof.release.encoded, release.encoded), "the proof of inclusion is for another receipt");
+  await accord.verify("inclusion", proof, "office", proof.epoch);
+  const masked = release.index >= 1n << 63n;
+  expect(masked === (proof.path === null), "a proof of inclusion must have a path, unless its release is masked");
+  if (!masked) {
+    await checkUnderEpochRoot(release, proof.path);
+    await checkCosigned(accord, proof.epoch, proof.path);
+  }
+  return { epoch: Number(proof.epoch), provedBy: masked ? "office" : "replicas" };
+}
+
+async function checkUnderEpochRoot(release, path) {
+  const { record, entry, index } = path;
+  const isFrameOrTick = record.kind === 1 || record.kind === 4;
+  const promised = isFrameOrTick && record.number === BigInt(release.pieces) && equal(record.digest, release.root);
+  expect(promised && entry.head.lane === release.lane && index === release.index, "the proof is for another record than the release's");
+  expect(index >= entry.fromSize, "the record is from an earlier epoch");
+  const inLane = await includes(entry.head.root, entry.head.size, index, await leafHash(record.encoded), path.toLaneRoot);
+  expect(inLane, `the record is not in lane ${release.lane}`);
+  const inEpoch = await includes(path.epochRoot, path.leaves, path.leaf, await leafHash(entry.encoded), path.toEpochRoot);
+  expect(inEpoch, "the lane is not under the epoch's root");
+}
+
+async function checkCosigned(accord, epoch, path) {
+  const leaf = await leafHash(path.epochRoot);
+  for (const cosignature of path.cosignatures) {
+    const isOfThisLog = cosignature.epoch === epoch && epoch > 0n && (await includes(cosignature.logRoot, epoch, epoch - 1n, leaf, path.earlier));
+    expect(isOfThisLog, `${cosignature.signer} cosigned another root than that of epoch ${epoch}`);
+    const checkpoint = utf8(`tapseal/${accord.id}\n${epoch}\n${base64(cosignature.logRoot)}\n`);
+    await accord.verify("cosignature", cosignature, "replica", epoch, checkpoint);
+  }
+  const signers = new Set(path.cosignatures.map((cosignature) => cosignature.signer)).size;
+  expect(signers >= accord.majority, `epoch ${epoch} is cosigned by ${signers} replicas, and needs ${accord.majority}`);
+}

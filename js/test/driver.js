@@ -1,0 +1,34 @@
+// Runs jobs for the Go tests in test/clients, which hold this package and the Go one to the same cases. It reads
+// {"console", "accordId", "jobs"} as JSON, and writes a list with each job's outcome. checking_test.go describes both.
+
+import { json } from "node:stream/consumers";
+
+import { ReceiptError, Verifier } from "../index.js";
+
+const { jobs, ...config } = await json(process.stdin);
+const verifier = await Verifier.create(config);
+
+async function send({ url, body, agent, firstOnly }, outcome) {
+  const fetch = verifier.wrapFetch({ onVerified: (exchange) => (outcome.exchange = exchange) });
+  const response = await fetch(url, { method: body ? "POST" : "GET", body, headers: { "User-Agent": agent ?? "test" } });
+  for await (const text of response.body.pipeThrough(new TextDecoderStream())) {
+    outcome.read += text;
+    if (firstOnly) break;
+  }
+}
+
+async function run(job, outcome) {
+  if (job.url) return send(job, outcome);
+  const { status, epoch, exchange } = job.prove ? await verifier.prove(job.exchange) : await verifier.check(job.exchange);
+  Object.assign(outcome, { status, epoch, exchange });
+}
+
+const outcomes = [];
+for (const job of jobs) {
+  const [outcome, began] = [{ read: "" }, performance.now()];
+  await run(job, outcome).catch((error) => {
+    Object.assign(outcome, { failure: error instanceof ReceiptError ? error.code : "other", detail: error.stack });
+  });
+  outcomes.push({ ...outcome, milliseconds: performance.now() - began });
+}
+console.log(JSON.stringify(outcomes));

@@ -1,0 +1,134 @@
+package receipt
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// A Transport is an [http.RoundTripper] for the clients of a link. It lets no byte of an answer through until a receipt
+// has been verified for it. A stream still streams: the tap is asked for a receipt with each group of chunks.
+//
+// If a receipt is missing or invalid, reading the response's body fails with an error that wraps [ErrMissing] or
+// [ErrInvalid]. It is not RoundTrip that fails, because client libraries take that for a network error. They would
+// send the prompt to the same place again, and hide the failure if a retry worked.
+//
+// Two kinds of response have no receipt, and pass unchecked: those with an error status, and the list of models.
+// Redirects are refused.
+type Transport struct {
+	Verifier *Verifier         // required
+	Base     http.RoundTripper // makes the requests; http.DefaultTransport if nil
+
+	// Verified, if it is set, is given each exchange whose answer came to its end with a valid receipt, before the
+	// client gets the last bytes. Save it, to prove later with [Verifier.Prove]. Calls may be concurrent.
+	Verified func(*Exchange)
+}
+
+// maxResponse is the most bytes that a Transport holds for one response. It is far above the longest answer.
+const maxResponse = 256 << 20
+
+var modelsPath = regexp.MustCompile(`/v1/models(/|$)`)
+
+// RoundTrip implements [http.RoundTripper].
+func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	r, request, err := withReceipts(r)
+	if err != nil {
+		return nil, err
+	}
+	response, err := cmp.Or(t.Base, http.DefaultTransport).RoundTrip(r)
+	if err != nil || response.StatusCode >= 400 {
+		return response, err
+	}
+	if response.StatusCode == http.StatusOK && r.Method == http.MethodGet && modelsPath.MatchString(r.URL.Path) {
+		return response, nil
+	}
+	if response.StatusCode != http.StatusOK {
+		// The client would follow a redirect, perhaps to the one path whose body is not checked.
+		response.Body.Close()
+		return nil, fmt.Errorf("%w: no tap answers with the status %s", ErrMissing, response.Status)
+	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
+		response.Body, response.ContentLength = newStream(r.Context(), t, request, response.Body), -1
+		response.Header.Del("Content-Length")
+		return response, nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponse))
+	if err != nil {
+		return nil, err
+	}
+	e := &Exchange{Request: request, Response: body, Receipt: response.Header.Get(openai.ReceiptHeader)}
+	if err := t.check(r.Context(), e, true); err != nil {
+		response.Body = failedBody{err}
+		return response, nil
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// withReceipts returns a copy of r that asks for a receipt with every release, and the bytes of its body.
+func withReceipts(r *http.Request) (_ *http.Request, body []byte, err error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
+	r.Header.Del("Accept-Encoding") // so that the base transport undoes any compression
+	if r.Body == nil || r.Body == http.NoBody {
+		return r, nil, nil
+	}
+	body, err = io.ReadAll(r.Body)
+	r.Body.Close()
+	if err != nil {
+		return nil, nil, err
+	}
+	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return r, body, nil
+}
+
+// check checks a response as far as it has come. If last is set, nothing more will come, so the answer must have ended.
+func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
+	if e.Receipt == "" {
+		return ErrMissing
+	}
+	_, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
+	if err != nil && t.signerIsUnknown(e.Receipt) {
+		refreshErr := t.Verifier.Refresh(ctx)
+		if _, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
+			err = errors.Join(err, refreshErr)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !last {
+		return nil
+	}
+	if answer, err := openai.ReadAnswer(e.Response); err != nil || !answer.Done && answer.ErrorCode == "" {
+		return fmt.Errorf("the stream stopped before its last event: %w", io.ErrUnexpectedEOF)
+	}
+	if t.Verified != nil {
+		t.Verified(&Exchange{Request: bytes.Clone(e.Request), Response: bytes.Clone(e.Response), Receipt: e.Receipt})
+	}
+	return nil
+}
+
+// signerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
+func (t *Transport) signerIsUnknown(receipt string) bool {
+	r, err := audit.ParseReceipt(receipt)
+	a := t.Verifier.Accord()
+	return err == nil && a != nil && r.Release.Verify(a) != nil
+}
+
+// A failedBody stands in for an answer that is withheld.
+type failedBody struct{ err error }
+
+func (b failedBody) Read([]byte) (int, error) { return 0, b.err }
+func (failedBody) Close() error               { return nil }

@@ -1,0 +1,281 @@
+// Package receipt lets any user of an audited operator check that an answer is on record. It needs no key and no
+// token, and sends none of the user's text anywhere.
+//
+// A tap, the sealed box in front of the operator, gives a receipt with each answer. A [Verifier] checks that the
+// receipt covers the very bytes that were exchanged. A [Transport] does so for every request of an HTTP client, and
+// withholds any answer that fails:
+//
+//	verifier, err := receipt.NewVerifier(ctx, receipt.Config{Console: "https://office.example", AccordID: id})
+//	...
+//	client := openai.NewClient(option.WithHTTPClient(&http.Client{Transport: &receipt.Transport{Verifier: verifier}}))
+//
+// A valid receipt is the tap's promise that the answer was recorded. [Verifier.Prove] later asks the inspectors' office
+// for proof that the promise was kept, which can be saved and checked offline for ever.
+//
+// Read verifier.go first. transport.go and stream.go have the Transport, and console.go the calls to the office.
+package receipt
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+var (
+	// ErrMissing means that an answer came with no receipt. It did not pass through a tap, so no inspector will see it.
+	ErrMissing = errors.New("the answer has no receipt, so it may have gone around the audit")
+	// ErrInvalid means that a receipt or a proof is not valid for its request and answer.
+	ErrInvalid = errors.New("the receipt is invalid")
+)
+
+// A Config says whom a [Verifier] trusts. Everything rests on the accord, the agreement that lists the taps' keys.
+type Config struct {
+	// Console is the address of the office's console, which serves the accord and looks up receipts. Leave it empty
+	// to work offline.
+	Console string
+
+	// AccordID pins the accord by its identity, 64 hexadecimal digits that never change. Get them from somebody whom
+	// you trust, and never from the operator. Then the console cannot make a false receipt pass. With neither this
+	// nor Accord, the verifier believes the first accord that the console sends, which must be over HTTPS or loopback.
+	AccordID string
+
+	// Accord is a copy that you trust already. It pins the accord as AccordID does.
+	Accord *audit.Accord
+
+	// HTTPClient calls the console. If it is nil, a client with a timeout of a minute is used.
+	HTTPClient *http.Client
+}
+
+// An Exchange is one request and its answer, as a client saves them. Its JSON is one line of the file that
+// "tapseal receipt verify" and the console's page read.
+type Exchange struct {
+	Request  []byte `json:"request"`  // the body, byte for byte
+	Response []byte `json:"response"` // the body, without a stream's receipt comments
+	Receipt  string `json:"receipt"`  // the last one
+
+	// These are set by [Verifier.Prove]. With them, checking the exchange needs only the accord's identity.
+	Proof  []byte `json:"proof,omitempty"`  // an encoded audit.Inclusion
+	Accord []byte `json:"accord,omitempty"` // from audit.Accord.Marshal
+}
+
+// A Verifier checks receipts against one accord, and follows its amendments. It is safe for concurrent use.
+type Verifier struct {
+	console *Console // nil if it works offline
+
+	mu      sync.Mutex
+	id      audit.Hash    // of the accord; zero only until an unpinned verifier has fetched one
+	accord  *audit.Accord // nil if only the identity is known so far
+	bodies  *openai.Verifier
+	learned []byte // the last encoded accord that was accepted
+}
+
+// NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
+func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
+	v = new(Verifier)
+	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == audit.Hash{}) {
+		return nil, errors.New("an accord's identity is 64 hexadecimal digits, as at the foot of the console's pages")
+	}
+	if c.Accord != nil {
+		if err := v.adopt(c.Accord); err != nil {
+			return nil, err
+		}
+	}
+	pinned := v.id != audit.Hash{}
+	if c.Console == "" {
+		if !pinned {
+			return nil, errors.New("a verifier needs a console, an accord, or an accord's identity")
+		}
+		return v, nil
+	}
+	if v.console, err = NewConsole(c.Console, c.HTTPClient); err != nil {
+		return nil, err
+	}
+	if !pinned && !v.console.authenticated {
+		return nil, fmt.Errorf("anyone on the way to %s could send another accord: use https, or pin the accord's identity", c.Console)
+	}
+	if err := v.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Accord returns the accord with all the amendments that the verifier has seen. It is nil while the verifier knows only
+// an identity.
+func (v *Verifier) Accord() *audit.Accord {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.accord
+}
+
+// Console returns the client of the office's console, or nil if the verifier works offline.
+func (v *Verifier) Console() *Console { return v.console }
+
+// Refresh fetches new amendments, which may have given a tap a new key. It does nothing offline.
+func (v *Verifier) Refresh(ctx context.Context) error {
+	if v.console == nil {
+		return nil
+	}
+	encoded, err := v.console.accord(ctx)
+	if err != nil {
+		return err
+	}
+	return v.learn(encoded)
+}
+
+// learn adopts an encoded accord, from a source that need not be trusted.
+func (v *Verifier) learn(encoded []byte) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(encoded) > 0 && bytes.Equal(encoded, v.learned) {
+		return nil
+	}
+	a, err := audit.ParseAccord(encoded)
+	if err != nil {
+		return fmt.Errorf("the accord: %w", err)
+	}
+	if err := v.adopt(a); err != nil {
+		return err
+	}
+	v.learned = bytes.Clone(encoded)
+	return nil
+}
+
+// adopt takes the amendments of a that are new, and never forgets one. The caller holds mu, or has the only reference to v.
+func (v *Verifier) adopt(a *audit.Accord) (err error) {
+	if v.id != (audit.Hash{}) && a.ID() != v.id {
+		return fmt.Errorf("expected the accord %s, but got another one, %s: check the console's address, and whose identity you pinned", v.id, a.ID())
+	}
+	if v.accord != nil {
+		if a, err = v.accord.Merge(a.Amendments()); err != nil {
+			return err
+		}
+	}
+	if a != v.accord {
+		v.id, v.accord, v.bodies = a.ID(), a, openai.NewVerifier(a)
+	}
+	return nil
+}
+
+// A Result is what [Verifier.Check] found in a valid exchange.
+type Result struct {
+	// Release is the part of the receipt that the tap signed. It says nothing about the text, so it is all that the
+	// office is ever sent.
+	Release audit.Release
+	// Proof is the exchange's proof of inclusion, verified, or nil if it has none.
+	Proof *audit.Inclusion
+}
+
+// Check checks that one of the accord's taps gave the receipt for this request and this response, and verifies the proof
+// of inclusion if there is one. It uses no network. An error wraps [ErrMissing] or [ErrInvalid].
+//
+// A stream may stop early, and is then checked as far as it goes.
+func (v *Verifier) Check(e *Exchange) (*Result, error) {
+	if e.Receipt == "" {
+		return nil, ErrMissing
+	}
+	result, err := v.check(e)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return result, nil
+}
+
+func (v *Verifier) check(e *Exchange) (*Result, error) {
+	if len(e.Accord) > 0 {
+		if err := v.learn(e.Accord); err != nil {
+			return nil, err
+		}
+	}
+	saved := openai.HistoryEntry{Response: e.Response}
+	r, err := v.checkBodies(e.Request, saved.Body(), e.Receipt)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Release: r.Release}
+	if len(e.Proof) > 0 {
+		result.Proof, err = v.checkProof(e.Proof, &r.Release)
+	}
+	return result, err
+}
+
+// checkBodies checks a receipt against a response whose every byte, line ends included, must be the tap's.
+func (v *Verifier) checkBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
+	v.mu.Lock()
+	bodies := v.bodies
+	v.mu.Unlock()
+	if bodies == nil {
+		return nil, errors.New("the exchange was saved without the accord, so checking it needs a console or the accord's file")
+	}
+	return bodies.CheckBodies(request, response, receipt)
+}
+
+func (v *Verifier) checkProof(encoded []byte, release *audit.Release) (*audit.Inclusion, error) {
+	proof := new(audit.Inclusion)
+	err := audit.Unmarshal(encoded, proof)
+	if err == nil && proof.Release != *release {
+		err = errors.New("it is for another receipt")
+	}
+	if err == nil {
+		err = proof.Verify(v.Accord())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the proof of inclusion: %w", err)
+	}
+	return proof, nil
+}
+
+var errOffline = errors.New("only the office's console can make a proof of inclusion, and none was given")
+
+// Prove checks an exchange, and asks the office whether it is on record. If it is [Sealed], Prove verifies the office's
+// proof, and adds that and the accord to e.
+//
+// A proof can be had from when the answer's epoch is published until the accord's receipt window ends.
+func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
+	result, err := v.Check(e)
+	if err != nil {
+		return Status{}, err
+	}
+	if result.Proof != nil {
+		return Status{State: Sealed, Epoch: result.Proof.Epoch, Proof: e.Proof}, nil
+	}
+	statuses, err := v.ProveReleases(ctx, []audit.Release{result.Release})
+	if err != nil {
+		return Status{}, err
+	}
+	if statuses[0].State == Sealed {
+		e.Proof, e.Accord = statuses[0].Proof, v.Accord().Marshal()
+	}
+	return statuses[0], nil
+}
+
+// ProveReleases is like [Console.LookUp], but each status that is [Sealed] comes with a proof, which it has verified.
+func (v *Verifier) ProveReleases(ctx context.Context, releases []audit.Release) ([]Status, error) {
+	if v.console == nil {
+		return nil, errOffline
+	}
+	statuses, err := v.console.lookUp(ctx, releases, true)
+	if err == nil {
+		err = v.Refresh(ctx) // a proof may be signed with keys that are newer than the receipt
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i, status := range statuses {
+		if status.State != Sealed {
+			statuses[i].Proof = nil
+			continue
+		}
+		proof, err := v.checkProof(status.Proof, &releases[i])
+		if err != nil {
+			return nil, fmt.Errorf("the office says that a receipt is sealed, but does not prove it: %w", err)
+		}
+		statuses[i].Epoch = proof.Epoch
+	}
+	return statuses, nil
+}
