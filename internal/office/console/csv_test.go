@@ -75,7 +75,7 @@ func TestEveryLinkToAnExportWorks(t *testing.T) {
 	w := newWorld(3)
 	w.find(audit.TapReturned, "tap-7", 1, time.Hour)
 	c := w.freshConsole(t)
-	for _, page := range []string{"/", "/findings", "/epochs", "/report?from=2001-01-01"} {
+	for _, page := range []string{"/", "/findings", "/findings/tap-returned/tap-7/1", "/epochs", "/report?from=2001-01-01"} {
 		links := regexp.MustCompile(`href="/api/v1([^"]*csv=[^"]*)"`).FindAllStringSubmatch(c.do("GET", page, "").Body.String(), -1)
 		if len(links) == 0 {
 			t.Errorf("%s offers no export", page)
