@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"reflect"
 	"regexp"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 // exporting reports whether the query asks for CSV, which has all of a list and not just one page.
 func (q *query) exporting() bool {
-	return strings.HasPrefix(q.URL.Path, apiPrefix) && q.URL.Query().Has("csv")
+	return q.Method != http.MethodPost && strings.HasPrefix(q.URL.Path, apiPrefix) && q.URL.Query().Has("csv")
 }
 
 // exportable returns a view that gives what v does, or one of its lists as CSV if the query asks for that.
