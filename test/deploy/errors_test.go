@@ -49,6 +49,8 @@ func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
 	wantFailure(t, 2, "epochs count from 1", "export", "--dir", dir, "--epoch=0", "--out", filepath.Join(dir, "bundle"))
 	wantFailure(t, 2, "epochs count from 1", "challenges", "--dir", dir, "--epoch=0")
 	wantFailure(t, 2, "nothing was answered", "load", "--links=http://127.0.0.1:1", "--rate=1000", "--duration=100ms", "--seed=1", "--quiet")
+	wantFailure(t, 2, "must start with https://", "receipt", "verify", "--console=office.example:443", write(filepath.Join(dir, "history"), ""))
+	wantFailure(t, 2, "that is a receipt", "receipt", "verify", "--console=http://127.0.0.1:1", "ts2."+strings.Repeat("A", 400))
 
 	const keys = "there is no such key; the keys here are epoch, samples, "
 	wantFailure(t, 2, "sampels=3: "+keys, "up", "--dir", dir, "--policy=sampels=3")
