@@ -18,6 +18,11 @@ A gateway said that it was ready once it reached the vaults, up to 250 ms before
 requests meanwhile if there is no other. On a *quiet* link it is gone in 100 ms, and 4 runs of 6 got a 503. Now a gateway is ready only once it has told its taps that it is serving, or after five seconds.
 `TestAQuietLinkServesWhileItsGatewaysAreRestartedInTurn` is that experiment.
 
+## One failure, not mended
+
+One of about twenty runs of the rolling upgrade failed 15 requests of 572. It ran at the lowest priority, on 32 cores with a load average of 300. While the last replica was restarting, no node logged anything for 1.26 s, and both taps then
+refused requests for 0.2 s, as they do once a record has waited 1.3 s for a majority. The other two replicas were electing a leader just then, but commits do not go through the ledger. So we think that the cluster got no processor time. We have not proved it.
+
 ## Certificates
 
 We poll the files. A signal needs a hook in whatever renews them, and a watch needs a library in the tap, and misses a symbolic link that moves. `tls.X509KeyPair` accepts a chain that is cut off after its first certificate, which clients
