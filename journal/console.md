@@ -36,3 +36,12 @@ Reading the pages with these cheats in mind found three false statements. Faked 
 
 The picture in the README comes from a real cluster: `go test ./test/console -run SixtyFour -screenshot $PWD/docs/console.png`.
 So does that of the chart: `go test ./test/console -run Training -screenshot $PWD/docs/compute.png`.
+
+## Pages on a telephone
+
+At 390 px, a finding's text was four letters wide, and an epoch's page was 19,000 px tall. Neither made the page scroll sideways, because cells could break a word anywhere and each box scrolled by itself.
+So a check of the page's width alone would have passed. The test also fails on a box that scrolls and on a word that is split across lines, and it runs axe-core, at 390 and 1,280 px.
+It finds the pages by following links. Rows now flow like text on a narrow screen, and a page lists 20 items. An epoch's page is about 4,000 px tall.
+
+The crawl found a page that nobody had complained of: a finding's printable report was 20,000 px tall. Its signatures and proofs are now left out on a telephone's screen, and still printed.
+`go test ./test/console -run EveryPage -gallery DIR` writes a picture of every page.
