@@ -74,6 +74,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger |
 | [users](users.md) | How can a user with no key check an answer? | A pinned accord, clients that hold text back until its receipt, and Merkle proofs that outlive the records |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
+| [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |

@@ -33,10 +33,13 @@ func Only(t testing.TB) {
 // tests check too. The test runs with TAPSEAL_LONG=1, or with TAPSEAL_VARIANTS=1, which CI always sets.
 func Variant(t testing.TB) {
 	t.Helper()
-	if !On() && os.Getenv("TAPSEAL_VARIANTS") != "1" {
+	if !Variants() {
 		t.Skip("set TAPSEAL_VARIANTS=1")
 	}
 }
+
+// Variants reports whether the tests that call [Variant] are wanted.
+func Variants() bool { return On() || os.Getenv("TAPSEAL_VARIANTS") == "1" }
 
 // Pick returns short, or long if the long tests are wanted.
 func Pick[T any](short, long T) T {

@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -129,7 +130,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 
 	for _, want := range []string{
 		"/findings", "/epochs", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/links", "/links/tap-N", "/models",
-		"/models/nano", "/accord", "/report", "/search", "/guide",
+		"/models/nano", "/accord", "/report", "/receipt", "/search", "/guide",
 	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)
@@ -141,6 +142,16 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 		}
 	}
 	t.Log("the pages' heights:", b.heights)
+
+	// A busy machine can put the warnings of a stale page on any of those, so see them once for certain.
+	if longtest.Variants() {
+		c.Kill("replica-0", "replica-1", "replica-2")
+		harness.Eventually(t, "the console to be out of date", func() bool {
+			return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
+		})
+		b.check("/", "/stale")
+		b.check("/links", "/stale/links")
+	}
 
 	// The checks themselves must be able to fail.
 	run(b.browser, chromedp.Evaluate[bool](`document.body.insertAdjacentHTML("beforeend",
