@@ -44,4 +44,4 @@ So a check of the page's width alone would have passed. The test also fails on a
 It finds the pages by following links. Rows now flow like text on a narrow screen, and a page lists 20 items. An epoch's page is about 4,000 px tall.
 
 The crawl found a page that nobody had complained of: a finding's printable report was 20,000 px tall. Its signatures and proofs are now left out on a telephone's screen, and still printed.
-`go test ./test/console -run EveryPage -gallery DIR` writes a picture of every page.
+`go test ./test/console -run EveryPage -gallery DIR` writes a picture of every page. Those in `docs/telephone.png` are of a cluster under load with `--cheat other-model=0.01`.

@@ -77,7 +77,11 @@ func (c *crawler) isPage(path string) (html bool) {
 func (c *crawler) check(path, name string) []string {
 	c.open(c.console + path)
 	run(c.browser, chromedp.Evaluate[bool](c.axe+`; document.querySelectorAll("details").forEach(d => d.open = true); true`))
-	for _, width := range []int{desktop, telephone} {
+	widths := []int{telephone}
+	if longtest.Variants() || *gallery != "" {
+		widths = []int{desktop, telephone}
+	}
+	for _, width := range widths {
 		c.do(chromedp.EmulateViewport(int64(width), 800))
 		c.until(fmt.Sprint("innerWidth == ", width))
 		for _, fault := range c.faults() {
@@ -102,7 +106,7 @@ func (c *crawler) faults() []string {
 }
 
 // Every page must fit a telephone and pass axe-core, and every link must work. The test finds the pages by following
-// links, so a new page is covered as soon as another links to it.
+// links, so a new page is covered as soon as another links to it. With the variants, it checks a desktop's width too.
 func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	t.Parallel()
 	chromium, axe := findChromium(t), installAxe(t)
