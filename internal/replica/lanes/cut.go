@@ -126,8 +126,12 @@ func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 	return n
 }
 
-// silences implements Store.Silence. It takes the shortest silence that any of a majority reports,
-// because a single replica that hears nothing from a tap may itself be the one that is partitioned.
+// silences implements Store.Silence. A tap that can commit is heard by a majority, which shares a replica with the
+// majority that answers. So one replica that is cut off from the tap cannot make it look silent.
+//
+// With four or six replicas the two majorities share two. So it takes the second shortest silence, and one liar
+// cannot make a dead tap look alive either. If the liar is one of those two, it could instead tip the balance against a
+// live tap. So when only one replica claims to hear a tap, the replicas that did not answer get a moment to do so.
 func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	edges := make([]Edge, len(lanes))
 	for i, id := range lanes {
@@ -137,22 +141,49 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	if err != nil {
 		return nil, err
 	}
-	silent := make([]time.Duration, len(lanes))
-	for i := range silent {
-		least := slices.MinFunc(replies, func(x, y reply) int { return cmp.Compare(x.Lanes[i].SilentNs, y.Lanes[i].SilentNs) })
-		silent[i] = time.Duration(least.Lanes[i].SilentNs)
+	shortest := nthSilences(replies, 0)
+	if a := inc.accord(); a.ConclusiveReports() > a.Majority() {
+		return shortest, nil
 	}
-	return silent, nil
+	second := nthSilences(replies, 1)
+	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
+		all, _ := inc.askMajority(ctx, survey(0, edges), stragglerTimeout, func(all []reply) bool { return len(all) == inc.replicas })
+		if all = wellFormed(all, edges); len(all) > len(replies) {
+			second = nthSilences(all, 1)
+		}
+	}
+	return second, nil
+}
+
+// silencesAgreeWithin is how far apart two replicas' silences may be although both hear the tap, or neither does.
+const silencesAgreeWithin = time.Second
+
+// nthSilences returns, for each lane of a survey, the silence at index n when the replies' are sorted.
+func nthSilences(replies []reply, n int) []time.Duration {
+	nth := make([]time.Duration, len(replies[0].Lanes))
+	for i := range nth {
+		var all []time.Duration
+		for _, r := range replies {
+			all = append(all, time.Duration(max(0, r.Lanes[i].SilentNs)))
+		}
+		slices.Sort(all)
+		nth[i] = all[n]
+	}
+	return nth
+}
+
+// wellFormed returns the replies to a survey that have a state for each of its edges.
+func wellFormed(replies []reply, edges []Edge) []reply {
+	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return len(r.Lanes) != len(edges) })
 }
 
 // surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies.
 // Each reply has the state of one lane for every edge, in the edges' order.
 func (inc *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
-	replies, err := inc.askMajority(ctx, survey(0, edges), shortTimeout, nil)
-	if i := slices.IndexFunc(replies, func(r reply) bool { return len(r.Lanes) != len(edges) }); i >= 0 {
-		return nil, fmt.Errorf("replica %d answered for other lanes than it was asked about", replies[i].from)
-	}
-	return replies, err
+	replies, err := inc.askMajority(ctx, survey(0, edges), shortTimeout, func(replies []reply) bool {
+		return inc.isMajority(len(wellFormed(replies, edges)))
+	})
+	return wellFormed(replies, edges), err
 }
 
 // survey returns the question that asks about the edges' lanes, and for a report if epoch is not 0.

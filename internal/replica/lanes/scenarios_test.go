@@ -510,3 +510,38 @@ func TestATapCannotFillMemoryWithMadeUpLanes(t *testing.T) {
 	}
 	s.want(inc.ready() && len(inc.lastHeard) == before, "the replica remembers them")
 }
+
+// The others cannot tell what a replica hears, so with four or six they need the word of two (P9).
+func TestOneReplicaCannotKeepADeadTapFromBeingSilent(t *testing.T) {
+	for _, replicas := range []int{4, 6} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			s := newScript(t, replicas)
+			silence := func() (silent time.Duration) {
+				must(t, s.on(B, func(inc *incarnation) error {
+					all, err := inc.silences(context.Background(), []audit.LaneID{s.Lane()})
+					silent = slices.Max(append(all, 0))
+					return err
+				}))
+				return silent
+			}
+			var heartbeat, pretend func()
+			heartbeat = func() { s.write(s.simLane, 1); s.simLane.in(250*time.Millisecond, heartbeat) }
+			pretend = func() { s.replica(A).inc.heardFrom(s.Lane()); s.cluster.in(250*time.Millisecond, pretend) }
+			heartbeat()
+			silence()
+
+			// The tap reaches a bare majority, and B is not among it.
+			s.reach(s.node, []int{A, C, D, E}[:replicas/2+1]...)
+			s.wait()
+			for range 8 {
+				s.want(silence() < time.Second, "a tap that a majority hears was found silent")
+			}
+			s.simLane.kill()
+			pretend()
+			s.wait()
+			for range 8 {
+				s.want(silence() > 4*time.Second, "one replica's word kept a dead tap from being silent")
+			}
+		})
+	}
+}

@@ -156,7 +156,8 @@ func (s *Store) Hold(ctx context.Context, heads, previous []audit.Head) error {
 	return inc.holdAll(ctx, heads, previous)
 }
 
-// Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer.
+// Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer,
+// or the second shortest if there are four or six replicas.
 // A replica starts to measure when it is first asked about a lane, and counts only the time in which it is running and ready.
 func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	inc, err := s.ready()

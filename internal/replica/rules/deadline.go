@@ -201,11 +201,16 @@ func (s State) slowReveals(epoch uint64, awaited uint32) *audit.Finding {
 	if !tooSlow(0) {
 		return nil
 	}
-	f := &audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(awaited)}
+	return &audit.Finding{Cause: audit.RevealsOverdue, Subject: s.slowParty(epoch, tooSlow), Epoch: epoch, Length: taken, Count: uint64(awaited)}
+}
+
+// slowParty returns the subject of a finding that an epoch's openings are overdue. tooSlow reports whether they still are
+// if some time is not counted.
+func (s State) slowParty(epoch uint64, tooSlow func(excused time.Duration) bool) string {
 	if s.Unattended != nil && !tooSlow(s.Unattended(epoch)) {
-		f.Subject = "taps"
+		return "taps"
 	}
-	return f
+	return "vaults"
 }
 
 // heldUp reports whether an epoch is overdue, and its misses have been waiting for the replicas' lapses for half a

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"time"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
@@ -50,3 +52,14 @@ func (s State) ReplaceSeal(seal *audit.Seal) kv.Txn {
 
 // ForgetLane returns a transaction that makes the ledger forget that a lane is open.
 func ForgetLane(id audit.LaneID) kv.Txn { return kv.Txn{DeletePrefix: []string{openLanes.at(id).name}} }
+
+// PutOff is a liar's write, after which the ledger's rules take none of an epoch's steps to be due for the given time.
+func (s State) PutOff(epoch uint64, d time.Duration) kv.Txn {
+	t := put(sealTimes.at(epoch).entry(s.Now() + d))
+	if draw := s.Draw(epoch); draw != nil {
+		later := *draw
+		later.At, later.Due = draw.At+d, draw.Due+d
+		t.Put = append(t.Put, s.signed(&later))
+	}
+	return t
+}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -55,12 +56,14 @@ type observedEpoch struct {
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	stage         stage
-	stageAt       time.Duration         // when that was first seen
-	waited        [frozen]time.Duration // in each stage
-	unattended    time.Duration         // see [Stopwatch.Unattended]
-	count         *VoteCount            // of the saved evidence, at the last look before the epoch was archived
-	awaited       uint32                // how many reveals the ledger lacked at the last look
-	lastSeenAt    time.Duration         // the last look before it was archived
+	began         [frozen + 1]time.Duration // when it was first seen to be in each stage or beyond; only up to the present one
+	waited        [frozen]time.Duration     // in each stage
+	noRoomAt      time.Duration             // [State.noRoomAt], as of the last look
+	excusedAt     time.Duration             // when that last changed, or the replicas last refused blobs because of it
+	unattended    time.Duration             // see [Stopwatch.Unattended]
+	count         *VoteCount                // of the saved evidence, at the last look before the epoch was archived
+	awaited       uint32                    // how many reveals the ledger lacked at the last look
+	lastSeenAt    time.Duration             // the last look before it was archived
 }
 
 // A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
@@ -160,6 +163,9 @@ func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCoun
 		hunches = append(hunches, o.followEpoch(s, epoch, e, savedCounts)...)
 	}
 	hunches = append(hunches, s.overdueDraw())
+	for epoch, e := range o.epochs {
+		hunches = append(hunches, o.ownOverdueDraw(s, epoch, e))
+	}
 
 	maps.DeleteFunc(o.epochs, func(epoch uint64, e *observedEpoch) bool {
 		return epoch < min(archived, o.published-1) && o.now-e.lastSeenAt > observedFor
@@ -225,7 +231,8 @@ func (o *Observer) followSeals(s State) (hunches []*audit.Finding) {
 		if err != nil {
 			break
 		}
-		o.published, o.epochs[epoch] = epoch, &observedEpoch{publishedAt: o.now, publishedReal: o.realTime, stageAt: o.now, lastSeenAt: o.now}
+		o.published, o.epochs[epoch] = epoch, &observedEpoch{publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
+		o.epochs[epoch].began[awaitingDraw] = o.now
 		taps := map[string]bool{}
 		for _, e := range seal.Cut {
 			if l := o.lanes[e.Head.Lane]; l != nil && e.Closed {
@@ -249,6 +256,9 @@ func (o *Observer) followEpoch(s State, epoch uint64, e *observedEpoch, savedCou
 	if epoch > s.LastArchived() {
 		e.lastSeenAt = o.now
 	}
+	if at := s.noRoomAt(epoch); at != e.noRoomAt || s.NoRoomFor(epoch) {
+		e.noRoomAt, e.excusedAt = at, o.now
+	}
 	if s.Draw(epoch) != nil {
 		e.count = savedCounts.GetSaved(s, epoch)
 		switch c := e.count; {
@@ -263,21 +273,22 @@ func (o *Observer) followEpoch(s State, epoch uint64, e *observedEpoch, savedCou
 		// The ledger's progress is closed once the last opening has come, and also once the deadline has passed.
 		open := !s.progress(epoch).closed()
 		if open && s.heldUp(epoch, s.Deadline(epoch)) || unrevealed < e.awaited && (open || unrevealed == 0 && !s.hasMiss(epoch)) {
-			hunches = append(hunches, s.slowReveals(epoch, max(e.awaited, unrevealed)))
+			hunches = append(hunches, cmp.Or(s.slowReveals(epoch, max(e.awaited, unrevealed)), e.ownSlowReveals(s, epoch)))
 		}
-		hunches, e.awaited = append(hunches, s.overdueVerdicts(epoch, e.count)), unrevealed
+		hunches, e.awaited = append(hunches, cmp.Or(s.overdueVerdicts(epoch, e.count), e.ownOverdueVerdicts(s, epoch))), unrevealed
 	}
 	if epoch <= s.LastFrozen() {
 		now = frozen
 	}
-	if now > e.stage {
-		e.stage, e.stageAt = now, o.now
+	for e.stage < now {
+		e.stage++
+		e.began[e.stage] = o.now
 	}
 	if e.stage == awaitingReveals && s.Unattended != nil {
 		e.unattended = max(e.unattended, s.Unattended(epoch))
 	}
 	if e.stage < frozen {
-		e.waited[e.stage] = o.now - e.stageAt
+		e.waited[e.stage] = o.now - e.began[e.stage]
 	} else if e.count != nil {
 		for _, p := range e.count.Participation {
 			if p.Votes < e.count.Challenges {
