@@ -12,7 +12,7 @@ import (
 //
 // A figure that comes from a seal must be exact. Any other may be no larger than the observer's own. It may be smaller,
 // because a replica that has restarted has seen only part of a gap or a delay, and must still be able to agree with one
-// that saw all of it.
+// that saw all of it. fair.go keeps a liar from taking advantage of that.
 const (
 	// lengthSlack is how far a draft's duration may exceed the observer's, which looks only once a tick.
 	lengthSlack = time.Second
@@ -30,10 +30,11 @@ func (o *Observer) Confirms(s State, draft *audit.Finding) bool {
 }
 
 // Version returns an unsigned draft of f, with a date that this replica can vouch for, and with no figure that is larger than it
-// has seen. It returns nil if the replica has not seen what f reports.
+// has seen, or unfairly smaller. It returns nil if the replica has not seen what f reports.
 func (o *Observer) Version(s State, f *audit.Finding) *audit.Finding {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	f = o.corrected(s, f)
 	own := o.version(s, f, lengthSlack)
 	if own == nil {
 		return nil

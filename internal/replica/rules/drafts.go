@@ -31,6 +31,8 @@ const (
 	turn = 2 * TickEvery
 	// draftAfter is how long a replica waits for a draft that it can second, before it signs its own.
 	draftAfter = 2 * time.Second
+	// relentAfter is how long a replica holds out for a fair draft, before it seconds any true one (see fair.go).
+	relentAfter = 4 * draftAfter
 	// redraftAfter is the age at which a replica gives its own draft a new date, since an old one is not seconded.
 	redraftAfter = dateSlack / 2
 	// giveUpAfter is how long a replica keeps a draft that it has seen nothing of.
@@ -172,7 +174,12 @@ func (d *Drafts) Review(s State, name string, o *Observer, hunches []*audit.Find
 		version := p.ownVersion(s, o, mine)
 		drafted := mine != nil && mine.Seen
 		p.note(now, version != nil, drafted)
-		draft, suggestion := p.confirmed(s, o, true), p.confirmed(s, o, false, mine)
+		fair := func(f *audit.Finding) bool { return o.Confirms(s, f) && o.IsFair(s, f) }
+		draft := p.earliest(func(f *audit.Finding) bool { return f.Seen && fair(f) })
+		suggestion := p.earliest(func(f *audit.Finding) bool { return !f.Seen && fair(f) }, mine)
+		if draft == nil && p.seen && now-p.seenAt >= relentAfter {
+			draft = p.longestConfirmed(s, o)
+		}
 		if draft == nil {
 			p.secondableAt = now
 		}
@@ -230,15 +237,25 @@ func (p *pending) ownVersion(s State, o *Observer, mine *audit.Finding) *audit.F
 	return nil
 }
 
-// confirmed returns the earliest draft that the observer confirms, or with seen false the earliest suggestion, or nil. It
-// looks at the other replicas', and at any more that it is given.
-func (p *pending) confirmed(s State, o *Observer, seen bool, more ...*audit.Finding) (earliest *audit.Finding) {
+// earliest returns the earliest acceptable draft or suggestion, or nil. It looks at the other replicas', and at any more
+// that it is given.
+func (p *pending) earliest(acceptable func(*audit.Finding) bool, more ...*audit.Finding) (earliest *audit.Finding) {
 	for _, f := range slices.AppendSeq(more, maps.Values(p.drafts)) {
-		if f != nil && f.Seen == seen && o.Confirms(s, f) && (earliest == nil || f.Precedes(earliest)) {
+		if f != nil && acceptable(f) && (earliest == nil || f.Precedes(earliest)) {
 			earliest = f
 		}
 	}
 	return earliest
+}
+
+// longestConfirmed returns the other replicas' draft with the greatest length among those that the observer confirms, or nil.
+func (p *pending) longestConfirmed(s State, o *Observer) (longest *audit.Finding) {
+	for _, signer := range slices.Sorted(maps.Keys(p.drafts)) {
+		if f := p.drafts[signer]; f.Seen && o.Confirms(s, f) && (longest == nil || f.Length > longest.Length) {
+			longest = f
+		}
+	}
+	return longest
 }
 
 // placesAfter returns how many places the named replica comes after first, going round the accord's list.

@@ -40,6 +40,7 @@ type Observer struct {
 // An observedLane is a lane, and the gap after it.
 type observedLane struct {
 	heardAt    time.Duration
+	heardWall  time.Time        // heardAt by the wall clock; set if whole is
 	rumouredAt time.Duration    // a later time at which the tap may have been heard
 	whole      bool             // the observer heard the tap on this lane, so it knows when the gap began
 	silent     time.Duration    // since heardAt, as of the last look at which the tap had no later lane
@@ -119,6 +120,7 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 			}
 		}
 		l.heardAt, l.silent, l.whole = at, silences[i], l.whole || !s.HasGap(id)
+		l.heardWall = s.Wall.Add(-silences[i])
 	}
 }
 
