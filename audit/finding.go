@@ -49,7 +49,8 @@ const (
 	// too long, for want of a gateway: Length is that time, [Counters.Unserved].
 	InputOverBudget
 	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
-	// Count outstanding. Subject is "vaults", or "taps" if that was only because no tap was there to take them.
+	// Count outstanding. Subject is "vaults", or "taps" if that was only because no tap was there to take them,
+	// or "replicas" if it was only because the taps had to wait for them to be recorded.
 	RevealsOverdue
 	// BypassUnproven is like Bypassed, but over plain HTTP, where a third party could have removed the
 	// receipts.
@@ -237,6 +238,9 @@ func (f *Finding) Detail() string {
 	case DrawOverdue:
 		return fmt.Sprintf("epoch %d had no draw %v after it could have", f.Epoch, length)
 	case RevealsOverdue:
+		if f.Subject == "replicas" {
+			return fmt.Sprintf("the last %d openings of epoch %d were not recorded %v after its draw, because the replicas kept the taps waiting; the vaults were not late", f.Count, f.Epoch, length)
+		}
 		if f.Subject == "taps" {
 			return fmt.Sprintf("the last %d openings of epoch %d had not come %v after its draw, because no tap stood by to take them; the vaults were not late", f.Count, f.Epoch, length)
 		}

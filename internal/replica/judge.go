@@ -42,7 +42,7 @@ func (r *replica) judge() task {
 	// the grace period again, which only costs time.
 	decidedAt := map[uint64]time.Duration{}
 	return func(ctx context.Context, state rules.State) error {
-		state.Unattended = r.stopwatch.Unattended
+		state.Unattended, state.Unrecorded = r.stopwatch.Unattended, r.stopwatch.Unrecorded
 		txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
 		next := state.LastFrozen() + 1
 		maps.DeleteFunc(decidedAt, func(epoch uint64, _ time.Duration) bool { return epoch < next })

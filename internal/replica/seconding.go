@@ -20,7 +20,7 @@ func (r *replica) secondFindings(ctx context.Context, state rules.State) error {
 	if err := r.copyLedger(); err != nil {
 		return err
 	}
-	state.Saved, state.Unattended = r.evidence.view(), r.stopwatch.Unattended
+	state.Saved, state.Unattended, state.Unrecorded = r.evidence.view(), r.stopwatch.Unattended, r.stopwatch.Unrecorded
 	hunches := r.observer.Follow(state, time.Since(r.started), &r.savedCounts)
 	review := r.evidence.drafts.Review(state, r.self.Name, &r.observer, hunches)
 	if len(review.Drop.DeletePrefix) > 0 {

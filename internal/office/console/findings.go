@@ -112,7 +112,7 @@ var wordings = map[string]Wording{
 		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
 		"Have the office's own machine checked."},
 	"reveals-overdue": {Warning, "The %s are slow to answer challenges",
-		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay. If it goes on, service stops until they are all in.",
+		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay, and the replicas if the taps were waiting for them. If it goes on, service stops until they are all in.",
 		"Ask the operator why, and the parties that run the replicas whether theirs were overloaded."},
 	"verdict-overdue": {Warning, "The %s are late with their verdicts",
 		"Fewer than two checkers had agreed on some challenges long after the deadline. The challenges wait, and the delay is never held against the operator.",

@@ -248,7 +248,13 @@ func (e *observedEpoch) sawDelay(s State, f *audit.Finding, slack time.Duration)
 		waited, limit := e.waited[awaitingReveals], policy.Deadline.Duration
 		limit = min(limit, max(inFlight*policy.Epoch.Duration, policy.Overdue.Duration))
 		f.Length = min(f.Length, waited+slack)
-		return f.Subject == "vaults" && reached(waited-e.unattended, limit, slack) || f.Subject == "taps" && e.unattended > 0 && reached(waited, limit, slack)
+		switch f.Subject {
+		case "vaults":
+			return reached(waited-e.unrecorded-e.unattended, limit, slack)
+		case "taps":
+			return e.unattended > 0 && reached(waited-e.unrecorded, limit, slack)
+		}
+		return f.Subject == "replicas" && e.unrecorded > 0 && reached(waited, limit, slack)
 	case audit.VerdictOverdue:
 		f.Length = min(f.Length, e.waited[awaitingVerdicts]+slack)
 		return f.Subject == "checkers" && reached(e.waited[awaitingVerdicts], policy.Overdue.Duration, slack)

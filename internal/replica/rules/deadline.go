@@ -32,7 +32,8 @@ import (
 //     epoch, and no epoch is missed before an earlier one, whose window may be longer.
 //  3. An opening that comes after due is accepted, but makes a reveals-overdue finding. So does one that
 //     is in time, if the vaults are so slow that draws are piling up behind them. The finding names the taps instead
-//     if the vaults would have been fast enough but for the time in which no tap stood by.
+//     if the vaults would have been fast enough but for the time in which no tap stood by. It names the replicas
+//     if that is so but for the time in which taps held openings that were not yet recorded, as a lying leader can arrange.
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
 //  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
 //     by its own clock, and only for time in which a tap was standing by (lapse.go). Until then openings are still
@@ -207,7 +208,14 @@ func (s State) slowReveals(epoch uint64, awaited uint32) *audit.Finding {
 // slowParty returns the subject of a finding that an epoch's openings are overdue. tooSlow reports whether they still are
 // if some time is not counted.
 func (s State) slowParty(epoch uint64, tooSlow func(excused time.Duration) bool) string {
-	if s.Unattended != nil && !tooSlow(s.Unattended(epoch)) {
+	var unrecorded time.Duration
+	if s.Unrecorded != nil {
+		unrecorded = s.Unrecorded(epoch)
+	}
+	switch {
+	case !tooSlow(unrecorded):
+		return "replicas"
+	case s.Unattended != nil && !tooSlow(unrecorded+s.Unattended(epoch)):
 		return "taps"
 	}
 	return "vaults"

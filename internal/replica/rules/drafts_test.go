@@ -19,6 +19,8 @@ type panel struct {
 	realTime time.Duration
 	drafted  int // by the honest replicas; the liar could second any of those drafts
 	made     []*audit.Finding
+
+	unrecorded time.Duration // what each member's stopwatch says of every epoch
 }
 
 type member struct {
@@ -46,6 +48,7 @@ func newPanel(t *testing.T) (*panel, audit.LaneID) {
 func (p *panel) stateOf(m *member) rules.State {
 	state := p.As(m.name)
 	state.Saved, state.Wall = m.saved, state.Wall.Add(p.realTime+m.skew)
+	state.Unrecorded = func(uint64) time.Duration { return p.unrecorded }
 	return state
 }
 

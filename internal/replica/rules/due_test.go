@@ -44,3 +44,21 @@ func TestTimeWithoutRoomMakesNobodyLate(t *testing.T) {
 	p.pass(20 * rules.TickEvery)
 	p.wantMade()
 }
+
+// A lying leader records no opening for a while, and then says that the vaults were late (P9).
+func TestOpeningsThatWaitedForTheReplicasAreNotHeldAgainstTheOperator(t *testing.T) {
+	for subject, unrecorded := range map[string]time.Duration{"replicas": 12 * time.Second, "vaults": time.Second} {
+		p, _ := newPanel(t)
+		epoch := p.Publish()
+		must(t, p.Draw(epoch))
+		p.unrecorded = unrecorded
+		p.pass(14 * time.Second)
+		p.RevealAll(epoch)
+		p.lie(audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: 14 * time.Second, Count: 1})
+		p.pass(10 * time.Second)
+		p.wantMade(audit.RevealsOverdue)
+		if f := p.made[0]; f.Subject != subject {
+			t.Errorf("with %v of waiting for the replicas, the finding names the %s", unrecorded, f.Subject)
+		}
+	}
+}

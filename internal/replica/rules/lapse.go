@@ -58,9 +58,10 @@ type Stopwatch struct {
 	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
 	taps    map[string]standbyCall
 
-	archived   uint64                        // the next two maps have only the epochs after this
+	archived   uint64                        // the next three maps have only the epochs after this
 	missed     map[uint64]audit.ChallengeSet // the challenges whose first valid reveal was a miss
 	unattended map[uint64]time.Duration      // see [Stopwatch.Unattended]
+	unrecorded map[uint64]time.Duration      // see [Stopwatch.Unrecorded]
 	ledgerTime time.Duration                 // at the last call of Follow
 }
 
@@ -102,6 +103,7 @@ type silence struct {
 
 	offered bool          // a tap has offered the draw since the last call of Follow
 	absence time.Duration // the ledger time since one last did
+	waiting bool          // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
 
 	challenges, unrevealed int
 	revealed               audit.ChallengeSet
@@ -168,6 +170,7 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
 	w.archived = max(w.archived, proved)
 	maps.DeleteFunc(w.missed, func(epoch uint64, _ audit.ChallengeSet) bool { return epoch <= w.archived })
+	maps.DeleteFunc(w.unrecorded, func(epoch uint64, _ time.Duration) bool { return epoch <= w.archived })
 	maps.DeleteFunc(w.unattended, func(epoch uint64, _ time.Duration) bool { return epoch <= w.archived })
 	return nil
 }
@@ -176,13 +179,20 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 const leastAbsence = time.Second
 
 // noteUnattended adds the ledger time since its last call to each epoch whose draw no tap has offered meanwhile. An absence
-// counts in full once it is longer than leastAbsence, and otherwise not at all. The caller holds w.mu.
+// counts in full once it is longer than leastAbsence, and otherwise not at all. The same time is added to
+// [Stopwatch.Unrecorded] instead, if an opening is waiting for the replicas. The caller holds w.mu.
 func (w *Stopwatch) noteUnattended(now time.Duration) {
 	if w.unattended == nil {
-		w.unattended = map[uint64]time.Duration{}
+		w.unattended, w.unrecorded = map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	}
 	for epoch, silence := range w.epochs {
 		if silence.offered {
+			if silence.waiting {
+				w.unrecorded[epoch] += now - w.ledgerTime
+				if silence.absence <= leastAbsence {
+					w.unrecorded[epoch] += silence.absence // It was only the time between two calls.
+				}
+			}
 			silence.offered, silence.absence = false, 0
 			continue
 		}
@@ -203,6 +213,15 @@ func (w *Stopwatch) Unattended(epoch uint64) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.unattended[epoch]
+}
+
+// Unrecorded returns for how much ledger time the taps have told this replica that they held an opening, of the given epoch or
+// an earlier one, which a majority had yet to record. Like [Stopwatch.Unattended], which it does not overlap, it decides only whom
+// a finding of lateness names.
+func (w *Stopwatch) Unrecorded(epoch uint64) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.unrecorded[epoch]
 }
 
 // noteReveal takes a valid reveal. An opening ends the silence of its epoch and of all later ones. The caller holds w.mu.
@@ -243,10 +262,11 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 
 	for epoch, silence := range w.epochs {
 		silence.offered = silence.offered || st.Offers(epoch)
+		silence.waiting = w.openingWaits(epoch, now)
 		if last.standby.Offers(epoch) && afresh {
 			silence.length = max(0, silence.length-handInAgain)
 		}
-		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !w.openingWaits(epoch, now) {
+		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !silence.waiting {
 			silence.length += max(0, min(now-max(last.at, silence.countedUntil), longestStep))
 			silence.countedUntil = max(now, silence.countedUntil)
 		}

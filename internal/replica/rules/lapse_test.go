@@ -284,3 +284,23 @@ func TestOnlyTimeWithoutATapIsUnattended(t *testing.T) {
 		t.Errorf("%v were unattended, after an outage of 10s", got)
 	}
 }
+
+func TestOnlyTimeInWhichATapHoldsAnOpeningIsUnrecorded(t *testing.T) {
+	w := newTimed(t)
+	pass := func(rounds int, st audit.Standby) {
+		for range rounds {
+			w.call("tap-0", st)
+			for range 2 { // The replica looks more often than the tap calls.
+				w.Skip(audit.StandbyEvery / 2)
+				must(t, w.watch.Follow(w.State(), 0))
+			}
+		}
+	}
+	pass(10, offering)
+	pass(50, audit.Standby{Offered: 1, Waiting: 1})
+	pass(10, offering)
+	pass(50, audit.Standby{})
+	if got := w.watch.Unrecorded(1); got != 50*audit.StandbyEvery {
+		t.Errorf("%v were unrecorded, after a wait of 10s", got)
+	}
+}

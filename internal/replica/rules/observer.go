@@ -62,6 +62,7 @@ type observedEpoch struct {
 	noRoomAt      time.Duration             // [State.noRoomAt], as of the last look
 	excusedAt     time.Duration             // when that last changed, or the replicas last refused blobs because of it
 	unattended    time.Duration             // see [Stopwatch.Unattended]
+	unrecorded    time.Duration             // see [Stopwatch.Unrecorded]
 	count         *VoteCount                // of the saved evidence, at the last look before the epoch was archived
 	awaited       uint32                    // how many reveals the ledger lacked at the last look
 	lastSeenAt    time.Duration             // the last look before it was archived
@@ -288,6 +289,9 @@ func (o *Observer) followEpoch(s State, epoch uint64, e *observedEpoch, savedCou
 	}
 	if e.stage == awaitingReveals && s.Unattended != nil {
 		e.unattended = max(e.unattended, s.Unattended(epoch))
+	}
+	if e.stage == awaitingReveals && s.Unrecorded != nil {
+		e.unrecorded = max(e.unrecorded, s.Unrecorded(epoch))
 	}
 	if e.stage < frozen {
 		e.waited[e.stage] = o.now - e.began[e.stage]

@@ -20,6 +20,8 @@ type State struct {
 
 	// Unattended is this replica's [Stopwatch.Unattended]. If it is nil, a tap has always stood by.
 	Unattended func(epoch uint64) time.Duration
+	// Unrecorded is this replica's [Stopwatch.Unrecorded]. If it is nil, no opening has ever waited for the replicas.
+	Unrecorded func(epoch uint64) time.Duration
 }
 
 // These are the kinds of refusal. The replica's service sends each to the caller as a code, and the client in package
