@@ -239,7 +239,7 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("epoch %d had no draw %v after it could have", f.Epoch, length)
 	case RevealsOverdue:
 		if f.Subject == "replicas" {
-			return fmt.Sprintf("the last %d openings of epoch %d were not recorded %v after its draw, because the replicas kept the taps waiting; the vaults were not late", f.Count, f.Epoch, length)
+			return fmt.Sprintf("the last %d openings of epoch %d were not recorded %v after its draw, but the time in which taps were waiting for the replicas to record openings explains that", f.Count, f.Epoch, length)
 		}
 		if f.Subject == "taps" {
 			return fmt.Sprintf("the last %d openings of epoch %d had not come %v after its draw, because no tap stood by to take them; the vaults were not late", f.Count, f.Epoch, length)

@@ -27,9 +27,25 @@ So what follows from the ledger is now only a suggestion, and both signatures mu
 **Figures cannot be required to agree.** A replica that restarts has seen only part of a gap. If each signer needed the other's figure to be near its own, such a pair could never make the finding.
 So a signer only refuses a figure that is larger than its own. Dates are the same: the range that a signer accepts always includes the last seal's time, so two replicas with wrong clocks still agree.
 
+## Keeping a liar from hiding or shrinking a finding
+
+Two signatures stop false findings. They did not stop a liar from weakening true ones, in four ways. The first three were written as tests that failed.
+
+    go test ./internal/replica/lanes ./internal/replica/rules -run 'DeadTap|NothingIsDue|DraftsFirst|WaitedForThe'
+
+| The liar | Now | Why not otherwise |
+|---|---|---|
+| Says that it still hears a dead tap | With four or six replicas, the second shortest silence counts | A bare majority's answers could then include the liar and one replica that is cut off from a live tap. So when the two shortest differ, the rest get half a second to answer |
+| Rewrites the ledger's notes of when a step is due | Each observer also works that out from when it saw each stage begin | We kept the ledger's rules, and made the observer's two seconds later. So an honest cluster makes the same findings as before |
+| Drafts first, with a small figure | A signer holds out for eight seconds for a draft near its own figure | Holding out for ever fails when one of two honest replicas has restarted, as above |
+| As leader, records no openings | The taps already say when they hold one. That time is left out, and the finding names the replicas if it explains the delay | Counting only long waits would let the liar record one opening just often enough |
+
+Our first observer excused a stage only when the ledger's note of having no room changed. One note dated far ahead would then have had honest replicas refuse a draw, and call the office late for it.
+
 ## What is left
 
-A liar can cause what is then truly reported. A tap gives up its lane when one replica says that it is fenced, and any replica can fence a lane at the others. Stopping that means changing the lane protocol, which we have not done.
-A liar can also understate a figure, and keep some findings from being made. The [threat model](../docs/threat-model.md#a-lying-replica) lists these.
+A liar can fence a healthy lane, which is then truly reported as a restart. It has many ways: its answer to the tap, a survey, its inventory, or a gap that it writes to the ledger.
+A tap could sign whether its new lane comes from a new process, and only those could count. But the seal counts a lane when it ends, which may be before there is a next one. And a leader that delays the next lane still makes a real gap.
+Closing this means changing the lane protocol, which we have not done. The [threat model](../docs/threat-model.md#a-lying-replica) lists all that is left.
 
 A finding now appears up to two ticks later, and up to a few seconds if the coordinator lies. Observations are in memory. If all replicas but one restart during a delay, its finding may never be made, and a gap's length is understated.
