@@ -148,7 +148,8 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	second := nthSilences(replies, 1)
 	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
 		all, _ := inc.askMajority(ctx, survey(0, edges), stragglerTimeout, func(all []reply) bool { return len(all) == inc.replicas })
-		if all = wellFormed(all, edges); len(all) > len(replies) {
+		all = wellFormed(all, edges)
+		if len(all) > len(replies) {
 			second = nthSilences(all, 1)
 		}
 	}
