@@ -403,7 +403,13 @@ type vote struct {
 
 func (a *Accord) vote(r *reader) vote {
 	body := r.at
-	v := vote{on: subject{r.u64(), r.u32(), r.hash()}, reason: Reason(r.u8())}
+	v := vote{on: subject{r.u64(), r.u32(), r.hash()}}
+	const namesModel = 0x80 // in the reason's byte, if a model's number follows
+	reason := r.u8()
+	if reason&namesModel != 0 {
+		r.require(r.u16() != 0, "a vote names model 0")
+	}
+	v.reason = Reason(reason &^ namesModel)
 	r.require(1 <= v.reason && v.reason <= 8, "a vote has an unknown reason")
 	for i := range v.tags {
 		v.tags[i] = string(r.take(12))
