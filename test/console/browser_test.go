@@ -37,7 +37,8 @@ func findChromium(t *testing.T) string {
 
 func newBrowser(t *testing.T, chromium string) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.WindowSize(1280, 900),
-		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(harness.Timeout))
+		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(harness.Timeout),
+		chromedp.Flag("allow-pre-commit-input", true)) // or keys are dropped until a new page has been painted
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it will not start as root otherwise
 	}
@@ -47,6 +48,12 @@ func newBrowser(t *testing.T, chromium string) *browser {
 	t.Cleanup(closeTab)
 	b := &browser{t: t, ctx: ctx}
 	b.do()
+	t.Cleanup(func() {
+		if t.Failed() {
+			text, _ := chromedp.Run(ctx, chromedp.Evaluate[string](`location.href + "\n" + document.body.innerText`))
+			t.Logf("the browser was showing %.3000s", text)
+		}
+	})
 	err := chromedp.Listen(ctx, func(event any) {
 		if e, ok := event.(*network.EventRequestWillBeSent); ok {
 			b.mu.Lock()
