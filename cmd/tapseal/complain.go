@@ -33,7 +33,7 @@ func (c receiptComplainCmd) Run(ctx context.Context) error {
 		return err
 	}
 	err = printRows(c.outputFlags, []receipt.Status{status}, "STATUS\tEPOCH", func(s receipt.Status) string {
-		return fmt.Sprintf("%s\t%d", s.State, s.Epoch)
+		return fmt.Sprintf("%s\t%s", s.State, epochOrDash(s.Epoch))
 	})
 	if err == nil && status.State == receipt.Missing {
 		err = verificationError{errors.New("the lane lacks this receipt: the office will record a finding of concealment")}

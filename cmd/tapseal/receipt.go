@@ -38,7 +38,7 @@ type receiptVerifyCmd struct {
 // Besides the states of package receipt, a line may have one of these.
 const (
 	invalid  receipt.State = "invalid"  // the receipt or the proof is not for this exchange
-	unproven receipt.State = "unproven" // offline, a valid receipt that was saved without a proof
+	unproven receipt.State = "unproven" // offline, a receipt that was saved without a proof
 )
 
 type receiptRow struct {
@@ -163,6 +163,14 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 	}, err
 }
 
+// epochOrDash formats a receipt's epoch, which is 0 until it is sealed.
+func epochOrDash(epoch uint64) string {
+	if epoch == 0 {
+		return "-"
+	}
+	return fmt.Sprint(epoch)
+}
+
 // print prints the rows, and returns a verificationError if any is bad.
 func (c receiptVerifyCmd) print(rows []receiptRow) error {
 	shown := rows
@@ -170,11 +178,7 @@ func (c receiptVerifyCmd) print(rows []receiptRow) error {
 		shown = collapseAlike(rows)
 	}
 	err := printRows(c.outputFlags, shown, "RECEIPTS\tSTATUS\tEPOCH\tFIRST LINE\tDETAIL", func(r receiptRow) string {
-		epoch := "-"
-		if r.Epoch > 0 {
-			epoch = fmt.Sprint(r.Epoch)
-		}
-		return fmt.Sprintf("%d\t%s\t%s\t%d\t%s", 1+r.alike, r.Status, epoch, r.Line, r.Detail)
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%s", 1+r.alike, r.Status, epochOrDash(r.Epoch), r.Line, r.Detail)
 	})
 	bad, what := 0, "missing or invalid"
 	for _, row := range rows {

@@ -38,7 +38,7 @@ func openHistory(name string) (*os.File, error) {
 }
 
 // readHistory checks, without the network, that each line's receipt covers its exchange. Only the rows that are invalid,
-// or that have a proof, get a status.
+// cannot be checked, or have a proof get a status.
 func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*history, error) {
 	h, seen := &history{proofs: map[int][]byte{}}, map[audit.Release]int{}
 	lines := bufio.NewScanner(file)
@@ -53,6 +53,8 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 		}
 		row := receiptRow{Line: number}
 		switch result, err := checkLine(verifier, line); {
+		case errors.Is(err, errNoAccord):
+			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:
 			row.Status, row.Detail = invalid, err.Error()
 		case result.Proof != nil:
@@ -69,10 +71,16 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 	return h, lines.Err()
 }
 
+// errNoAccord is for a line that cannot be judged either way, since only the accord's identity is known and not its keys.
+var errNoAccord = errors.New("not checked, since the line has neither a proof nor the accord: get both with --console and --save")
+
 func checkLine(verifier *receipt.Verifier, line []byte) (*receipt.Result, error) {
 	var e receipt.Exchange
-	if json.Unmarshal(line, &e) != nil {
+	if json.Unmarshal(line, &e) != nil || len(e.Request) == 0 {
 		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}`)
+	}
+	if verifier.Accord() == nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
+		return nil, errNoAccord
 	}
 	return verifier.Check(&e)
 }

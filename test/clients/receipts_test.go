@@ -158,6 +158,7 @@ func TestAUserWithNoKeyKeepsAProofThatOutlivesTheReceiptWindow(t *testing.T) {
 	wantVerify(t, 0, "sealed", "--accord", user.AccordID, kept)
 	wantVerify(t, 0, "sealed", "--accord", accordFile, writeLines(t, proved...))
 	wantVerify(t, 1, "unproven", "--accord", accordFile, plain)
+	wantVerify(t, 1, "unproven", "--accord", user.AccordID, plain)
 	wantVerify(t, 1, "invalid", "--accord", strings.Repeat("1", 64), kept)
 }
 

@@ -5,6 +5,7 @@ package docs
 import (
 	"cmp"
 	"io/fs"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,6 +65,25 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	run(blocks[2], "200 OK", "Tapseal-Receipt: ", " 0 wrong", "RECEIPTS")
 	c.WaitClosed(1)
 	run(blocks[3])
+}
+
+func TestTheGuidesCurlRecipeChecksAReceipt(t *testing.T) {
+	longtest.Variant(t)
+	harness.Tool(t, "curl")
+	recipe := regexp.MustCompile("(?s)```sh\n(echo .*?)```").FindStringSubmatch(read(t, root+"/docs/clients.md"))
+	if recipe == nil {
+		t.Fatal("the guide has no recipe")
+	}
+	c := harness.Start(t, "--taps=1", "--vaults=3")
+	tap, console := httptest.NewServer(harness.Retrying(c.Links[0])), httptest.NewServer(harness.Retrying(c.Console))
+	defer tap.Close()
+	defer console.Close()
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", strings.Replace(recipe[1], "tapseal receipt", harness.Binary(t)+" receipt", 1))
+	shell.Dir = t.TempDir()
+	shell.Env = append(os.Environ(), "LINK="+tap.URL, "CONSOLE="+console.URL, "IDENTITY="+c.As("office-0").Accord().ID().String())
+	if out, err := shell.CombinedOutput(); err != nil || !regexp.MustCompile(`1 +(committed|sealed)`).Match(out) {
+		t.Errorf("%v\n%s", err, out)
+	}
 }
 
 var (

@@ -84,6 +84,7 @@ var labels = map[string]label{
 	inspectionDown:    {"Inspection down", "warn"},
 	"dissent":         {"Dissent", "warn"},
 	"lazy":            {"Lazy checker", "warn"},
+	"lying-replica":   {"Lying replica", "warn"},
 	"overdue":         {"Overdue", "warn"},
 	"budget":          {"Over budget", "warn"},
 

@@ -3,6 +3,8 @@ package console
 import (
 	"math"
 	"testing"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 func TestNumbersAndSizesAreWrittenForPeople(t *testing.T) {
@@ -26,5 +28,16 @@ func TestBoundsOnSizesAreRoundedUp(t *testing.T) {
 		if got := sizeAtMost(n); got != want {
 			t.Errorf("%d is shown as %q, want %q", n, got, want)
 		}
+	}
+}
+
+func TestEveryKindOfFindingHasANameAndAFilter(t *testing.T) {
+	c := newWorld(1).console(t, Options{})
+	for cause := range audit.SignallingOverBudget + 1 {
+		kind := (&audit.Finding{Cause: cause}).Kind()
+		if labels[kind].Text == "" || wordings[cause.String()].Advice == "" {
+			t.Errorf("%s, of the kind %s, has no words", cause, kind)
+		}
+		c.wantOnPage(t, "/findings", "/findings?kind="+kind+"&")
 	}
 }
