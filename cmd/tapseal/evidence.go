@@ -97,6 +97,10 @@ func (c verifyCmd) Run() error {
 	if bytes.HasPrefix(data, []byte("\x06bundle\x01")) {
 		return fmt.Errorf("%s is a bundle of format version 1: verify it with the release that wrote it", c.File)
 	}
+	// Nor must a download from the console.
+	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
+		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
+	}
 	var finding audit.Finding
 	if audit.Unmarshal(data, &finding) == nil {
 		return c.verifyFinding(a, &finding)

@@ -105,7 +105,7 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 		defer monitor.Close()
 	}
 
-	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
+	self.Log.Info("starting", "version", Release, "pid", os.Getpid(), "accord", a.ID())
 	reportStopping(ctx, self)
 	err = role(ctx, self)
 	if ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -51,6 +52,7 @@ func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
 	wantFailure(t, 2, "nothing was answered", "load", "--links=http://127.0.0.1:1", "--rate=1000", "--duration=100ms", "--seed=1", "--quiet")
 	wantFailure(t, 2, "must start with https://", "receipt", "verify", "--console=office.example:443", write(filepath.Join(dir, "history"), ""))
 	wantFailure(t, 2, "that is a receipt", "receipt", "verify", "--console=http://127.0.0.1:1", "ts2."+strings.Repeat("A", 400))
+	wantFailure(t, 2, "unpack it", "verify", "--accord", followCeremony(t), write(filepath.Join(dir, "epoch-2.zip"), "PK\x03\x04"))
 
 	const keys = "there is no such key; the keys here are epoch, samples, "
 	wantFailure(t, 2, "sampels=3: "+keys, "up", "--dir", dir, "--policy=sampels=3")
@@ -90,4 +92,7 @@ func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
 	}
 	c.RestartWith("tap-0", "--key", key, "--accord", c.desk.Accord())
 	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
+	if !strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), `"version":"`+daemon.Release+`"`) {
+		t.Error("the tap's log does not say which release it runs")
+	}
 }
