@@ -58,11 +58,12 @@ type CoverageClaim struct {
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	start, end   time.Time // of the period, as it was asked for
-	firstEpoch   uint64    // the epoch that was open when the period began, by the replicas' watches, or 0
-	firstCounted uint64    // the period's first epoch, which may not be sealed yet
-	ended        bool      // the period has an end, and all its epochs are sealed
-	lastEpoch    uint64    // if so, the last of them, or 0 if the inspection had not begun
+	start, end   time.Time     // of the period, as it was asked for
+	firstEpoch   uint64        // the epoch that was open when the period began, by the replicas' watches, or 0
+	firstCounted uint64        // the period's first epoch, which may not be sealed yet
+	ended        bool          // the period has an end, and all its epochs are sealed
+	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
+	sealedSince  time.Duration // and the total length of the epochs after that one
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -128,7 +129,7 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	c.countProbes(a, e.Reports, firstEpoch)
 
 	concealed, found := c.coverageFindings(a, e.Findings)
-	doubts = slices.Concat(doubts, c.gapDoubts(a), found)
+	doubts = slices.Concat(doubts, c.gapDoubts(a), found, c.earlierBypassDoubts(e.Findings), c.laterReceiptDoubts(a, e.Findings))
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
 		doubts = append(doubts, unprobedStretches(a, e.Reports, period)...)

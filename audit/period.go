@@ -20,7 +20,13 @@ func (c *CoverageClaim) findEnd(a *Accord, all replicaWatches, e CoverageEvidenc
 	end := e.To.Add(-e.Skew)
 	open := all.openEpoch(a, end.Add(-1)) // the moment of the end belongs to the next period
 	i := slices.IndexFunc(e.Epochs, func(s *Summary) bool { return s.Epoch >= open && !s.Time.Before(end) })
-	c.ended, c.lastEpoch = i >= 0, uint64(i+1)
+	if i < 0 {
+		return
+	}
+	c.ended, c.lastEpoch = true, uint64(i+1)
+	for _, s := range e.Epochs[i+1:] {
+		c.sealedSince = saturatingAdd(c.sealedSince, s.Length)
+	}
 }
 
 // isAfter reports whether an epoch lies beyond the end of the claim's period.
@@ -37,9 +43,71 @@ func (c *CoverageClaim) epochsToEnd(epochs []*Summary) []*Summary {
 // Includes reports whether a finding with the given epoch and date belongs to the claim's period. A replica could misstate
 // either of them, so a finding is left out only if both say so.
 func (c *CoverageClaim) Includes(epoch uint64, date time.Time) bool {
-	before := max(epoch, 1) < c.firstCounted && !date.After(c.start) // a replica may put any epoch on a finding, even 0
-	after := c.isAfter(epoch) && date.After(c.end)
-	return !before && !after
+	return !c.foundBefore(epoch, date) && !c.foundAfter(epoch, date)
+}
+
+func (c *CoverageClaim) foundBefore(epoch uint64, date time.Time) bool {
+	return max(epoch, 1) < c.firstCounted && !date.After(c.start) // a replica may put any epoch on a finding, even 0
+}
+
+func (c *CoverageClaim) foundAfter(epoch uint64, date time.Time) bool {
+	return c.isAfter(epoch) && date.After(c.end)
+}
+
+// earlierBypassDoubts returns a sentence if a bypass that was found before the period may have gone on during it.
+//
+// A lane gets only one finding of a bypass, so further bypasses show only as probes that got no receipt. That changes once
+// the tap has a later lane, which the reader knows only if that lane has a finding of its own.
+func (c *CoverageClaim) earlierBypassDoubts(findings []*Finding) []string {
+	bypassedLane, latestLane := map[string]uint64{}, map[string]uint64{} // by tap, as of the period's start
+	for _, f := range findings {
+		if !c.foundBefore(f.Epoch, f.Time) {
+			continue
+		}
+		if f.Cause <= LaneForked || f.Cause == BypassUnproven { // These have evidence of their lane.
+			latestLane[f.Subject] = max(latestLane[f.Subject], f.Lane)
+		}
+		if f.Cause == Bypassed || f.Cause == BypassUnproven {
+			bypassedLane[f.Subject] = max(bypassedLane[f.Subject], f.Lane)
+		}
+	}
+	var taps []string
+	for _, l := range c.Links {
+		lacking := 0
+		for _, r := range l.Reported {
+			if r.Receipts < r.Probes {
+				lacking++
+			}
+		}
+		if lane, bypassed := bypassedLane[l.Tap]; bypassed && lane == latestLane[l.Tap] && lacking >= 2 {
+			taps = append(taps, l.Tap)
+		}
+	}
+	if len(taps) == 0 {
+		return nil
+	}
+	return []string{"Before this period, probes found a way around " + listNames(taps) + ". Some probes there still get no receipt, so that may be going on."}
+}
+
+// laterReceiptDoubts returns a sentence if a receipt that was found to be off the record after the period may have been
+// given during it. A receipt has no date, and its holder can complain until its epoch's receipt window ends.
+func (c *CoverageClaim) laterReceiptDoubts(a *Accord, findings []*Finding) []string {
+	var taps []string
+	for _, f := range findings {
+		aboutReceipt := f.Cause == ReceiptMissing || f.Cause == ReceiptUnproven || f.Cause == LaneForked
+		if !aboutReceipt || !c.foundAfter(f.Epoch, f.Time) {
+			continue
+		}
+		p := &a.At(c.lastEpoch).Policy
+		lastComplaint := c.end.Add(p.Epoch.Duration).Add(p.Deadline.Duration).Add(p.Grace.Duration).Add(p.ReceiptWindow.Duration)
+		if !f.Time.After(lastComplaint) {
+			taps = append(taps, f.Subject)
+		}
+	}
+	if len(taps) == 0 {
+		return nil
+	}
+	return []string{"Soon after this period, something that " + listNames(taps) + " signed was found to be off the record. The signing may have been within it."}
 }
 
 // cutSpans removes the given length of time from the end of a timeline.
@@ -58,7 +126,7 @@ func cutSpans(spans []span, cut time.Duration) []span {
 // stalled is [Stalled] for the evidence's period. A late seal is no concern of a period whose epochs are all sealed.
 func (e Evidence) stalled(a *Accord) string {
 	if e.Coverage.ended {
-		return overdueVerdicts(a, e.Epochs, e.Read)
+		return overdueVerdicts(a, e.Epochs, e.Read, e.Coverage.sealedSince)
 	}
 	return Stalled(a, e.Epochs, e.Read)
 }

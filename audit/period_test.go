@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ func TestAPastPeriodIsJudgedAsItWasAtItsEnd(t *testing.T) {
 		"nothing":              func(in *inspection) { in.serve(3) },
 		"a mismatch":           func(in *inspection) { in.mismatch() },
 		"a bypass":             func(in *inspection) { in.serve(1); in.find(audit.Bypassed); in.serve(1) },
+		"a much later receipt": func(in *inspection) { in.serve(800); in.find(audit.ReceiptMissing) },
 		"a dark link":          func(in *inspection) { in.serve(9, "tap-0") },
 		"failing probes":       func(in *inspection) { in.fail(100, "checker-0", "checker-1") },
 		"an outage, for ever":  func(in *inspection) { in.down(5000) },
@@ -103,6 +105,17 @@ func TestAnEndCannotBeUsedToPassAPeriod(t *testing.T) {
 			in.run(10)
 			return in.Now
 		}},
+		"verdicts that never came, under a seal that is dated late": {audit.ComplianceUnconfirmed, "overdue", func(in *inspection) time.Time {
+			in.run(10)
+			in.Epochs[10].Time = in.Now.AddDate(1, 0, 0)
+			return in.Now
+		}},
+		"a receipt that is found missing only afterwards": {audit.ComplianceUnconfirmed, "may have been within it", func(in *inspection) time.Time {
+			end := in.Now
+			in.serve(2)
+			in.find(audit.ReceiptMissing)
+			return end
+		}},
 		"an end during an outage": {audit.ComplianceUnconfirmed, "down for 1m0s", func(in *inspection) time.Time {
 			in.down(600)
 			return in.Now.Add(-540 * time.Second)
@@ -116,6 +129,38 @@ func TestAnEndCannotBeUsedToPassAPeriod(t *testing.T) {
 		end := c.story(in)
 		in.serve(100)
 		if s := in.standing(time.Time{}, end); s.Overall != c.want || !strings.Contains(s.Because, c.because) {
+			t.Errorf("%s: %s. %s", name, s.Overall, s.Because)
+		}
+	}
+}
+
+// A lane gets only one finding of a bypass, however long that goes on.
+func TestABypassThatMayStillGoOnKeepsLaterPeriodsFromHolding(t *testing.T) {
+	for name, c := range map[string]struct {
+		want      audit.Compliance
+		failing   []string // checkers of whose probes of tap-1 one in five gets no receipt
+		laterLane bool
+	}{
+		"every probe gets a receipt":        {audit.Compliant, nil, false},
+		"one checker says otherwise":        {audit.Compliant, []string{"checker-0"}, false},
+		"two checkers lack some":            {audit.ComplianceUnconfirmed, []string{"checker-0", "checker-2"}, false},
+		"a bypass would have a new finding": {audit.Compliant, []string{"checker-0", "checker-2"}, true},
+	} {
+		in := newInspection(t, 4)
+		in.find(audit.Bypassed)
+		if c.laterLane {
+			in.find(audit.TapReturned)
+			in.Findings[1].Lane = 2
+		}
+		in.serve(3)
+		from := in.Now
+		in.serve(10)
+		for _, r := range in.Reports {
+			if slices.Contains(c.failing, r.Signer) {
+				r.Links[1].Receipted--
+			}
+		}
+		if s := in.standing(from, time.Time{}); s.Overall != c.want {
 			t.Errorf("%s: %s. %s", name, s.Overall, s.Because)
 		}
 	}

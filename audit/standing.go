@@ -314,7 +314,7 @@ func Due(a *Accord, epochs []*Summary, now time.Time) []*Summary {
 
 // Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is.
 func Stalled(a *Accord, epochs []*Summary, now time.Time) string {
-	why := overdueVerdicts(a, epochs, now)
+	why := overdueVerdicts(a, epochs, now, 0)
 	if n := len(epochs); n > 0 {
 		last, p := epochs[n-1], a.At(epochs[n-1].Epoch+1).Policy
 		if now.Sub(last.Time) > p.Epoch.Duration+p.Overdue.Duration {
@@ -325,8 +325,8 @@ func Stalled(a *Accord, epochs []*Summary, now time.Time) string {
 }
 
 // overdueVerdicts returns a sentence that names the oldest epoch whose verdicts are overdue, or "" if there is none.
-func overdueVerdicts(a *Accord, epochs []*Summary, now time.Time) (why string) {
-	var later time.Duration
+// later is the total length of any epochs that were sealed after the given ones.
+func overdueVerdicts(a *Accord, epochs []*Summary, now time.Time, later time.Duration) (why string) {
 	for _, e := range slices.Backward(epochs) {
 		if !e.Closed() && e.overdue(a, now, later) {
 			why = fmt.Sprintf("Epoch %d still lacks verdicts, which are overdue.", e.Epoch)
