@@ -54,6 +54,9 @@ func tabulate(v reflect.Value, path []string) (header []string, rows [][]string,
 		return nil, nil, false
 	}
 	list, rest := all[i].value, path[1:]
+	if list.Type() == reflect.TypeFor[[]byte]() { // JSON has it as one string
+		return nil, nil, false
+	}
 	if list.Kind() != reflect.Slice {
 		if len(rest) == 0 {
 			return nil, nil, false
