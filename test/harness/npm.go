@@ -8,6 +8,7 @@ import (
 )
 
 // InstallPackages copies a folder that has a package-lock.json, installs its npm packages in the copy, and returns the copy.
+// If they cannot be had, as on a machine with no network, the test is skipped, except in CI.
 func InstallPackages(t testing.TB, folder string) (dir string) {
 	t.Helper()
 	install := exec.Command(Tool(t, "npm"), "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
@@ -16,6 +17,9 @@ func InstallPackages(t testing.TB, folder string) (dir string) {
 		t.Fatal(err)
 	}
 	output, err := install.CombinedOutput()
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skipf("this test needs packages from npm's registry: %v\n%s", err, output)
+	}
 	if err != nil {
 		t.Fatalf("npm ci: %v\n%s", err, output)
 	}
