@@ -130,7 +130,9 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	chromium := findChromium(t)
 	c := harness.Start(t, "--taps=2", "--node-flag=office-0=--token="+token)
 	b := newBrowser(t, chromium)
-	c.Chat(8)
+	// The claim about answers does not hold while probes could be all the traffic. The bound on probes has some slack, which
+	// on a busy machine can be more than a handful of customers.
+	c.Chat(120)
 
 	b.do(chromedp.Navigate(c.Console))
 	b.until(`document.activeElement.id == "token"`)

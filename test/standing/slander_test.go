@@ -17,15 +17,20 @@ type datedFinding struct {
 	Time                   time.Time
 }
 
-// findingsDespiteSlander lists the findings, and fails the test if any is one of the slandering replica's lies.
-func findingsDespiteSlander(t *testing.T, c *harness.Cluster) []datedFinding {
+// findingsDespiteSlander waits for a complete list of the findings, which cannot be had during an election. It fails the test
+// if any list, complete or not, has one of the slandering replica's lies.
+func findingsDespiteSlander(t *testing.T, c *harness.Cluster) (findings []datedFinding) {
 	t.Helper()
-	findings := harness.Lines[datedFinding](t, c.Must("findings", "--json"))
-	for _, f := range findings {
-		if strings.Contains(f.Detail, fmt.Sprint(cheat.Slandered)) || strings.Contains(f.Detail, "1h0m0s") {
-			t.Fatalf("one replica's word is listed as a finding: %+v", f)
+	harness.Eventually(t, "a complete list of the findings", func() bool {
+		result := c.Run("findings", "--json")
+		findings = harness.Lines[datedFinding](t, result.Stdout)
+		for _, f := range findings {
+			if strings.Contains(f.Detail, fmt.Sprint(cheat.Slandered)) || strings.Contains(f.Detail, "1h0m0s") {
+				t.Fatalf("one replica's word is listed as a finding: %+v", f)
+			}
 		}
-	}
+		return result.Exit == 0
+	})
 	return findings
 }
 
