@@ -48,8 +48,11 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 		return err
 	}
 	defer self.Close()
-	// This also fetches amendments, which may have added nodes.
-	if _, err := ledger.New(self).Status(ctx); err != nil {
+	// This also fetches amendments, which may have added nodes. It retries, since a tap that is briefly out of touch
+	// with the replicas does not answer.
+	asking, stop := context.WithTimeout(ctx, time.Minute)
+	defer stop()
+	if _, err := ledger.New(self).Await(asking, func(ledger.Status) bool { return true }); err != nil {
 		return fmt.Errorf("cannot learn from the taps which nodes the accord has now: %w", err)
 	}
 	if check != nil {

@@ -3,6 +3,7 @@ package deploy
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
@@ -49,7 +50,16 @@ func TestTheRetentionKeyRotatesWithNoLostReveal(t *testing.T) {
 	c.Stop("office-0")
 	chat()
 	refused("use", "no new key")
-	c.Must("keys", "retention", "add")
+
+	// A step waits for a tap that cannot answer just now.
+	c.Stop("tap-0")
+	added := make(chan harness.Result, 1)
+	go func() { added <- c.Run("keys", "retention", "add") }()
+	time.Sleep(time.Second) // so that its first attempt fails
+	c.Restart("tap-0")
+	if result := <-added; result.Exit != 0 {
+		t.Fatalf("add: %+v", result)
+	}
 	wipe("vault-0")
 	wipe("vault-1")
 	restart("vault-2", "vault-3")
