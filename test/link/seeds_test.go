@@ -193,25 +193,33 @@ func (r *rig) drawFirstCredit() *ledger.Challenges {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 3*timeout)
 	defer cancel()
 	c := ledger.New(r.Self("office-0"))
-	for epoch := uint64(1); ctx.Err() == nil; {
+	draw := func(epoch uint64) (*ledger.Challenges, error) {
 		p, err := c.Seal(ctx, epoch)
+		if err != nil {
+			return nil, err
+		}
+		d, _ := audit.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw)
+		if _, err := c.Draw(ctx, d); err != nil {
+			return nil, err
+		}
+		if samples, err := d.Samples(r.Accord, &p.Seal); len(samples) == 0 {
+			return nil, err // Such an epoch is archived at once, and then has no challenges to ask for.
+		}
+		return c.Challenges(ctx, epoch)
+	}
+	var err error
+	for epoch := uint64(1); ctx.Err() == nil; {
 		var drawn *ledger.Challenges
-		if err == nil {
-			d, _ := audit.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw)
-			_, err = c.Draw(ctx, d)
-		}
-		if err == nil {
-			drawn, err = c.Challenges(ctx, epoch)
-		}
+		drawn, err = draw(epoch)
 		switch {
 		case err != nil:
 			time.Sleep(20 * time.Millisecond)
-		case len(drawn.Samples) > 0:
+		case drawn != nil:
 			return drawn
 		default:
 			epoch++
 		}
 	}
-	r.t.Fatal("no epoch with samples was drawn")
+	r.t.Fatalf("no epoch with samples was drawn: %v", err)
 	return nil
 }
