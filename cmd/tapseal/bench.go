@@ -16,26 +16,60 @@ import (
 // benchCmd measures what the audit costs. It sends the same load to an audited cluster and to bare servers,
 // which run the same model with no audit.
 type benchCmd struct {
-	Rate     float64       `help:"Compare audited and bare servers at this many requests a second, and report CPU. The default is to find the highest rate."`
-	Duration time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
-	Taps     int           `default:"4" help:"Number of links."`
-	Pace     float64       `help:"Hold each stream to this many tokens a second."`
-	Dir      string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
-	Up       []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
+	Pace      []float64     `help:"Measure with each stream held to this many tokens a second. 0 is flat out. The default is 0,50."`
+	Rate      []float64     `help:"Compare audited and bare servers at this many requests a second, and report CPU. Give one rate for each pace. The default is to find the highest rate."`
+	Duration  time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
+	Interrupt bool          `help:"End a paced trial without waiting for the streams that are still open, which can take over a minute."`
+	Taps      int           `default:"8" help:"Number of links."`
+	Binary    string        `help:"Measure this build of tapseal. The default is this one." type:"existingfile"`
+	Dir       string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
+	Up        []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 }
 
-func (c *benchCmd) Run(ctx context.Context) error {
-	binary, err := os.Executable()
-	if err != nil {
-		return err
+// defaultPaces are flat out, and the tokens a second of a real model.
+var defaultPaces = []float64{0, 50}
+
+func (c *benchCmd) Run(ctx context.Context) (err error) {
+	if c.Pace == nil {
+		c.Pace = defaultPaces
+		if len(c.Rate) == 1 { // no one rate suits both paces
+			c.Pace = defaultPaces[:1]
+		}
 	}
-	setup := bench.Setup{Binary: binary, Dir: c.Dir, Flags: append([]string{fmt.Sprint("--taps=", c.Taps)}, c.Up...)}
-	b, err := bench.New(ctx, setup, c.Pace, c.Duration, os.Stdout)
+	if c.Rate == nil {
+		c.Rate = make([]float64, len(c.Pace))
+	}
+	if len(c.Rate) != len(c.Pace) {
+		return errors.New("give one rate for each pace, as in --pace 0,50 --rate 20000,2000")
+	}
+	if c.Binary == "" {
+		if c.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	for i, pace := range c.Pace {
+		if err := c.measure(ctx, pace, c.Rate[i]); err != nil {
+			return benchError(err)
+		}
+	}
+	return nil
+}
+
+// measure reports on one pace. With a rate of 0, it searches for the highest.
+func (c *benchCmd) measure(ctx context.Context, pace, rate float64) error {
+	speed := "flat out"
+	if pace > 0 {
+		speed = fmt.Sprintf("at %v tokens a second", pace)
+	}
+	fmt.Printf("== %d HTTPS links, %s\n", c.Taps, speed)
+	setup := bench.Setup{Binary: c.Binary, Dir: c.Dir, Flags: append([]string{"--https", fmt.Sprint("--taps=", c.Taps)}, c.Up...)}
+	b, err := bench.New(ctx, setup, pace, c.Duration, os.Stdout)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
-	return benchError(b.Report(ctx, c.Rate))
+	b.Interrupt = c.Interrupt
+	return b.Report(ctx, rate)
 }
 
 func benchError(err error) error {

@@ -35,6 +35,7 @@ type Bench struct {
 	Audited, Bare *Cluster
 	Pace          float64
 	Duration      time.Duration // the length of a reported trial; a search's trials are a third as long
+	Interrupt     bool          // see [Plan.Interrupt]; a search's paced trials are always interrupted
 	Log           io.Writer
 
 	seed uint64
@@ -65,6 +66,7 @@ func (b *Bench) Plan(rate float64) Plan {
 	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace}
 	if b.Pace > 0 { // warm up until the number of open streams has nearly stopped growing
 		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
+		p.Interrupt = b.Interrupt
 	}
 	return p
 }
@@ -225,6 +227,7 @@ func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
 	}
 	fmt.Fprintf(b.Log, "\nadded at p99: %v\n%v\n", c.Added(), c.Audit)
 	fmt.Fprintf(b.Log, "bare: %s\naudited: %s\n", c.Bare.Costs(), c.Audited.Costs())
+	fmt.Fprintf(b.Log, "the cluster's CPU over the bare server's: %.2f\n", c.Audited.ServerCost()/c.Bare.ServerCost())
 	if bare != nil {
 		fmt.Fprintf(b.Log, "highest bare rate: %.0f; audited over bare: %.2f\n", bare.Rate(), c.Audited.Rate()/bare.Rate())
 		fmt.Fprintf(b.Log, "%.0f audited requests/s\n", c.Audited.Rate())

@@ -188,6 +188,9 @@ func (t *Trial) Cost(roles ...string) (us float64) {
 	return us
 }
 
+// ServerCost is the Cost of every role but the load generators.
+func (t *Trial) ServerCost() float64 { return t.Cost() - t.Cost("load") }
+
 // Costs describes the cost of each role.
 func (t *Trial) Costs() string {
 	var parts []string
