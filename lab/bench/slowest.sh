@@ -41,7 +41,7 @@ pause() {
 # cutoff SECONDS NODE drops all packets to and from a node's port, and tells nobody.
 cutoff() {
 	local port
-	port=$(grep -A4 "name = .$2." "$dir/accord.toml" | grep -m1 -oP 'address = .*:\K[0-9]+')
+	port=$(grep -A4 "name = .$2." "$dir/accord.toml" | grep -m1 -oP 'addr = .*:\K[0-9]+')
 	ip rule add pref 100 lookup local 2>/dev/null && ip rule del pref 0
 	ip rule add pref 10 sport "$port" blackhole
 	ip rule add pref 11 dport "$port" blackhole
@@ -80,7 +80,7 @@ faults() {
 # flat TITLE FLAGS... sends load at once, and prints what became of each group.
 flat() {
 	"$tapseal" load --dir "$dir" --seed 1 --quiet --json --timeout 5s "${@:2}" | jq -r --arg title "$1" '.seconds as $s | .groups | to_entries[] | .key as $group | .value |
-		"\($title), \($group): \(.completed / $s | round)/s in \(.total.p50_ms | round)/\(.total.p99_ms | round), \(.refused) refused in \(.refusal.p50_ms | round)/\(.refusal.p99_ms | round), \(.failed) failed"'
+		"\($title), \($group): \(.completed / $s | round)/s in \(.total.p50_ms | round)/\(.total.p99_ms | round) (first \(.first_token.p50_ms | round)), \(.refused) refused in \(.refusal.p50_ms | round)/\(.refusal.p99_ms | round), \(.failed) failed"'
 }
 
 # surge prints the median and the p99 of whole answers and of refusals, in ms. Its warm-ups leave out how an overload begins.
