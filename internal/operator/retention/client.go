@@ -1,5 +1,5 @@
 // Package retention writes exchanges to the operator's vaults, and reads them back. For writing, read writer.go
-// first, and then segment.go, client.go and queue.go. For reading, start with reader.go. Package shard defines the
+// first, and then segment.go, client.go, queue.go and hedge.go. For reading, start with reader.go. Package shard defines the
 // words stream, segment, block, stripe and limit.
 //
 // A gateway has one [Client], and a [Writer] for each connection from a tap. The writer compresses, encrypts and
@@ -56,8 +56,10 @@ type Client struct {
 	encoding atomic.Int32 // how many frames are being encoded; see beginFrame
 	busy     atomic.Bool  // during the last tick, text arrived faster than quietRate
 
+	confirmationTime confirmationTime // of hedged blocks
+
 	// These are exported as metrics. See NewClientWithCode.
-	unconfirmed, copying, copyBlocks, textBytes, shardBytes atomic.Int64
+	unconfirmed, copying, copyBlocks, twins, textBytes, shardBytes atomic.Int64
 }
 
 // NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
@@ -86,6 +88,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 		self.Counter("retention_"+name, help, func() float64 { return float64(v.Load()) })
 	}
 	counter("copy_blocks_total", "Blocks of long answers' copies that were begun.", &c.copyBlocks)
+	counter("hedged_segments_total", "Segments whose waiting blocks were also written elsewhere, because their vaults were late.", &c.twins)
 	counter("text_bytes_total", "Prompt and answer text that was retained.", &c.textBytes)
 	counter("shard_bytes_total", "Shards made of that text and its metadata.", &c.shardBytes)
 	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {
@@ -169,26 +172,37 @@ func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape
 // healthy vaults. A vault counts as healthy if it has at least the given health. The search stops at the first
 // placement that has one healthy vault more than a quorum. If there is none, it returns the one that has most.
 func (r *ring) choose(first int, least health) (best placement, healthy int) {
+	return r.chooseFunc(first, r.shape.Quorum()+1, least.reachedBy)
+}
+
+// chooseFunc is like choose, but good says which vaults are healthy, and the search stops at enough of them.
+func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best placement, healthy int) {
 	n, width := len(r.vaults), r.shape.Width()
 	twice := append(r.vaults[:n:n], r.vaults...)
 	healthy = -1
-	for i := 0; i < n && healthy < min(r.shape.Quorum()+1, width); i++ {
+	for i := 0; i < n && healthy < min(enough, width); i++ {
 		start := (first + i) % n
 		vaults := twice[start:][:width]
-		if found := count(vaults, least); found > healthy {
+		if found := countFunc(vaults, good); found > healthy {
 			best, healthy = placement{shard.Placement{Ring: r.number, First: uint32(start)}, r.shape, vaults}, found
 		}
 	}
 	return best, healthy
 }
 
-// choosePlacement chooses where a new segment goes, and avoids nearly full vaults if it can. Segments that begin at
-// about the same time go to the same vaults, so that a frame and its requests share their messages.
+// choosePlacement chooses where a new segment goes, and avoids late and nearly full vaults if it can. Segments that
+// begin at about the same time go to the same vaults, so that a frame and its requests share their messages.
 func (c *Client) choosePlacement() placement {
 	r := c.ring.Load()
 	var seed rand.PCG
 	seed.Seed(c.seed, uint64(c.now.Load()/rotateTicks))
 	first := int(seed.Uint64() >> 34)
+	if r.wide() {
+		p, prompt := r.chooseFunc(first, r.shape.Quorum()+1, (*vaultQueue).prompt)
+		if prompt >= r.shape.Quorum() {
+			return p
+		}
+	}
 	p, healthy := r.choose(first, hasSpace)
 	if healthy < r.shape.Quorum() {
 		p, _ = r.choose(first, nearlyFull)
@@ -235,26 +249,29 @@ func (c *Client) flush() {
 	}
 }
 
+// A resolver is told the outcome of a write, once. It must not block.
+type resolver interface{ resolve(error) }
+
 // queue queues a stripe's shards for the next flush. It resolves conf, which may be nil, once the stripe has a
 // quorum or has timed out.
-func (c *Client) queue(p placement, shards [][]byte, conf *Confirmation) {
+func (c *Client) queue(p placement, shards [][]byte, conf resolver) {
 	s := &stripe{client: c, conf: conf, queuedAt: c.now.Load()}
 	s.needed.Store(int32(p.shape.Quorum()))
 	s.spare.Store(int32(len(p.vaults) - p.shape.Quorum()))
 	c.unconfirmed.Add(1)
 	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
 	for i, v := range p.vaults {
-		v.enqueue(queuedShard{shards[i], s})
+		v.enqueue(queuedShard{shard: shards[i], stripe: s})
 	}
 }
 
 // A stripe tracks the write of one block. It counts the vaults that have acknowledged their shards.
 type stripe struct {
 	client   *Client
-	conf     *Confirmation // nil for end marks, which nobody waits for
-	queuedAt int64         // in ticks
-	needed   atomic.Int32  // how many more acknowledgements make a quorum
-	spare    atomic.Int32  // how many more of its vaults can be retired before a quorum is impossible
+	conf     resolver     // nil for end marks, which nobody waits for
+	queuedAt int64        // in ticks
+	needed   atomic.Int32 // how many more acknowledgements make a quorum
+	spare    atomic.Int32 // how many more of its vaults can be retired before a quorum is impossible
 	resolved atomic.Bool
 }
 

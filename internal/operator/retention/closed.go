@@ -14,9 +14,16 @@ import (
 // which vaults hold those segments.
 func (w *Writer) ConnClosed(e link.ClosedConn) {
 	r := w.client.ring.Load()
+	var streams []shard.Stream
 	// Bulk and Copies segments need no mark, because their limits are exact from the start.
 	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} {
 		stream := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
+		streams = append(streams, stream)
+		if everWide(r.accord) {
+			streams = append(streams, stream.Twin())
+		}
+	}
+	for _, stream := range streams {
 		mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
 		marks := make([][]byte, len(r.vaults))
 		for i := range marks {

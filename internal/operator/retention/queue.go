@@ -44,9 +44,13 @@ const (
 )
 
 // count returns how many vaults have at least the given health.
-func count(vaults []*vaultQueue, least health) (n int) {
+func count(vaults []*vaultQueue, least health) int { return countFunc(vaults, least.reachedBy) }
+
+func (h health) reachedBy(v *vaultQueue) bool { return health(v.health.Load()) >= h }
+
+func countFunc(vaults []*vaultQueue, good func(*vaultQueue) bool) (n int) {
 	for _, v := range vaults {
-		if health(v.health.Load()) >= least {
+		if good(v) {
 			n++
 		}
 	}
@@ -57,6 +61,7 @@ func count(vaults []*vaultQueue, least health) (n int) {
 type queuedShard struct {
 	shard  []byte
 	stripe *stripe
+	sentAt time.Time // zero until it is sent
 }
 
 // A vaultQueue sends shards to one vault, and sends them again if the stream breaks before they are acknowledged.
@@ -219,12 +224,13 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, lowOnSpace bool)
 
 // take moves a message's worth of shards from queued to sent. The caller holds mu.
 func (v *vaultQueue) take() (shards [][]byte) {
-	size := 0
-	for _, p := range v.queued {
+	size, now := 0, time.Now()
+	for i, p := range v.queued {
 		if size >= maxMessage {
 			break
 		}
 		shards, size = append(shards, p.shard), size+len(p.shard)
+		v.queued[i].sentAt = now
 	}
 	v.sent = append(v.sent, v.queued[:len(shards)]...)
 	v.queued = slices.Delete(v.queued, 0, len(shards))

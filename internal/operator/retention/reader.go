@@ -161,26 +161,17 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 	}
-	stripes := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
-	if !stripes.readable(block) {
+	run := r.fetch(ctx, stream, block)
+	if run.err == shard.ErrTooFew {
 		r.Cost.Failed++
-		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
-	}
-	name := stripes[block][0].Segment
-	coder := coderFor(r.self.Secrets, stripes[name.Start])
-	var compressed []byte
-	for b := name.Start; b <= block; b++ {
-		if stream.Kind == shard.Copies && b > name.Start {
-			compressed = append(compressed, lastBlock...) // Each block of a copy is a zstd stream of its own.
-		}
-		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
-			return nil, 0, err
-		}
+		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, run.err))
+	} else if run.err != nil {
+		return nil, 0, run.err
 	}
 	r.Cost.Segments[stream.Kind]++
-	r.Cost.Bytes[stream.Kind] += len(compressed)
-	plain, err = decompress(compressed)
-	return plain, name.Start, err
+	r.Cost.Bytes[stream.Kind] += len(run.data)
+	plain, err = decompress(run.data)
+	return plain, run.start, err
 }
 
 // lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because

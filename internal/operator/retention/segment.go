@@ -52,13 +52,15 @@ type segmentState struct {
 	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
+	hedge     *hedge // nil unless the ring has vaults to spare
 }
 
 // shouldEnd reports whether the segment should end. Its size and age are no reason to end it until it has at least
 // minSize bytes.
 func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
-	if e.blocks >= segmentBlocks || !e.placement.usable() {
+	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
+	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice {
 		return true
 	}
 	return e.size >= minSize && (e.full() || time.Since(e.began) > maxAge)
@@ -122,6 +124,9 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 	}
 	s.encoder = s.pool.Get().(*zstd.Encoder)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
+	if c.ring.Load().wide() && name.Stream.Kind != shard.Copies {
+		s.hedge = c.newHedge(s.header, p)
+	}
 	s.encoder.Reset(&s.block)
 	return s
 }
@@ -153,7 +158,12 @@ func (s *segment) flushEncoder() { _ = s.encoder.Flush() }
 // flushBlock ends the current block and queues its shards for the vaults. conf is resolved with the outcome.
 func (s *segment) flushBlock(conf *Confirmation) {
 	s.flushEncoder()
-	s.client.queue(s.placement, s.coder.Split(s.header, s.block.Bytes()), conf)
+	shards := s.coder.Split(s.header, s.block.Bytes())
+	if s.hedge != nil {
+		s.hedge.write(s.block.Bytes(), shards, conf)
+	} else {
+		s.client.queue(s.placement, shards, conf)
+	}
 	s.last = conf
 	s.block.Reset()
 	s.header.Block++
@@ -170,13 +180,17 @@ func (s *segment) flushBlock(conf *Confirmation) {
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)
+	defer s.release()
+	if s.hedge != nil {
+		s.hedge.end(mark.Limit)
+		return
+	}
 	client, placement, last := s.client, s.placement, s.last
 	go func() {
 		if last.Wait(client.ctx) == nil {
 			client.queue(placement, shard.EndMarks(mark), nil)
 		}
 	}()
-	s.release()
 }
 
 // release returns the encoder to its pool. The segment cannot be written afterwards.

@@ -1,7 +1,7 @@
 // Package shard defines the form in which the operator's data is sent to the vaults and stored on their disks. It
 // does no I/O. Read shard.go first, for the names and the encoding. stripe.go has the encryption and the erasure
-// code, placement.go says which vault holds which shard, and header.go shortens the headers of small shards on
-// disk.
+// code, placement.go says which vault holds which shard, twin.go how a write gets past late vaults, and header.go
+// shortens the headers of small shards on disk.
 //
 // What a gateway retains for one connection from a tap is split into four streams, one for each [Kind]. A stream is a
 // series of numbered blocks. Consecutive blocks are compressed together as a segment, so a block can be read only
@@ -32,9 +32,11 @@ const (
 	Requests             // ordinary requests, many to a block
 	Bulk                 // large requests, each in a segment of its own
 	Copies               // second copies of long answers; each segment belongs to one exchange
+
+	twinKind Kind = 4 // added to one of the first three, it gives the kind of its twins (see twin.go)
 )
 
-// A Stream names one of a connection's four series of blocks. Block numbers do not repeat within a stream.
+// A Stream names one of a connection's series of blocks. Block numbers do not repeat within a stream.
 type Stream struct {
 	Conn link.ConnID
 	Kind Kind
@@ -176,7 +178,7 @@ func (c *Cursor) stream() (t Stream) {
 	t.Conn.Lane.Number = c.Number()
 	t.Conn.Conn = uint32(c.Number())
 	t.Kind = Kind(c.Byte())
-	if t.Kind > Copies || len(tap) > 255 {
+	if t.Kind > Bulk|twinKind || len(tap) > 255 {
 		c.Failed = true
 		return Stream{}
 	}

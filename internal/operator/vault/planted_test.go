@@ -38,3 +38,19 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		})
 	}
 }
+
+// TestTheSimulationCatchesPlantedFaultsInHedging does the same for the rules of twins.
+func TestTheSimulationCatchesPlantedFaultsInHedging(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, right, wrong string }{
+		{"begin the twin after the late block", "start = t.Confirmed()", "start = min(t.Confirmed()+1, t.next)"},
+		{"confirm a block before the earlier ones", "s.ahead = append(s.ahead, block)", "s.confirmed = max(s.confirmed, block+1)"},
+		{"mark a side for what the other confirmed", "s.confirmed == t.next", "t.Confirmed() == t.next"},
+		{"write the twin in the original's stream", "Kind: t.Kind | twinKind", "Kind: t.Kind"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			longtest.WantCaught(t, "../shard/twin.go", p.right, p.wrong, "-hedged", "-schedules=16")
+		})
+	}
+}

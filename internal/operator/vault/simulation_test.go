@@ -23,11 +23,13 @@ import (
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
 	schedules = flag.Int("schedules", 0, "how many schedules of the simulation to run")
+	hedged    = flag.Bool("hedged", false, "run the schedules in which the gateway hedges its writes")
 )
 
 const (
-	longSchedules = 400
-	simTick       = 200 * time.Millisecond
+	longSchedules   = 400
+	firstHedgedSeed = 1_000_000 // from this seed on, the gateway hedges its writes
+	simTick         = 200 * time.Millisecond
 )
 
 // TestSimulation runs random schedules of writes, pruning, amendments, wipes, old copies, lost files, pauses and partitions.
@@ -36,11 +38,25 @@ const (
 // called lost. With an odd seed it damages disks at any time, and what is lost must be reported. In both, no vault may
 // claim more than is true, and repair must end with every surviving stripe whole.
 func TestSimulation(t *testing.T) {
+	first := 0
+	if *hedged {
+		first = firstHedgedSeed
+	}
+	simulateMany(t, first, longtest.Pick(12, longSchedules))
+}
+
+// TestSimulationWithHedgedWrites runs such schedules on rings of more than nine. Neighbouring vaults pause together,
+// and the gateway writes twins.
+func TestSimulationWithHedgedWrites(t *testing.T) {
+	simulateMany(t, firstHedgedSeed, longtest.Pick(2, 16))
+}
+
+// simulateMany runs n schedules with consecutive seeds, unless the flags say otherwise.
+func simulateMany(t *testing.T, first, n int) {
 	if *oneSeed >= 0 {
 		simulate(t, *oneSeed, t.Logf)
 		return
 	}
-	n := longtest.Pick(12, longSchedules)
 	if *schedules > 0 {
 		n = *schedules
 	}
@@ -49,7 +65,7 @@ func TestSimulation(t *testing.T) {
 		t.Run(fmt.Sprint(worker), func(share *testing.T) {
 			share.Parallel()
 			for seed := worker; seed < n && !t.Failed(); seed += workers {
-				simulate(share, seed, func(string, ...any) {})
+				simulate(share, first+seed, func(string, ...any) {})
 			}
 		})
 	}
@@ -71,6 +87,7 @@ func TestASeedGivesOneSchedule(t *testing.T) {
 type schedule struct {
 	*world
 	careful   bool
+	hedges    bool
 	awaited   []*simVault // a careful operator damages no disk until it has seen each of these ready
 	lastFault time.Time
 	noLedger  bool // the vaults hear of no seal and no amendment
@@ -87,15 +104,19 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	w := &world{rand: rand.New(rand.NewPCG(uint64(seed), 0)), now: began, dir: dir, partitioned: map[[2]string]bool{}, exchange: 1}
 	w.logf = func(format string, args ...any) { logf("%v: %s", w.now.Sub(began), fmt.Sprintf(format, args...)) }
 	w.fatalf = func(format string, args ...any) {
-		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/operator/vault -v -run TestSimulation -seed %d", seed, w.now.Sub(began), fmt.Sprintf(format, args...), seed)
+		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/operator/vault -v -run 'TestSimulation$' -seed %d", seed, w.now.Sub(began), fmt.Sprintf(format, args...), seed)
 	}
 	defer func() {
 		for _, v := range w.vaults {
 			w.stop(v)
 		}
 	}()
-	s := &schedule{world: w, careful: seed%2 == 0}
-	w.amend(-1, []int{9, 11, 9, 5, 18, 3}[seed/2%6])
+	s := &schedule{world: w, careful: seed%2 == 0, hedges: seed >= firstHedgedSeed}
+	rings := []int{9, 11, 9, 5, 18, 3}
+	if s.hedges {
+		rings = []int{12, 14, 10, 18}
+	}
+	w.amend(-1, rings[seed/2%len(rings)])
 	s.wantAllReady(0)
 	s.storm(60 * time.Second)
 	s.recover()
@@ -107,7 +128,9 @@ func (s *schedule) storm(length time.Duration) {
 	s.flaky = []float64{0, 0.02, 0.1}[s.rand.IntN(3)]
 	settling := []float64{0.003, 0.03}[s.rand.IntN(2)]
 	for end := s.now.Add(length); s.now.Before(end); {
-		if s.chance(0.4) {
+		if s.hedges {
+			s.writeAmidPauses()
+		} else if s.chance(0.4) {
 			s.write()
 		}
 		if s.chance(settling) {
@@ -346,7 +369,7 @@ func (s *schedule) recover() {
 		provablyLost = provablyLost || slices.ContainsFunc(s.vaults, func(v *simVault) bool { return v.marks[stripe.header.Segment] })
 	}
 	reported := slices.ContainsFunc(s.vaults, func(v *simVault) bool { return s.report(v).Lost > 0 })
-	s.logf("%d live stripes; lost: %v; reported: %v", len(s.live()), lost, reported)
+	s.logf("%d live stripes; lost: %v; reported: %v; %d segments needed their twins", len(s.live()), lost, reported, s.savedByTwins)
 	// After two disks are lost at once, a torn write looks exactly like a confirmed one that was on those disks.
 	if provablyLost && !reported || reported && !lost && s.torn <= s.settled {
 		s.fatalf("data is lost: %v, but the vaults say: %v", lost, reported)

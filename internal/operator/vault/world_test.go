@@ -39,6 +39,7 @@ type world struct {
 	openFrom     int          // the first of stripes that belongs to the open segment
 	torn         uint64       // the limit of the last segment that was left torn
 	flaky        float64      // the probability that a message is lost or late, or that a disk is full
+	savedByTwins int          // segments whose confirmed blocks cannot all be read from the original
 }
 
 var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
@@ -339,15 +340,19 @@ func (w *world) closeSegment() {
 
 // dropConnection leaves a segment torn, and sends the mark that retention's Writer.ConnClosed would send.
 func (w *world) dropConnection() {
-	mark := shard.Shard{Segment: shard.Segment{Stream: w.open.Segment.Stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: w.open.Shape}
+	w.markClosed(w.open.Segment.Stream, w.open.Shape)
+	w.torn = w.open.Limit
+	w.closeSegment()
+	w.conn, w.block = w.conn+1, 0
+}
+
+func (w *world) markClosed(stream shard.Stream, shape shard.Shape) {
+	mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: shape}
 	for _, v := range w.vaults {
 		if w.reach("gateway", v.name) != nil {
 			w.put(v, mark.Append(nil))
 		}
 	}
-	w.torn = w.open.Limit
-	w.closeSegment()
-	w.conn, w.block = w.conn+1, 0
 }
 
 // amend retires the vault at a position, if that is not negative, and adds so many at random positions.

@@ -140,7 +140,7 @@ func (p *Planner) batches(items []*repairItem) (batches []*Batch) {
 // firstBatch returns the leading items that can be fetched together.
 func firstBatch(items []*repairItem) []*repairItem {
 	first, blocks := items[0].header, 0
-	if first.Segment.Stream.Kind == shard.Bulk {
+	if first.Segment.Stream.Kind.Original() == shard.Bulk {
 		return items[:1] // One large request is enough for a batch.
 	}
 	for n, item := range items {

@@ -202,10 +202,17 @@ func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	r.gateways = append(r.gateways, self)
 	c, err := retention.NewClient(ctx, self)
 	r.check(err)
-	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
-		return c.Err() == nil && r.metric(self, "retention_vaults_storing") == float64(len(r.nodes))
-	})
+	r.AwaitGreetings()
+	nodetest.Eventually(r.t, "the gateway to admit requests", func() bool { return c.Err() == nil })
 	return c
+}
+
+// AwaitGreetings waits until the latest gateway takes every vault to be storing.
+func (r *Ring) AwaitGreetings() {
+	r.t.Helper()
+	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
+		return r.metric(r.gateways[len(r.gateways)-1], "retention_vaults_storing") == float64(len(r.nodes))
+	})
 }
 
 func (r *Ring) check(err error) {

@@ -1,0 +1,96 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// This file fetches and decrypts a segment's blocks, from the segment itself or with the help of its twin (see
+// [shard.Tally]).
+
+// twinDelay is how long a reader waits for a segment before it looks for a twin too. Few segments have one.
+const twinDelay = 100 * time.Millisecond
+
+// A blockRun is the decrypted blocks of a segment, joined, from the block start through some later one.
+type blockRun struct {
+	data  []byte
+	start uint64
+	err   error
+}
+
+// fetch returns the segment that holds a block, through that block.
+func (r *reader) fetch(ctx context.Context, stream shard.Stream, block uint64) blockRun {
+	if stream.Kind == shard.Copies || !everWide(r.self.Accord()) {
+		return r.fetchSide(ctx, stream, block)
+	}
+	// The search for the original does not end while a vault hangs, so the other must not wait for that.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	runs := make(chan blockRun, 2)
+	go func() { runs <- r.fetchSide(ctx, stream, block) }()
+	var failure error
+	searches := 2
+	select {
+	case run := <-runs:
+		if run.err == nil {
+			return run
+		}
+		failure, searches = run.err, 1
+	case <-time.After(twinDelay):
+	}
+	go func() { runs <- r.fetchWithTwin(ctx, stream, block) }()
+	for range searches {
+		run := <-runs
+		if run.err == nil {
+			return run
+		}
+		failure = cmp.Or(failure, run.err)
+	}
+	return blockRun{err: failure}
+}
+
+// everWide reports whether any version of the accord had enough vaults for a gateway to write a twin.
+func everWide(a *audit.Accord) bool {
+	wide := func(m audit.Amendment) bool { return len(a.At(m.From).Names(audit.Vault)) > shard.Widest }
+	return len(a.At(0).Names(audit.Vault)) > shard.Widest || slices.ContainsFunc(a.Amendments(), wide)
+}
+
+// fetchWithTwin is like fetch, but takes from the original only the blocks that come before the twin.
+func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block uint64) blockRun {
+	twin := r.fetchSide(ctx, stream.Twin(), block)
+	if twin.err != nil {
+		return twin
+	}
+	start, rest, ok := shard.CutTwinPrefix(twin.data)
+	if !ok {
+		return blockRun{err: errMalformed}
+	}
+	run := blockRun{start: start}
+	if start < twin.start {
+		run = r.fetchSide(ctx, stream, twin.start-1)
+	}
+	run.data = append(run.data, rest...)
+	return run
+}
+
+// fetchSide is like fetch, but reads only the given stream.
+func (r *reader) fetchSide(ctx context.Context, stream shard.Stream, block uint64) blockRun {
+	stripes := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
+	if !stripes.readable(block) {
+		return blockRun{err: shard.ErrTooFew}
+	}
+	run := blockRun{start: stripes[block][0].Segment.Start}
+	coder := coderFor(r.self.Secrets, stripes[run.start])
+	for b := run.start; b <= block && run.err == nil; b++ {
+		if stream.Kind == shard.Copies && b > run.start {
+			run.data = append(run.data, lastBlock...) // Each block of a copy is a zstd stream of its own.
+		}
+		run.data, run.err = coder.Join(run.data, stripes[b])
+	}
+	return run
+}

@@ -1,0 +1,211 @@
+package retention
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// This file hedges a segment's writes. If too many of its vaults are late, it writes the waiting blocks to other vaults
+// as well, and whichever write has a quorum first confirms them. [shard.Tally] has the rules, and this adds the clock
+// and the queues. A ring that is no wider than a stripe has no other vaults, and its segments are not hedged.
+
+const (
+	// A vault is late once it has left a shard unacknowledged for lateFactor times as long as a confirmation usually
+	// takes, and for leastLateAfter at least. So when all vaults slow down, they are not given twice the work.
+	leastLateAfter = 10 * time.Millisecond
+	lateFactor     = 3
+	// hedgeRecheck is how often a block that is overdue looks for other vaults.
+	hedgeRecheck = 2 * time.Millisecond
+)
+
+// confirmationTime is a moving average of how long blocks wait for their confirmation. It is updated without a lock,
+// since a race loses only one measurement.
+type confirmationTime struct{ mean atomic.Int64 }
+
+// observe adds a measurement. It caps a long one, so that a single pause does not delay the next hedge.
+func (c *confirmationTime) observe(took time.Duration) {
+	mean := time.Duration(c.mean.Load())
+	c.mean.Store(int64(mean + (min(took, c.lateAfter())-mean)/32))
+}
+
+func (c *confirmationTime) lateAfter() time.Duration {
+	return max(leastLateAfter, lateFactor*time.Duration(c.mean.Load()))
+}
+
+// wide reports whether the ring has more vaults than a stripe uses.
+func (r *ring) wide() bool { return len(r.vaults) > shard.Widest }
+
+// prompt reports whether the vault has space and is not late.
+func (v *vaultQueue) prompt() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	late := len(v.sent) > 0 && time.Since(v.sent[0].sentAt) > v.client.confirmationTime.lateAfter()
+	return !late && health(v.health.Load()) == hasSpace
+}
+
+// A hedge sends one segment's blocks to the vaults, and begins the segment's twin if they are late. It outlives the
+// [segment], until every write has its outcome. It is safe for concurrent use.
+type hedge struct {
+	client  *Client
+	hasTwin atomic.Bool
+
+	// sending is held while blocks are queued, which keeps them in order. It guards twinCoder, and is taken before mu.
+	sending   sync.Mutex
+	twinCoder *shard.Coder
+
+	// mu guards the rest. Outcomes arrive under a vaultQueue's lock, so no such lock may be taken while mu is held.
+	mu       sync.Mutex
+	sides    [2]hedgeSide // by shard.Side; changed only while sending is held too
+	tally    *shard.Tally
+	waiting  []waitingBlock // the blocks that are not confirmed, oldest first
+	watching bool           // a call of check is scheduled
+	last     uint64         // the latest block
+	limit    uint64         // the exact limit, once the segment has ended
+}
+
+type hedgeSide struct {
+	header    shard.Shard
+	placement placement
+}
+
+type waitingBlock struct {
+	number uint64
+	data   []byte // compressed, and not yet encrypted
+	conf   *Confirmation
+	since  time.Time
+}
+
+// newHedge returns the hedge of a segment that has no blocks yet.
+func (c *Client) newHedge(header shard.Shard, p placement) *hedge {
+	return &hedge{client: c, tally: shard.NewTally(header.Segment.Start), sides: [2]hedgeSide{{header, p}}}
+}
+
+// write queues the segment's next block, given its bytes and the original's shards of them. It copies the bytes.
+func (h *hedge) write(data []byte, shards [][]byte, conf *Confirmation) {
+	h.sending.Lock()
+	defer h.sending.Unlock()
+	h.mu.Lock()
+	h.last = h.tally.Add()
+	b := waitingBlock{number: h.last, data: bytes.Clone(data), conf: conf, since: time.Now()}
+	h.waiting = append(h.waiting, b)
+	h.watch()
+	h.mu.Unlock()
+
+	h.client.queue(h.sides[shard.Original].placement, shards, hedgedWrite{h, shard.Original, b.number})
+	if h.hasTwin.Load() {
+		h.writeTwin(b)
+	}
+}
+
+// writeTwin queues a block for the twin. The caller holds sending.
+func (h *hedge) writeTwin(b waitingBlock) {
+	twin := h.sides[shard.Twin]
+	twin.header.Block = b.number
+	if b.number == twin.header.Segment.Start {
+		b.data = slices.Concat(shard.TwinPrefix(h.sides[shard.Original].header.Segment), b.data)
+	}
+	h.client.queue(twin.placement, h.twinCoder.Split(twin.header, b.data), hedgedWrite{h, shard.Twin, b.number})
+}
+
+// watch schedules a check for when the oldest waiting block is overdue. The caller holds mu.
+func (h *hedge) watch() {
+	if h.watching || len(h.waiting) == 0 || h.hasTwin.Load() {
+		return
+	}
+	h.watching = true
+	time.AfterFunc(max(hedgeRecheck, h.client.confirmationTime.lateAfter()-time.Since(h.waiting[0].since)), h.check)
+}
+
+// check begins the twin if the segment lacks a quorum of prompt vaults, and another placement has one.
+func (h *hedge) check() {
+	h.sending.Lock()
+	defer h.sending.Unlock()
+	original, r := h.sides[shard.Original].placement, h.client.ring.Load()
+	if countFunc(original.vaults, (*vaultQueue).prompt) < original.shape.Quorum() {
+		// Look on the far side of the ring first. Neighbours of the late vaults may have paused with them, and the
+		// gateway cannot know that of a vault to which it has sent nothing.
+		p, prompt := r.chooseFunc(int(original.recorded.First)+len(r.vaults)/2, r.shape.Width(), (*vaultQueue).prompt)
+		if prompt >= r.shape.Quorum() && p.recorded != original.recorded {
+			h.beginTwin(p)
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.watching = false
+	h.watch()
+}
+
+// beginTwin sends the waiting blocks, if there are any, to another placement. The caller holds sending.
+func (h *hedge) beginTwin(p placement) {
+	h.mu.Lock()
+	start, ok := h.tally.BeginTwin()
+	if !ok {
+		h.mu.Unlock()
+		return
+	}
+	header := h.sides[shard.Original].header
+	header.Segment = shard.Segment{Stream: header.Segment.Stream.Twin(), Start: start}
+	header.Shape, header.Placement = p.shape, p.recorded
+	h.sides[shard.Twin] = hedgeSide{header, p}
+	h.hasTwin.Store(true)
+	waiting := slices.Clone(h.waiting)
+	h.mu.Unlock()
+
+	h.twinCoder = shard.NewCoder(h.client.self.Secrets.Retention[:], header.Segment)
+	for _, b := range waiting {
+		h.writeTwin(b)
+	}
+	h.client.twins.Add(1)
+	h.client.flush()
+}
+
+// A hedgedWrite is the write of one block to one side.
+type hedgedWrite struct {
+	*hedge
+	side  shard.Side
+	block uint64
+}
+
+// resolve records the write's outcome, and resolves the blocks that are now confirmed, or never will be.
+func (w hedgedWrite) resolve(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tally.Resolve(w.side, w.block, err == nil)
+	for len(w.waiting) > 0 {
+		b := w.waiting[0]
+		if b.number < w.tally.Confirmed() {
+			w.client.confirmationTime.observe(time.Since(b.since))
+			b.conf.resolve(nil)
+		} else if w.tally.Failed() {
+			b.conf.resolve(cmp.Or(err, ErrTooFewVaults))
+		} else {
+			break
+		}
+		w.waiting = slices.Delete(w.waiting, 0, 1)
+	}
+	w.sendMarks()
+}
+
+// end notes that the segment has ended, with that exact limit.
+func (h *hedge) end(limit uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.limit = limit
+	h.tally.End()
+	h.sendMarks()
+}
+
+// sendMarks queues the end marks that are due, in the background. The caller holds mu.
+func (h *hedge) sendMarks() {
+	for _, which := range h.tally.DueMarks() {
+		side := h.sides[which]
+		side.header.Block, side.header.Limit = h.last, h.limit
+		go h.client.queue(side.placement, shard.EndMarks(side.header), nil)
+	}
+}
