@@ -88,4 +88,4 @@ We weighed three ways to let a frame move, on paper. None helps a ring of nine, 
 | Stop counting on a vault after 50 ms, not 2 s | Only later segments move. Frames are confirmed in order, so they still wait for the one that is stuck |
 | **After 50 ms, send the late shards to the next vaults beyond the stripe as well** | Readers need no change, since they ask every vault. But a quorum must then count different shards on different vaults, end marks must follow the copies, and repair, which infers a stripe's place from any one shard, must be told to ignore them |
 
-The third is the one to build. It changes the rule for confirming a write and the shard's format, to save a pause that costs only time, and so it was left.
+The third is the one to build. It changes the rule for confirming a write and the shard's format, to save a pause that costs only time, and so it was left. [A fourth was built later](slowest.md), which leaves repair alone.
