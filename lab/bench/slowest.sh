@@ -8,7 +8,7 @@
 set -euo pipefail
 tapseal=$1 paced=${PACED:-1000} rate=${RATE:-16000} links=${LINKS:-8} work=$(mktemp -d)
 shift
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 ip link set lo up
 
 # up FLAGS... starts a new cluster, in $dir.
