@@ -26,7 +26,13 @@ const (
 
 // confirmationTime is a moving average of how long blocks wait for their confirmation. It is updated without a lock,
 // since a race loses only one measurement.
-type confirmationTime struct{ mean atomic.Int64 }
+type confirmationTime struct {
+	mean  atomic.Int64
+	least atomic.Int64 // see [Client.DelayHedging]
+}
+
+// DelayHedging has the client wait at least so long before it takes a vault to be late.
+func (c *Client) DelayHedging(d time.Duration) { c.confirmationTime.least.Store(int64(d)) }
 
 // observe adds a measurement. It caps a long one, so that a single pause does not delay the next hedge.
 func (c *confirmationTime) observe(took time.Duration) {
@@ -35,7 +41,7 @@ func (c *confirmationTime) observe(took time.Duration) {
 }
 
 func (c *confirmationTime) lateAfter() time.Duration {
-	return max(leastLateAfter, lateFactor*time.Duration(c.mean.Load()))
+	return max(leastLateAfter, time.Duration(c.least.Load()), lateFactor*time.Duration(c.mean.Load()))
 }
 
 // wide reports whether the ring has more vaults than a stripe uses.

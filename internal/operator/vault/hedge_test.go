@@ -20,6 +20,7 @@ func TestNeighboursThatHangStallNoWriteOnAWideRing(t *testing.T) {
 	t.Parallel()
 	const vaults = 18
 	ring := vaulttest.Start(t, vaults)
+	ring.Hedge = true
 	gateway, die := context.WithCancel(t.Context())
 	defer die()
 	l := ring.Link(ring.ClientUntil(gateway), 1)

@@ -25,6 +25,9 @@ import (
 type Ring struct {
 	*nodetest.Cluster
 	Capacity int64 // of vaults started from now on
+	// Hedge lets gateways that start from now on hedge their writes. It is off by default, because what the vaults
+	// then store depends on how fast the machine is.
+	Hedge bool
 
 	t      testing.TB
 	reader *node.Self
@@ -202,6 +205,9 @@ func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	r.gateways = append(r.gateways, self)
 	c, err := retention.NewClient(ctx, self)
 	r.check(err)
+	if !r.Hedge {
+		c.DelayHedging(time.Hour)
+	}
 	r.AwaitGreetings()
 	nodetest.Eventually(r.t, "the gateway to admit requests", func() bool { return c.Err() == nil })
 	return c
