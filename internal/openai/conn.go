@@ -3,19 +3,19 @@ package openai
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A conn is a cleartext connection on the short path, which is this package's own minimal HTTP/1.1 server
+// A conn is a connection on the short path, which is this package's own minimal HTTP/1.1 server
 // (see the package comment). The client has sent only simple requests so far, as [parseSimpleHead] defines
 // them. At its first other request, the connection is handed to net/http for good.
 //
@@ -24,9 +24,10 @@ import (
 // it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
 // connection that is streaming an answer holds no read buffer.
 type conn struct {
-	*net.TCPConn
+	net.Conn    // the socket, or TLS on top of it
+	socket      *socket
+	records     tlsBuffer // where TLS gathers records; unused in cleartext
 	server      *server
-	raw         syscall.RawConn
 	reply       atomic.Pointer[reply] // the response in progress, or nil
 	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
 }
@@ -35,37 +36,43 @@ type buffer [smallBody]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// serveConn serves a connection on the short path. It returns nil once the connection is closed. If a
-// request needs net/http, it returns a connection from which that request can be read again.
-func (s *server) serveConn(ctx context.Context, tcp *net.TCPConn) net.Conn {
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		tcp.Close()
-		return nil
+// newConn prepares a connection for the short path, which includes the TLS handshake if the server has TLS.
+// If the client chose HTTP/2 there, or the handshake failed, it returns a connection for net/http instead.
+func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general net.Conn) {
+	c := &conn{Conn: socket, socket: socket, server: s}
+	if s.TLS != nil {
+		secure := tls.Server(socket, s.TLS)
+		_ = socket.SetDeadline(time.Now().Add(s.ClientTimeout))
+		if secure.HandshakeContext(ctx) != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
+			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
+		}
+		handshake := tlsBufferOf(secure, "hand")
+		handshake.release()
+		c.Conn, c.records = secure, tlsBufferOf(secure, "rawInput")
 	}
-	c := &conn{TCPConn: tcp, server: s, raw: raw}
-	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	socket.ordinary = false
+	return c, nil
+}
+
+// run serves the connection, and returns nil once it is closed. If a request needs net/http, it returns a
+// connection from which that request can be read again.
+func (c *conn) run(ctx context.Context) net.Conn {
+	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
 	c.extendIdleDeadline()
 	for open := true; open; {
 		buf, n := c.receive()
-		if buf == nil {
+		if buf == nil || !c.awaitReply(ctx) {
 			break
-		}
-		// Responses must not overlap. The previous one is still in progress if the client pipelines its
-		// requests, or if the writer has sent the last bytes but has not yet recorded that.
-		if r := c.reply.Load(); r != nil {
-			select {
-			case <-r.done:
-			case <-ctx.Done():
-				c.disconnect()
-				return nil
-			}
 		}
 		h, body, simple := parseSimpleHead(buf[:n])
 		pipelined := len(body) > h.length
-		if !simple || h.length > s.MaxBody || pipelined {
-			_ = c.SetReadDeadline(time.Time{})
-			return &replayConn{tcp, bytes.Clone(buf[:n])}
+		if !simple || h.length > c.server.MaxBody || pipelined {
+			if c.socket.flush() != nil {
+				break
+			}
+			c.socket.ordinary = true
+			_ = c.SetDeadline(time.Time{})
+			return &replayConn{c.Conn.(halfCloser), bytes.Clone(buf[:n])}
 		}
 		open = c.serve(h, body)
 		buffers.Put(buf)
@@ -75,11 +82,29 @@ func (s *server) serveConn(ctx context.Context, tcp *net.TCPConn) net.Conn {
 	return nil
 }
 
+// awaitReply waits until no response is in progress, and returns false if ctx ends first. Responses must not
+// overlap. The previous one is still in progress if the client pipelines its requests, or if the writer has
+// sent the last bytes but has not yet recorded that.
+func (c *conn) awaitReply(ctx context.Context) bool {
+	if r := c.reply.Load(); r != nil {
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // disconnect closes the connection, and cancels the call in progress if there is one.
 func (c *conn) disconnect() {
+	why := audit.ClientGone
+	if c.socket.timedOut() {
+		why = audit.SlowReader
+	}
 	c.Close()
 	if r := c.reply.Load(); r != nil {
-		r.call.abandon(audit.ClientGone)
+		r.call.abandon(why)
 	}
 }
 
@@ -95,28 +120,44 @@ func (c *conn) extendIdleDeadline() {
 // receive waits for bytes, and returns them in a buffer from the pool. The buffer is nil if the client has
 // left, or has been idle for too long.
 func (c *conn) receive() (buf *buffer, n int) {
-	read := func(fd uintptr) (done bool) {
+	read := func(uintptr) (done bool) {
+		var err error
 		buf = buffers.Get().(*buffer)
-		var err error = syscall.EINTR
-		for err == syscall.EINTR {
-			n, err = syscall.Read(int(fd), buf[:])
-		}
-		if n <= 0 {
+		n, err = c.readArrived(buf[:])
+		if n == 0 {
 			buffers.Put(buf)
 			buf = nil
 		}
-		return err != syscall.EAGAIN
+		return n > 0 || err != errWouldBlock
 	}
 	// A client that is waiting for an answer is not idle. So the deadline ends the connection only if no
 	// answer was in progress when the wait began.
 	for {
 		awaitingAnswer := c.reply.Load() != nil
-		err := c.raw.Read(read)
+		err := c.socket.raw.Read(read)
 		if !awaitingAnswer || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return buf, n
 		}
 		c.extendIdleDeadline()
 	}
+}
+
+// readArrived reads what has arrived, and does not wait for the client to send more. If it returns no bytes and
+// errWouldBlock, then neither TLS nor the kernel has any, and it is safe to wait for the socket.
+func (c *conn) readArrived(b []byte) (n int, err error) {
+	c.records.lend()
+	c.socket.reading = readReady
+	for err == nil && n < len(b) { // TLS returns one record at a time
+		var more int
+		more, err = c.Read(b[n:])
+		n += more
+		c.socket.reading = readNothing
+	}
+	c.socket.reading = readBlocking
+	if err == errWouldBlock {
+		c.records.release()
+	}
+	return n, err
 }
 
 // serve reads the rest of a request, of which body holds what came with the headers, and starts its call or
@@ -130,13 +171,13 @@ func (c *conn) serve(h head, body []byte) bool {
 	}
 	var e *Error
 	if missing > 0 {
-		rest := &io.LimitedReader{R: c.TCPConn, N: missing}
+		rest := &io.LimitedReader{R: c.Conn, N: missing}
 		body, e = s.readBody(io.MultiReader(bytes.NewReader(body), rest), h.length, c.SetReadDeadline, &reserved)
 		missing, c.deadlineSet = rest.N, time.Time{}
 	}
 	r := newReply(c, reserved)
 	if e == nil {
-		r.call, e = s.start(chat{}, body, h.authorization, h.receipts, r.wake)
+		r.call, e = s.start(h.dialect, body, h.authorization, h.receipts, r.wake)
 	}
 	if e != nil {
 		reserved.release()
@@ -151,11 +192,12 @@ func (c *conn) serve(h head, body []byte) bool {
 // reports whether the connection can carry another request.
 func (c *conn) refuse(e *Error, missing int64) bool {
 	c.server.rejected.WithLabelValues(e.Code).Inc()
-	_ = c.SetDeadline(time.Now().Add(c.server.ClientTimeout))
+	_ = c.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
 	c.deadlineSet = time.Time{}
-	if _, err := c.Write(e.appendHTTP(make([]byte, 0, 512))); err != nil || e.closesConnection() {
+	_, err := c.Write(e.appendHTTP(make([]byte, 0, 512)))
+	if err != nil || c.socket.flush() != nil || e.closesConnection() {
 		return false
 	}
-	_, err := io.CopyN(io.Discard, c.TCPConn, missing)
+	_, err = io.CopyN(io.Discard, c.Conn, missing)
 	return err == nil
 }

@@ -6,21 +6,22 @@ import (
 	"sync"
 )
 
-// A demuxListener divides cleartext connections between the short path, which is this package's own minimal
+// A demuxListener divides connections between the short path, which is this package's own minimal
 // HTTP/1.1 server (conn.go), and net/http. It is the listener that net/http accepts from. It starts every
-// new connection on the short path. Its Accept returns only those connections that go on to send a request
-// which the short path does not handle.
+// new connection on the short path. Its Accept returns only those connections that choose HTTP/2, or go on to
+// send a request which the short path does not handle.
 type demuxListener struct {
 	net.Listener
 	ctx     context.Context
 	server  *server
+	running *sync.WaitGroup
 	general chan net.Conn // connections for net/http to serve
 	failed  chan error    // errors from the underlying listener
 }
 
 // newDemuxListener accepts connections from l until ctx ends. It adds its goroutines to running.
 func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *sync.WaitGroup) *demuxListener {
-	d := &demuxListener{Listener: l, ctx: ctx, server: s, general: make(chan net.Conn), failed: make(chan error)}
+	d := &demuxListener{Listener: l, ctx: ctx, server: s, running: running, general: make(chan net.Conn), failed: make(chan error)}
 	running.Go(func() {
 		for ctx.Err() == nil {
 			conn, err := l.Accept()
@@ -38,13 +39,26 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 }
 
 // route serves a connection on the short path for as long as it can, and then hands it to net/http.
-func (d *demuxListener) route(conn net.Conn) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		conn = d.server.serveConn(d.ctx, tcp)
-		if conn == nil {
-			return
-		}
+func (d *demuxListener) route(accepted net.Conn) {
+	socket, err := newSocket(accepted, d.server.ClientTimeout)
+	if err != nil {
+		accepted.Close()
+		return
 	}
+	c, general := d.server.newConn(d.ctx, socket)
+	if c == nil {
+		d.handOver(general)
+		return
+	}
+	// A TLS handshake has left this goroutine with a large stack, so a new one takes over.
+	d.running.Go(func() {
+		if general := c.run(d.ctx); general != nil {
+			d.handOver(general)
+		}
+	})
+}
+
+func (d *demuxListener) handOver(conn net.Conn) {
 	d.server.handedOver.Inc()
 	select {
 	case d.general <- conn:
@@ -71,7 +85,7 @@ type replayConn struct {
 	unread []byte
 }
 
-// halfCloser is the part of a TCP connection that net/http needs. It hides methods such as WriteTo, which
+// halfCloser is the part of a TCP or TLS connection that net/http needs. It hides methods such as WriteTo, which
 // would read from the socket directly and skip a replayConn's unread bytes.
 type halfCloser interface {
 	net.Conn

@@ -47,13 +47,18 @@ type responses struct {
 	sendsReferences bool // the client will send back the ids of output items, in place of the items; see memoPrefix
 }
 
+// responsesFor returns the Responses dialect for a client with the given User-Agent.
+func responsesFor(userAgent string) responses {
+	return responses{sendsReferences: strings.Contains(userAgent, "ai-sdk")}
+}
+
 // dialectAt returns the dialect that is served at a request's path, or nil.
 func dialectAt(r *http.Request) dialect {
 	switch r.URL.Path {
 	case completionsPath:
 		return chat{}
 	case responsesPath:
-		return responses{sendsReferences: strings.Contains(r.UserAgent(), "ai-sdk")}
+		return responsesFor(r.UserAgent())
 	}
 	return nil
 }

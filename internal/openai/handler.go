@@ -16,7 +16,7 @@ import (
 // until they have sent the whole body, and would otherwise see a broken connection instead of the error.
 const maxDrain = 8 * MaxBody
 
-// ServeHTTP is the general path, on net/http. It serves TLS, HTTP/2, and every request that the short path
+// ServeHTTP is the general path, on net/http. It serves HTTP/2, and every request that the short path
 // ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)

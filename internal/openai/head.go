@@ -10,29 +10,38 @@ import (
 // This file is the HTTP/1.1 syntax of the short path, the minimal server in conn.go. It parses the head of a
 // request, which is the request line and the headers, and it writes the framing of responses.
 
-const requestLine = "POST " + completionsPath + " HTTP/1.1\r\n"
+const (
+	requestLine          = "POST " + completionsPath + " HTTP/1.1\r\n"
+	responsesRequestLine = "POST " + responsesPath + " HTTP/1.1\r\n"
+)
 
 // A head holds those headers of a request that the server uses.
 type head struct {
 	length                  int    // Content-Length
 	authorization, receipts string // Authorization and ReceiptsHeader
+	dialect                 dialect
 }
 
 // parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.
-// It reports whether they are complete and simple. A simple request is a chat completion on a kept-alive
+// It reports whether they are complete and simple. A simple request asks for an answer on a kept-alive
 // HTTP/1.1 connection, with one Content-Length, and with nothing that two HTTP parsers could read
 // differently, such as a folded line, a repeated length or Transfer-Encoding. A browser's request, which
 // has an Origin, is not simple either, because its response needs more headers.
 //
 // It never rejects a request. Anything that is not simple is left for net/http to judge.
 func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
+	h.dialect = chat{}
 	rest, ok := bytes.CutPrefix(data, []byte(requestLine))
-	var hosts, lengths, authorizations, receipts int
+	if !ok {
+		h.dialect = responses{}
+		rest, ok = bytes.CutPrefix(data, []byte(responsesRequestLine))
+	}
+	var hosts, lengths, authorizations, receipts, agents int
 	for ok && len(data)-len(rest) < maxHeader {
 		var line []byte
 		line, rest, ok = bytes.Cut(rest, []byte("\r\n"))
 		if len(line) == 0 {
-			return h, rest, ok && hosts == 1 && lengths == 1 && authorizations <= 1 && receipts <= 1
+			return h, rest, ok && hosts == 1 && lengths == 1 && authorizations <= 1 && receipts <= 1 && agents <= 1
 		}
 		name, value, found := bytes.Cut(line, []byte(":"))
 		if !found || !isName(name) || !isPrintable(value) {
@@ -53,6 +62,11 @@ func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 		case is(ReceiptsHeader):
 			h.receipts = string(value)
 			receipts++
+		case is("User-Agent"):
+			if h.dialect != (chat{}) {
+				h.dialect = responsesFor(string(value))
+			}
+			agents++
 		case is("Connection"):
 			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
 		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"), is("Origin"):

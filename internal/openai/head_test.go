@@ -43,10 +43,11 @@ func TestOnlyAWholeUnambiguousHeadIsSimple(t *testing.T) {
 // FuzzSimpleHead holds that net/http reads every simple head as we do, and ends it in the same place.
 func FuzzSimpleHead(f *testing.F) {
 	for headers := range heads {
-		f.Add(headers + "\r\n{}")
+		f.Add(requestLine + headers + "\r\n{}")
+		f.Add(responsesRequestLine + headers + "User-Agent: ai-sdk/5\r\n\r\n{}")
 	}
-	f.Fuzz(func(t *testing.T, headers string) {
-		data := []byte(requestLine + headers)
+	f.Fuzz(func(t *testing.T, request string) {
+		data := []byte(request)
 		got, rest, simple := parseSimpleHead(data)
 		if !simple {
 			return
@@ -56,7 +57,7 @@ func FuzzSimpleHead(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := head{int(twin.ContentLength), twin.Header.Get("Authorization"), twin.Header.Get(ReceiptsHeader)}
+		want := head{int(twin.ContentLength), twin.Header.Get("Authorization"), twin.Header.Get(ReceiptsHeader), dialectAt(twin)}
 		if after, _ := io.ReadAll(in); got != want || twin.Close || !bytes.Equal(rest, after) {
 			t.Fatalf("read %+v and %q, not %+v and %q", got, rest, want, after)
 		}

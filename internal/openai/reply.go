@@ -1,14 +1,8 @@
 package openai
 
 import (
-	"bytes"
-	"errors"
-	"os"
+	"net"
 	"sync/atomic"
-	"syscall"
-	"time"
-
-	"github.com/tapseal/tapseal/audit"
 )
 
 // A reply carries one call's output to a [conn], on the short path. The server's [writers] do the writing.
@@ -26,7 +20,8 @@ import (
 // the count never returns to zero, so a finished reply cannot be queued again.
 type reply struct {
 	conn    *conn
-	raw     syscall.RawConn // this and writers are copied from conn, to save a cache miss on each token
+	to      net.Conn // this, socket and writers are copied from conn, to save a cache miss on each token
+	socket  *socket
 	writers *writers
 	call    *Call
 	done    chan struct{} // closed once nothing more will be written
@@ -39,7 +34,7 @@ type reply struct {
 
 // newReply returns a reply that the caller owns. The caller must call disown(1) once it has set the call.
 func newReply(c *conn, t reservation) *reply {
-	r := &reply{conn: c, raw: c.raw, writers: &c.server.writers, reservation: t, done: make(chan struct{})}
+	r := &reply{conn: c, to: c.Conn, socket: c.socket, writers: &c.server.writers, reservation: t, done: make(chan struct{})}
 	r.wakes.Store(1)
 	return r
 }
@@ -73,21 +68,20 @@ func (r *reply) flush(w *writer) {
 	if cap(r.spare) > 4<<10 { // an open stream should not hold a large buffer
 		r.spare = nil
 	}
-	unsent := w.write(r.raw)
-	if len(unsent) == 0 {
-		r.finishWrite(seen, out.last)
-		return
+	if len(w.wire) > 0 {
+		if _, err := r.to.Write(w.wire); err != nil || !r.socket.caughtUp() {
+			go r.awaitClient(err, seen, out.last)
+			return
+		}
 	}
-	go r.writeBlocking(bytes.Clone(unsent), seen, out.last)
+	r.finishWrite(seen, out.last)
 }
 
-// writeBlocking writes the bytes that flush could not. It disconnects a client that does not read them in
-// time.
-func (r *reply) writeBlocking(unsent []byte, seen int64, last bool) {
-	_ = r.conn.SetWriteDeadline(time.Now().Add(r.conn.server.ClientTimeout))
-	_, err := r.conn.Write(unsent)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		r.call.abandon(audit.SlowReader)
+// awaitClient finishes a write that failed with err, or that left a backlog. It disconnects a client that does
+// not read the backlog in time.
+func (r *reply) awaitClient(err error, seen int64, last bool) {
+	if err == nil {
+		err = r.socket.flush()
 	}
 	if err != nil {
 		r.conn.disconnect()

@@ -15,10 +15,10 @@
 // shutdown. A dialect (dialect.go) translates requests and responses, and prompt.go writes the canonical
 // prompt for all of them.
 //
-// Requests reach the backend by one of two paths. The short path (demux.go, conn.go, head.go, reply.go and
-// writers.go) is a minimal HTTP/1.1 server for the usual cleartext request, which it serves more cheaply
-// than net/http. The general path (handler.go) is net/http, and serves everything else, including TLS and
-// HTTP/2. journal/http-server.md has the measurements behind this design.
+// Every connection starts on the short path (demux.go, conn.go, socket.go, head.go, reply.go and writers.go),
+// with or without TLS. That is a minimal HTTP/1.1 server for the usual request, which it serves more cheaply
+// than net/http. It hands whatever it does not recognise to the general path (handler.go), which is net/http:
+// HTTP/2, and every unusual request. journal/http-server.md has the measurements behind this design.
 package openai
 
 import (
@@ -84,6 +84,11 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
+	if o.TLS != nil {
+		o.TLS = o.TLS.Clone()
+		o.TLS.NextProtos = []string{"h2", "http/1.1"}
+		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
+	}
 	s := &server{Options: o, backend: backend, writers: writers{limit: maxWriters()}}
 
 	metrics := promauto.With(o.Metrics)
@@ -94,7 +99,7 @@ func newServer(backend Backend, o Options) *server {
 	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
 	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
 	s.handedOver = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tapseal_http_general_connections_total", Help: "Cleartext connections that left the short path."})
+		Name: "tapseal_http_general_connections_total", Help: "Connections that left the short path."})
 	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
 	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -102,8 +107,8 @@ func newServer(backend Backend, o Options) *server {
 	return s
 }
 
-// Serve answers clients on l until ctx ends. It then refuses new calls, lets those under way
-// finish for up to o.Drain, closes l and every connection, and returns nil.
+// Serve answers clients on l, a TCP listener, until ctx ends. It then refuses new calls, lets those
+// under way finish for up to o.Drain, closes l and every connection, and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
 	var protocols http.Protocols
@@ -115,7 +120,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		// A stream's own write deadline cannot end it while the whole connection is blocked.
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: s.ClientTimeout},
 		Handler:           s,
-		TLSConfig:         o.TLS.Clone(),
+		TLSConfig:         s.TLS.Clone(), // only to enable HTTP/2: the handshakes are done in newConn
 		ReadHeaderTimeout: s.ClientTimeout,
 		WriteTimeout:      s.ClientTimeout,
 		IdleTimeout:       idleTimeout,
@@ -131,12 +136,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		web.Close()
 		l.Close()
 	})
-	var err error
-	if o.TLS != nil {
-		err = web.ServeTLS(l, "", "")
-	} else {
-		err = web.Serve(s.newDemuxListener(serving, l, &running))
-	}
+	err := web.Serve(s.newDemuxListener(serving, l, &running))
 	if ctx.Err() != nil {
 		err = nil // this is a requested shutdown, and stop will be called when the drain ends
 	} else {

@@ -3,7 +3,6 @@ package openai
 import (
 	"runtime"
 	"sync"
-	"syscall"
 )
 
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
@@ -97,23 +96,7 @@ func (ws *writers) waiting() int64 {
 
 // A writer is the working memory of one of the writers.
 type writer struct {
-	wire    []byte           // the bytes to write
-	n       int              // how many of them the last attempt wrote, or -1
-	attempt func(fd uintptr) // one non-blocking write; it is stored so that no write allocates a closure
+	wire []byte // the bytes to write
 }
 
-var writerPool = sync.Pool{New: func() any {
-	w := new(writer)
-	w.attempt = func(fd uintptr) { w.n, _ = syscall.Write(int(fd), w.wire) }
-	return w
-}}
-
-// write makes one attempt to send w.wire, and returns the part that the socket did not take. It ignores
-// errors, because the caller will meet the same error when it writes that part.
-func (w *writer) write(raw syscall.RawConn) (unsent []byte) {
-	w.n = 0
-	if len(w.wire) > 0 {
-		_ = raw.Control(w.attempt)
-	}
-	return w.wire[max(w.n, 0):]
-}
+var writerPool = sync.Pool{New: func() any { return new(writer) }}

@@ -1,0 +1,156 @@
+package openai
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A socket is a client's TCP connection, which can be read and written without blocking. It lies beneath
+// crypto/tls, which must never see half of a record written. So Write always takes everything: what the
+// kernel has no room for goes into a backlog, which a goroutine sends as the client catches up.
+//
+// The backlog is bounded by its writers. A [reply] writes nothing more until the backlog is gone. And Read
+// waits for the same, since a client can make TLS write by sending it a key update.
+type socket struct {
+	halfCloser
+	raw     syscall.RawConn
+	timeout time.Duration // for sending a backlog
+
+	// ordinary makes the socket behave like any other connection, for the TLS handshake and for net/http. It
+	// changes only while nobody else uses the socket, and there is no backlog.
+	ordinary bool
+	reading  readMode // owned by the goroutine that reads
+
+	mu      sync.Mutex
+	out     []byte           // during Write, the bytes that the kernel has not taken
+	send    func(fd uintptr) // one attempt to write out; it is stored so that no write allocates a closure
+	backlog []byte
+	cleared chan struct{} // nil if there is no backlog; closed once it has been sent, or has failed
+	err     error         // why a backlog could not be sent; no write succeeds after that
+}
+
+// A readMode says how far [socket.Read] goes to find bytes.
+type readMode uint8
+
+const (
+	readBlocking readMode = iota // wait for the client
+	readReady                    // take only what the kernel already has
+	readNothing                  // do not even ask the kernel, so that TLS returns only what it has buffered
+)
+
+// errWouldBlock is the result of a read that found nothing, and was not to wait. It is a timeout, because
+// crypto/tls can carry on after one.
+var errWouldBlock = os.ErrDeadlineExceeded
+
+// newSocket returns a socket that starts out ordinary.
+func newSocket(conn net.Conn, timeout time.Duration) (*socket, error) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	raw, err := tcp.SyscallConn()
+	s := &socket{halfCloser: tcp, raw: raw, timeout: timeout, ordinary: true}
+	s.send = func(fd uintptr) {
+		n, _ := syscall.Write(int(fd), s.out) // sendBacklog will meet the same error
+		s.out = s.out[max(n, 0):]
+	}
+	return s, err
+}
+
+func (s *socket) Read(b []byte) (n int, err error) {
+	if s.reading == readNothing {
+		return 0, errWouldBlock
+	}
+	if s.flush() != nil {
+		return 0, net.ErrClosed
+	}
+	if s.reading == readBlocking {
+		return s.halfCloser.Read(b)
+	}
+	closed := s.raw.Control(func(fd uintptr) {
+		for err = syscall.EINTR; err == syscall.EINTR; {
+			n, err = syscall.Read(int(fd), b)
+		}
+	})
+	switch {
+	case n > 0:
+		return n, nil
+	case err == syscall.EAGAIN:
+		return 0, errWouldBlock
+	case err == nil && closed == nil:
+		return 0, io.EOF
+	}
+	return 0, net.ErrClosed
+}
+
+// Write never blocks, unless the socket is ordinary.
+func (s *socket) Write(b []byte) (int, error) {
+	if s.ordinary {
+		return s.halfCloser.Write(b)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.cleared != nil {
+		s.backlog = append(s.backlog, b...)
+		return len(b), nil
+	}
+	s.out = b
+	_ = s.raw.Control(s.send)
+	if len(s.out) > 0 {
+		s.backlog, s.cleared = append(s.backlog, s.out...), make(chan struct{})
+		go s.sendBacklog()
+	}
+	s.out = nil
+	return len(b), nil
+}
+
+// sendBacklog writes until the backlog is empty, or the timeout has passed.
+func (s *socket) sendBacklog() {
+	_ = s.SetWriteDeadline(time.Now().Add(s.timeout))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.backlog) > 0 && s.err == nil {
+		next := s.backlog
+		s.backlog = nil
+		s.mu.Unlock()
+		_, err := s.halfCloser.Write(next)
+		s.mu.Lock()
+		s.err = err
+	}
+	close(s.cleared)
+	s.backlog, s.cleared = nil, nil
+}
+
+// caughtUp reports whether the kernel has taken all that was written.
+func (s *socket) caughtUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cleared == nil && s.err == nil
+}
+
+// flush waits until the kernel has taken all that was written before it, or returns why it never will.
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if cleared := s.cleared; cleared != nil {
+		s.mu.Unlock()
+		<-cleared
+		s.mu.Lock()
+	}
+	return s.err
+}
+
+// timedOut reports whether the client failed to read a backlog in time.
+func (s *socket) timedOut() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return errors.Is(s.err, os.ErrDeadlineExceeded)
+}
