@@ -42,6 +42,7 @@ var groups = []group{
 	{"overload", (*table).overload},
 	{"nginx", (*table).nginx},
 	{"memory", (*table).memory},
+	{"streams", (*table).streams},
 	{"commit", (*table).commit},
 	{"seal", (*table).seal},
 	{"paced", (*table).paced},
@@ -107,7 +108,7 @@ func (t *table) run(ctx context.Context, chosen []string) error {
 	var failures []error
 	for _, g := range groups {
 		needed := g.name == "peak" && t.rate == 0 && slices.ContainsFunc(chosen, func(name string) bool {
-			return name != "memory" && name != "commit" && name != "paced"
+			return name != "memory" && name != "streams" && name != "commit" && name != "paced"
 		})
 		if !needed && !slices.Contains(chosen, g.name) || ctx.Err() != nil {
 			continue

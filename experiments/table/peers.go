@@ -26,7 +26,7 @@ http {
 	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
 	upstream model { server %s; keepalive 4000; keepalive_requests 100000000; }
 	server {
-		listen %s backlog=4096;
+		%s
 		location / { proxy_pass http://model; proxy_http_version 1.1; proxy_set_header Connection ""; }
 	}
 }
@@ -46,7 +46,12 @@ func (t *table) nginx(ctx context.Context) error {
 	defer bare.Close()
 	p.Watch = map[int]string{}
 	for i, link := range bare.Links {
-		proxy, address, err := startNginx(filepath.Join(string(bare.Dir), fmt.Sprint("nginx-", i)), strings.TrimPrefix(link, "http://"))
+		address, err := freeAddress()
+		if err != nil {
+			return err
+		}
+		dir := filepath.Join(string(bare.Dir), fmt.Sprint("nginx-", i))
+		proxy, err := startNginx(dir, strings.TrimPrefix(link, "http://"), address, "listen "+address+" backlog=4096;")
 		if err != nil {
 			return err
 		}
@@ -67,29 +72,33 @@ func (t *table) nginx(ctx context.Context) error {
 	return nil
 }
 
-func startNginx(dir, upstream string) (_ *cluster.Process, address string, err error) {
+func freeAddress() (string, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
-	address = l.Addr().String()
+	return l.Addr().String(), l.Close()
+}
+
+// startNginx starts a proxy for upstream, whose directives make it listen at address.
+func startNginx(dir, upstream, address, directives string) (*cluster.Process, error) {
 	config, log := filepath.Join(dir, "nginx.conf"), filepath.Join(dir, "log")
-	err = errors.Join(l.Close(), os.MkdirAll(dir, 0o755), os.WriteFile(config, fmt.Appendf(nil, nginxConfig, upstream, address), 0o644))
+	err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(config, fmt.Appendf(nil, nginxConfig, upstream, directives), 0o644))
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	proxy, err := cluster.StartProcess([]string{"nginx", "-e", "stderr", "-p", dir, "-c", config}, log)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	for range 100 {
 		if conn, err := net.Dial("tcp", address); err == nil {
-			return proxy, address, conn.Close()
+			return proxy, conn.Close()
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	proxy.Stop()
-	return nil, "", fmt.Errorf("nginx did not start: %s", cluster.LogTail(log, 1))
+	return nil, fmt.Errorf("nginx did not start: %s", cluster.LogTail(log, 1))
 }
 
 // commit runs ../commitpath. Tessera's latency is taken at half of its highest rate, where nothing queues.
