@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
@@ -96,7 +95,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 	}
 	// This allocation is never touched, but the garbage collector counts it as live. So collections are
 	// rarer, and disturb the measurement less.
-	defer runtime.KeepAlive(make([]byte, 2*daemon.Ballast))
+	defer runtime.KeepAlive(make([]byte, 96<<20))
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.Threads()))
 	}

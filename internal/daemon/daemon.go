@@ -23,11 +23,6 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// Ballast is the size of an allocation that is never touched. It takes no physical memory, but the
-// garbage collector counts it as live, and so runs less often. Without it, a node's heap is a few
-// megabytes that turn over in milliseconds, and would be collected every few milliseconds.
-const Ballast = 48 << 20
-
 // Files are the paths that a node needs. The accord and the key together determine its name, role and address.
 type Files struct {
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord."`
@@ -68,7 +63,7 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
 	}
-	defer runtime.KeepAlive(make([]byte, Ballast))
+	go adjustHeadroom(ctx)
 	a, err := accord.Load(f.Accord)
 	if err != nil {
 		return err

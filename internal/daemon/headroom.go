@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// This file sets the garbage collector's headroom: how much a node may allocate between two collections.
+//
+// By default that is as much as the node has in use. A busy node has a few megabytes in use, which turn over in
+// milliseconds, so it would collect many times a second. But a fixed, generous headroom would be most of the memory
+// of a tap whose streams are slow. So the headroom follows the rate at which the node allocates.
+
+const (
+	headroomPoll = 200 * time.Millisecond
+
+	// A node aims to collect once in collectEvery, but adds at most maxExtraHeadroom bytes to the default for that.
+	collectEvery     = time.Second
+	maxExtraHeadroom = 48 << 20
+
+	// The collector never lets the headroom fall below what it would be with this many bytes in use.
+	minHeap = 4 << 20
+)
+
+// adjustHeadroom keeps setting the collector's percentage until ctx ends, unless the environment sets it.
+func adjustHeadroom(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var allocated, rate float64
+	for current := 100; sleep.For(ctx, headroomPoll); {
+		metrics.Read(samples)
+		total := float64(samples[0].Value.Uint64())
+		// The estimate rises at once and falls slowly, so that a lull does not leave the next burst short of room.
+		rate, allocated = max((total-allocated)/headroomPoll.Seconds(), 0.9*rate), total
+		next := gcPercent(rate, float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()))
+		// A change stops the world for a moment, so a small one is not worth making.
+		if 4*next > 5*current || 5*next < 4*current {
+			debug.SetGCPercent(next)
+			current = next
+		}
+	}
+}
+
+// gcPercent returns the GOGC for a node that allocates rate bytes a second, and has inUse bytes of heap and stacks.
+func gcPercent(rate, inUse float64) int {
+	inUse = max(inUse, minHeap)
+	headroom := min(max(rate*collectEvery.Seconds(), inUse), inUse+maxExtraHeadroom)
+	return int(100 * headroom / inUse)
+}
