@@ -19,7 +19,8 @@ import (
 const (
 	headroomPoll = 200 * time.Millisecond
 
-	// A node aims to collect once in collectEvery, but adds at most maxExtraHeadroom bytes to the default for that.
+	// A node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use, and
+	// all of it plus maxExtraHeadroom bytes.
 	collectEvery     = time.Second
 	maxExtraHeadroom = 48 << 20
 
@@ -37,8 +38,8 @@ func adjustHeadroom(ctx context.Context) {
 	for current := 100; sleep.For(ctx, headroomPoll); {
 		metrics.Read(samples)
 		total := float64(samples[0].Value.Uint64())
-		// The estimate rises at once and falls slowly, so that a lull does not leave the next burst short of room.
-		rate, allocated = max((total-allocated)/headroomPoll.Seconds(), 0.9*rate), total
+		rate += ((total-allocated)/headroomPoll.Seconds() - rate) / 4 // a moving average over about a second
+		allocated = total
 		next := gcPercent(rate, float64(samples[1].Value.Uint64()+samples[2].Value.Uint64()))
 		// A change stops the world for a moment, so a small one is not worth making.
 		if 4*next > 5*current || 5*next < 4*current {
@@ -51,6 +52,6 @@ func adjustHeadroom(ctx context.Context) {
 // gcPercent returns the GOGC for a node that allocates rate bytes a second, and has inUse bytes of heap and stacks.
 func gcPercent(rate, inUse float64) int {
 	inUse = max(inUse, minHeap)
-	headroom := min(max(rate*collectEvery.Seconds(), inUse), inUse+maxExtraHeadroom)
+	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), inUse+maxExtraHeadroom)
 	return int(100 * headroom / inUse)
 }

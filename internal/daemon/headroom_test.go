@@ -8,8 +8,8 @@ func TestHeadroomFollowsTheRateOfAllocationWithinLimits(t *testing.T) {
 		rate, inUse float64
 		want        int
 	}{
-		"before the first collection": {0, 0, 100},
-		"many slow streams":           {15 * mb, 24 * mb, 100},
+		"before the first collection": {0, 0, 50},
+		"many slow streams":           {10 * mb, 24 * mb, 50},
 		"a moderate load":             {24 * mb, 8 * mb, 300},
 		"flat out":                    {1000 * mb, 8 * mb, 700},
 		"flat out, with a large heap": {9000 * mb, 480 * mb, 110},

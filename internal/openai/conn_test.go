@@ -3,6 +3,7 @@ package openai_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	sdk "github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/responses"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tapseal/tapseal/audit"
@@ -37,38 +40,55 @@ func metric(t *testing.T, registry *prometheus.Registry, name string) float64 {
 }
 
 func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
-	registry := prometheus.NewRegistry()
-	s := newStage(t, openai.Options{Metrics: registry})
-	client := s.sdk()
-	go func() { (<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil) }()
-	const general = "tapseal_http_general_connections_total"
-	if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
-		t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-	}
-	if _, err := client.Models.List(t.Context()); err != nil || metric(t, registry, general) != 1 {
-		t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+	for _, start := range []func(*testing.T, openai.Options) *stage{newStage, newTLSStage} {
+		registry := prometheus.NewRegistry()
+		s := start(t, openai.Options{Metrics: registry})
+		client := s.sdk()
+		go func() {
+			for range 2 {
+				(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+			}
+		}()
+		const general = "tapseal_http_general_connections_total"
+		if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
+			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+		}
+		input := responses.ResponseNewParams{Model: "nano", Input: responses.ResponseNewParamsInputUnion{OfString: sdk.String("hi")}}
+		if r, err := client.Responses.New(t.Context(), input); err != nil || r.OutputText() != "a" || metric(t, registry, general) != 0 {
+			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+		}
+		if _, err := client.Models.List(t.Context()); err != nil || metric(t, registry, general) != 1 {
+			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+		}
 	}
 }
 
 func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
-	s := newStage(t, openai.Options{ClientTimeout: time.Minute})
-	_, in := s.dial(head(len(streamed)) + streamed)
-	call := await(t, s.calls)
-	want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
-	call.Release(&link.Piece{Text: want}, nil)
-	response := s.read(in)
-	for i := range 500 {
-		piece := fmt.Append(nil, i, " ")
-		call.Release(&link.Piece{Text: piece}, nil)
-		want = append(want, piece...)
-	}
-	call.Release(&link.Piece{Finish: audit.Stop}, nil)
-	if got, err := openai.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
-		t.Errorf("the stream came out changed: %v", err)
-	}
+	withAndWithoutTLS(t, openai.Options{ClientTimeout: time.Minute}, func(s *stage) {
+		_, in := s.dial(head(len(streamed)) + streamed)
+		call := await(s.T, s.calls)
+		want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
+		call.Release(&link.Piece{Text: want}, nil)
+		response := s.read(in)
+		for i := range 500 {
+			piece := fmt.Append(nil, i, " ")
+			call.Release(&link.Piece{Text: piece}, nil)
+			want = append(want, piece...)
+		}
+		call.Release(&link.Piece{Finish: audit.Stop}, nil)
+		if got, err := openai.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
+			s.Errorf("the stream came out changed: %v", err)
+		}
+	})
 }
 
 func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
+	server, client := certificates()
+	t.Run("http1", func(t *testing.T) { runBusyClients(t, "http://", nil, nil) })
+	t.Run("http1+tls", func(t *testing.T) { runBusyClients(t, "https://", server, client) })
+}
+
+func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Config) {
 	registry := prometheus.NewRegistry()
 	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
 		echo := func() {
@@ -89,16 +109,16 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 			go echo()
 		}
 		return func(audit.FinishReason) {}, nil
-	}, openai.Options{Metrics: registry})
+	}, openai.Options{Metrics: registry, TLS: serverTLS})
 
 	var clients sync.WaitGroup
 	for who := range 32 {
 		clients.Go(func() {
-			client := http.Client{Transport: new(http.Transport), Timeout: time.Minute}
+			client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS.Clone()}, Timeout: time.Minute}
 			for i := range 30 {
 				prompt := strings.Repeat(fmt.Sprint(who, "/", i, " "), i+1) + strings.Repeat("x", i%10/9*50_000+i)
 				body := strings.Replace([]string{streamed, streamed, unstreamed}[i%3], "hi", prompt, 1)
-				response, err := client.Post("http://"+address+path, "", strings.NewReader(body))
+				response, err := client.Post(scheme+address+path, "", strings.NewReader(body))
 				if err != nil {
 					t.Error(err)
 					return

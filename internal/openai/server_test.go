@@ -36,6 +36,7 @@ type stage struct {
 	*testing.T
 	address, url string
 	client       *http.Client
+	tls          *tls.Config // for clients, if the server has TLS
 	calls        chan *openai.Call
 	cancels      chan audit.FinishReason
 }
@@ -50,31 +51,41 @@ func newStage(t *testing.T, o openai.Options) *stage {
 	return s
 }
 
-// overEachProtocol runs a test over HTTP/1.1 and HTTP/2, each with and without TLS.
-func overEachProtocol(t *testing.T, o openai.Options, test func(*stage)) {
+// newTLSStage is newStage over HTTPS.
+func newTLSStage(t *testing.T, o openai.Options) *stage {
+	server, client := certificates()
+	o.TLS = server
+	s := newStage(t, o)
+	s.url, s.tls, s.client.Transport = "https://"+s.address, client, &http.Transport{TLSClientConfig: client.Clone()}
+	return s
+}
+
+// certificates returns the TLS settings of a server, and of a client that trusts it.
+func certificates() (server, client *tls.Config) {
 	donor := httptest.NewTLSServer(nil) // only its certificate is used
 	defer donor.Close()
-	for _, name := range []string{"http1", "http2", "http1+tls", "http2+tls"} {
-		t.Run(name, func(t *testing.T) {
-			if !strings.HasSuffix(name, "+tls") {
-				s, protocols := newStage(t, o), new(http.Protocols)
-				protocols.SetHTTP1(name == "http1")
-				protocols.SetUnencryptedHTTP2(name == "http2")
-				s.client.Transport = &http.Transport{Protocols: protocols}
-				test(s)
-				return
-			}
-			o := o
-			o.TLS = &tls.Config{Certificates: donor.TLS.Certificates}
-			s := newStage(t, o)
-			transport := donor.Client().Transport.(*http.Transport).Clone()
-			transport.Protocols = new(http.Protocols)
-			transport.Protocols.SetHTTP1(name == "http1+tls")
-			transport.Protocols.SetHTTP2(name == "http2+tls")
-			s.url, s.client.Transport = "https://"+s.address, transport
-			test(s)
-		})
+	roots := donor.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	return &tls.Config{Certificates: donor.TLS.Certificates}, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"}
+}
+
+// withAndWithoutTLS runs a test over HTTP/1.1 twice.
+func withAndWithoutTLS(t *testing.T, o openai.Options, test func(*stage)) {
+	t.Run("http1", func(t *testing.T) { test(newStage(t, o)) })
+	t.Run("http1+tls", func(t *testing.T) { test(newTLSStage(t, o)) })
+}
+
+// overEachProtocol runs a test over HTTP/1.1 and HTTP/2, each with and without TLS.
+func overEachProtocol(t *testing.T, o openai.Options, test func(*stage)) {
+	withAndWithoutTLS(t, o, test)
+	overHTTP2 := func(s *stage) {
+		protocols := new(http.Protocols)
+		protocols.SetHTTP2(s.tls != nil)
+		protocols.SetUnencryptedHTTP2(s.tls == nil)
+		s.client.Transport.(*http.Transport).Protocols = protocols
+		test(s)
 	}
+	t.Run("http2", func(t *testing.T) { overHTTP2(newStage(t, o)) })
+	t.Run("http2+tls", func(t *testing.T) { overHTTP2(newTLSStage(t, o)) })
 }
 
 func await[T any](t *testing.T, c <-chan T) (v T) {
@@ -102,16 +113,25 @@ func (s *stage) post(body string, header ...string) <-chan *http.Response {
 	return done
 }
 
-// dial sends raw bytes.
-func (s *stage) dial(request string) (*net.TCPConn, *bufio.Reader) {
+// A rawConn is a TCP or TLS connection.
+type rawConn interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// dial sends raw bytes, through TLS if the server has it.
+func (s *stage) dial(request string) (rawConn, *bufio.Reader) {
 	conn, err := net.Dial("tcp", s.address)
 	if err != nil {
 		s.Fatal(err)
 	}
 	s.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(30 * time.Second))
+	if s.tls != nil {
+		conn = tls.Client(conn, s.tls)
+	}
 	io.WriteString(conn, request)
-	return conn.(*net.TCPConn), bufio.NewReader(conn)
+	return conn.(rawConn), bufio.NewReader(conn)
 }
 
 func head(length int) string {
@@ -291,21 +311,22 @@ func TestBadInputNeverReachesTheBackend(t *testing.T) {
 }
 
 func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
-	s := newStage(t, openai.Options{})
-	body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
-	response := s.post(body)
-	await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
-	if r := await(t, response); r.StatusCode != 200 {
-		t.Error(r.Status)
-	}
-	s.wantError(await(t, s.post(body+" ")), 413, "request_too_large")
+	withAndWithoutTLS(t, openai.Options{}, func(s *stage) {
+		body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
+		response := s.post(body)
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+		if r := await(s.T, response); r.StatusCode != 200 {
+			s.Error(r.Status)
+		}
+		s.wantError(await(s.T, s.post(body+" ")), 413, "request_too_large")
 
-	// Many clients read nothing until they have sent everything.
-	conn, in := s.dial(head(len(body) + 1))
-	if _, err := io.WriteString(conn, body+" "); err != nil {
-		t.Fatal(err)
-	}
-	s.wantError(s.read(in), 413, "request_too_large")
+		// Many clients read nothing until they have sent everything.
+		conn, in := s.dial(head(len(body) + 1))
+		if _, err := io.WriteString(conn, body+" "); err != nil {
+			s.Fatal(err)
+		}
+		s.wantError(s.read(in), 413, "request_too_large")
+	})
 }
 
 func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
@@ -431,24 +452,25 @@ func TestExcessIsRefusedAtOnceAndRoomComesBack(t *testing.T) {
 }
 
 func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
-	s := newStage(t, openai.Options{})
-	go func() {
-		for i := range 5 {
-			(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: audit.Stop}, nil)
+	withAndWithoutTLS(t, openai.Options{}, func(s *stage) {
+		go func() {
+			for i := range 5 {
+				(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: audit.Stop}, nil)
+			}
+		}()
+		// All are sent before any is answered.
+		_, in := s.dial(head(len(streamed)) + streamed + head(1) + "{" + head(len(unstreamed)) + unstreamed +
+			"POST " + path + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n" + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed) +
+			"GET /v1/models/nano HTTP/1.1\r\nHost: x\r\n\r\n" +
+			strings.Replace(head(len(streamed)), "Host:", "Expect: 100-continue\r\nHost:", 1) + streamed +
+			strings.Replace(head(len(streamed)), "Host:", "Connection: close\r\nHost:", 1) + streamed)
+		for _, want := range []string{"answer 0", "invalid_json", "answer 1", "answer 2", `"id":"nano"`, "", "answer 3", "answer 4"} {
+			if body := s.body(s.read(in)); !strings.Contains(body, want) {
+				s.Fatalf("got %s, want %s", body, want)
+			}
 		}
-	}()
-	// All are sent before any is answered.
-	_, in := s.dial(head(len(streamed)) + streamed + head(1) + "{" + head(len(unstreamed)) + unstreamed +
-		"POST " + path + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n" + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed) +
-		"GET /v1/models/nano HTTP/1.1\r\nHost: x\r\n\r\n" +
-		strings.Replace(head(len(streamed)), "Host:", "Expect: 100-continue\r\nHost:", 1) + streamed +
-		strings.Replace(head(len(streamed)), "Host:", "Connection: close\r\nHost:", 1) + streamed)
-	for _, want := range []string{"answer 0", "invalid_json", "answer 1", "answer 2", `"id":"nano"`, "", "answer 3", "answer 4"} {
-		if body := s.body(s.read(in)); !strings.Contains(body, want) {
-			t.Fatalf("got %s, want %s", body, want)
+		if _, err := in.ReadByte(); err != io.EOF {
+			s.Errorf("the connection stayed open: %v", err)
 		}
-	}
-	if _, err := in.ReadByte(); err != io.EOF {
-		t.Errorf("the connection stayed open: %v", err)
-	}
+	})
 }

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -18,7 +19,7 @@ type writers struct {
 	limit int // the most writers that may run at once
 
 	mu           sync.Mutex
-	first, later []*reply // queued replies that have not begun, and that have
+	first, later queue // queued replies that have not begun, and that have
 	running      int
 }
 
@@ -31,15 +32,15 @@ func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 func (ws *writers) add(r *reply) {
 	ws.mu.Lock()
 	if r.begun {
-		ws.later = append(ws.later, r)
+		ws.later.push(r)
 	} else {
-		ws.first = append(ws.first, r)
+		ws.first.push(r)
 	}
 	// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
 	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
 	// the tap's work on the next burst, which is already on its way.
 	n := ws.running
-	more := n < ws.limit && len(ws.first)+len(ws.later) > writerBatch*n*n*n*n
+	more := n < ws.limit && ws.first.len()+ws.later.len() > writerBatch*n*n*n*n
 	if more {
 		ws.running++
 	}
@@ -67,23 +68,30 @@ func (ws *writers) next(mine []*reply) int {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	// Up to half of the batch is kept for streams that have begun, so that new replies cannot starve them.
-	keptForLater := min(len(ws.later), len(mine)/2)
-	n := dequeue(mine[:len(mine)-keptForLater], &ws.first)
-	n += dequeue(mine[n:], &ws.later)
+	keptForLater := min(ws.later.len(), len(mine)/2)
+	n := ws.first.pop(mine[:len(mine)-keptForLater])
+	n += ws.later.pop(mine[n:])
 	if n == 0 {
 		ws.running--
 	}
 	return n
 }
 
-// dequeue moves replies from the front of a queue to dst, and returns how many it moved.
-func dequeue(dst []*reply, queue *[]*reply) int {
-	q := *queue
-	n := copy(dst, q)
-	clear(q[:n])
-	*queue = q[n:]
-	if n == len(q) {
-		*queue = q[:0]
+// A queue holds replies in the order of their arrival, and reuses its memory.
+type queue struct {
+	replies []*reply
+	taken   int // how many at the front are gone
+}
+
+func (q *queue) len() int      { return len(q.replies) - q.taken }
+func (q *queue) push(r *reply) { q.replies = append(q.replies, r) }
+
+// pop moves replies from the front of the queue to dst, and returns how many it moved.
+func (q *queue) pop(dst []*reply) int {
+	n := copy(dst, q.replies[q.taken:])
+	q.taken += n
+	if q.taken >= q.len() { // so that each reply is moved once, on average
+		q.replies, q.taken = slices.Delete(q.replies, 0, q.taken), 0
 	}
 	return n
 }
@@ -91,7 +99,7 @@ func dequeue(dst []*reply, queue *[]*reply) int {
 func (ws *writers) waiting() int64 {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	return int64(len(ws.first) + len(ws.later))
+	return int64(ws.first.len() + ws.later.len())
 }
 
 // A writer is the working memory of one of the writers.
