@@ -44,14 +44,16 @@ func main() {
 	}{{"write", write}, {"raw sendto", sendto}, {"io_uring", ring.send}}
 	for range 3 {
 		for _, way := range ways {
-			before := cpu()
+			cpuBefore, preemptedBefore := usage()
 			tick := time.NewTicker(between)
 			for i := range rounds {
 				<-tick.C
 				way.send(sockets[i*burst%streams:][:burst])
 			}
 			tick.Stop()
-			fmt.Printf("%-10s %.2f µs a token\n", way.name, 1e6*(cpu()-before).Seconds()/(rounds*burst))
+			cpu, preempted := usage()
+			fmt.Printf("%-10s %.2f µs and %.2f preemptions a token\n", way.name,
+				1e6*(cpu-cpuBefore).Seconds()/(rounds*burst), float64(preempted-preemptedBefore)/(rounds*burst))
 		}
 	}
 }
@@ -111,10 +113,10 @@ func read(address string) {
 	}
 }
 
-func cpu() time.Duration {
-	var usage syscall.Rusage
-	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func usage() (cpu time.Duration, preempted int64) {
+	var u syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), int64(u.Nivcsw)
 }
 
 func check(err error) {
