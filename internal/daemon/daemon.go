@@ -63,7 +63,6 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
 	}
-	go adjustHeadroom(ctx)
 	a, err := accord.Load(f.Accord)
 	if err != nil {
 		return err
@@ -76,6 +75,7 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	defer self.Close()
 	self.RPC.Bind = f.Listen
 	self.Drain = f.Drain
+	go adjustHeadroom(ctx, self.Node().Role == audit.Tap)
 
 	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
 	// folder could overwrite that data.
