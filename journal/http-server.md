@@ -27,7 +27,7 @@ A stream takes a second goroutine and a pipe. It cannot tell that a waiting clie
 went on generating after their clients had gone. As set up here it allocates a body's declared size before the body arrives, and one unruly
 client in twelve declares 8 MiB and stalls. And it has no HTTP/2, so `net/http` would have had to stay as well. It is in `experiments/httpservers`.
 
-**Our own path** is safe to own because it is not an HTTP server. It recognises one shape: `POST /v1/chat/completions`, with its whole head
+**Our own path** is safe to own because it is not an HTTP server. It recognises one shape: a `POST` to `/v1/chat/completions` or `/v1/responses`, with its whole head
 in the first read, one declared length, and only printable headers. It rejects no head. At anything else it gives the connection, with the
 bytes that it has read, to `net/http`, for good. So chunked bodies, `Expect`, pipelining and every ambiguity are still the standard library's to judge,
 and a fuzzer holds that `net/http` reads each head that we accept in the same way. `tapseal_http_general_connections_total` counts those that leave.
@@ -57,7 +57,7 @@ takes about 10 µs and two allocations. Fields that would change the answer are 
 
 From `go run ./table -rows nginx,memory -rate 25000`, three runs on the same EPYC, quiet, with the whole tap and not only its server:
 
-- **Memory is met**: 16-17 KB a stream, dividing all of a tap's resident memory among 14,700. With TLS on the tap it is not: end TLS in front of it if that matters.
+- **Memory is met**: 16-17 KB a stream, dividing all of a tap's resident memory among 14,700. With TLS on the tap it was not, until [the short path served TLS](https.md).
 - **CPU is missed**: 167-174 µs against nginx's 61-65, which is 2.6 to 2.8 times. A profile has no peak left. With some overlap, it is system calls 21%, JSON 14%, the scheduler 12%,
   allocation 10%, SHA-256 8%, gRPC and its TLS 16%. nginx does the first alone. The next steps would be a string scanner that takes eight bytes at a
   time, and a link that encodes each prompt straight into its TLS record. Neither is likely to be enough by itself.
