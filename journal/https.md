@@ -8,7 +8,7 @@ All figures are from a 32-core AMD EPYC VM, with one link, 500 streamed requests
     go run ./table -rows streams -duration 6s
 
 nginx runs in front of the bare server, with the same certificate, cipher and requests. It gets four processes, because one would be saturated, and would save work by merging tokens.
-Memory is the tap's peak resident size, less its size when idle, divided among the streams. The tap's figures include an epoch's seal and reveals every five seconds.
+Memory is the tap's peak resident size, less its size when idle, divided among the streams. An epoch ends every five seconds, and since `81159ce` its openings pass through the tap too.
 
 | Three runs each, in turn | µs a token | nginx, µs | Ratio | KB a stream | Idle and peak, MB |
 |---|---|---|---|---|---|
@@ -22,13 +22,13 @@ So memory is met, narrowly, and **CPU is missed**. The idle process has also gro
 Deleting it would have left the first row. So every connection now starts on the short path, which does the handshake itself, and it takes the Responses API as well as chat.
 `net/http` still gets what it always got: HTTP/2, and any request that is at all unusual. A connection that goes there stays there, even if it only listed the models.
 
-That leaves out clients which choose HTTP/2, such as browsers, curl and Go's. A release [costs about three times as much](http-server.md#the-options) for them, and nothing here measures or improves that.
+That leaves out clients which choose HTTP/2, such as browsers, curl and Go's. A release [costs three or four times as much](http-server.md#the-options) for them, and nothing here measures or improves that.
 The tap could prefer HTTP/1.1 in the handshake, but a browser would then be limited to six streams. Writing an HTTP/2 server of our own would not keep the tap small.
 
 The shared writers must never block, and `crypto/tls` cannot resume a record that was half written. So beneath it lies a socket whose `Write` takes everything, and keeps a backlog if the kernel is full.
 A client can make TLS write by sending key updates, so the socket reads nothing while it has a backlog.
 
-One thing changed for clients. A connection that completes its handshake and then says nothing is closed after two minutes, like any idle one, and no longer after ten seconds.
+One thing changed for clients. A connection that completes its handshake and then says nothing, or stops within a record, is closed after two minutes, like any idle one, and no longer after ten seconds.
 
 ## Where the memory was
 
@@ -42,7 +42,7 @@ One thing changed for clients. A connection that completes its handshake and the
 There is no API for that buffer, so `tlsbuffer.go` reaches the private field by reflection. If a later Go has no such field it does nothing, and a test says whether the memory has come back. We weighed two other ways, and built neither.
 A record layer of our own would put home-made cryptography in the sealed box. Kernel TLS needs the keys, which Go gives out only through its debugging log, and our kernel lacks the module.
 
-We had believed that the ballast takes no physical memory. In one idle tap, 63 MB of anonymous memory was resident with it, and 15 without. Presumably the runtime had to clear it.
+We had believed that the ballast takes no physical memory. But one idle tap had 63 MB of anonymous memory resident, where 15 is usual. Presumably the runtime had cleared the ballast.
 
 ## Where the CPU is
 
@@ -60,5 +60,5 @@ Little of that looks like computing. The time is on the first instructions that 
 - **Two tokens in one write** would halve them, and add 20 ms to every other token, of the 25 allowed. An accord that wants that trade has [the release schedule](../docs/performance.md#what-a-release-schedule-costs).
 - **A whole burst in one system call, with `io_uring`.** `go run ./socketwrites` compares it with the alternatives, in µs a token over three runs: `write` 9.9, 8.0, 7.7; a raw `sendto` 8.1, 7.1, 8.1; `io_uring` **5.1, 4.6, 4.9**.
   We had expected no gain, since the packets are the same. Part of it seems to be that the sender is preempted less often by the readers that it wakes, which would not happen if they were on other machines.
-  If all of it carried over, the ratio would be about 0.6. We did not take it. Container runtimes' default seccomp profiles, which our chart uses, forbid `io_uring` because of its record of kernel exploits.
+  If all of it carried over, the ratio would be about 0.6. We did not take it. Recent container runtimes' default seccomp profiles, which our chart uses, forbid `io_uring` because of its record of kernel exploits.
   So it would be a second way of writing that most deployments do not run, in the one box that both parties must trust.

@@ -102,10 +102,10 @@ func (c *conn) disconnect() {
 	if c.socket.timedOut() {
 		why = audit.SlowReader
 	}
-	c.Close()
 	if r := c.reply.Load(); r != nil {
 		r.call.abandon(why)
 	}
+	c.Close() // only now, because closing TLS makes a backlog time out
 }
 
 // extendIdleDeadline moves the read deadline to idleTimeout from now. To save work on a busy connection, it
