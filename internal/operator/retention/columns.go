@@ -31,9 +31,9 @@ const (
 	fromBulk
 	fromEarlier
 
-	// fromCopied means fromEarlier, with a reference to the answer's copy. No bit was left for it, so it uses a
-	// combination that has no other meaning.
-	fromCopied = fromEarlier | fromBulk
+	// No bits were left for these two, so they use combinations that have no other meaning.
+	fromCopied = fromEarlier | fromBulk    // fromEarlier, with a reference to the answer's copy
+	fromHashed = fromEarlier | fromRequest // fromRequest, with the transcript after the request
 	fromMask   = fromRequest | fromBulk | fromEarlier
 )
 
@@ -47,8 +47,9 @@ type origin struct {
 	// Kind and Block locate the exchange's request or, if Kind is Frames, the frame with its previous piece.
 	Kind  shard.Kind
 	Block uint64
-	// Transcript is set if Kind is Frames. It is the encoded state of the exchange's hashes before this piece, which
-	// lets a reader compute a frame's Merkle leaves without reading earlier segments of frames.
+	// Transcript is the encoded state of the exchange's hashes before this piece, which lets a reader compute a
+	// frame's Merkle leaves without following this origin. It is always set if Kind is Frames, and may be if Kind is
+	// Requests (see manyOpen).
 	Transcript []byte
 	// Copy is set if Kind is Frames and the answer has lasted long enough to have a confirmed second copy (see
 	// copies.go).
@@ -81,8 +82,8 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	}
 	if from != nil {
 		flags |= originFlags[from.Kind]
-		if from.Kind == shard.Frames {
-			hashes = shard.AppendField(hashes, from.Transcript)
+		if from.Kind == shard.Frames || from.Transcript != nil {
+			flags, hashes = flags|fromEarlier, shard.AppendField(hashes, from.Transcript)
 		}
 		if from.Copy != (copyRef{}) {
 			flags |= fromCopied
@@ -198,6 +199,8 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		case 0:
 		case fromRequest:
 			from, at = origin{Kind: shard.Requests, Block: heads.Number()}, &from
+		case fromHashed:
+			from, at = origin{Kind: shard.Requests, Block: heads.Number(), Transcript: hashes.Field()}, &from
 		case fromBulk:
 			from, at = origin{Kind: shard.Bulk, Block: heads.Number()}, &from
 		case fromEarlier, fromCopied:

@@ -44,6 +44,9 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 			}
 			from.Transcript = text(300)
 		}
+		if from.Kind == shard.Requests && random.IntN(2) == 0 {
+			from.Transcript = text(300)
+		}
 	}
 	return p, from
 }

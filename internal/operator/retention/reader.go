@@ -67,8 +67,8 @@ const (
 	maxCachedBytes    = 20 << 20 // applies however few the segments are, since one can hold a prompt of 8 MiB
 )
 
-// To compute a frame's leaves, a reader must hash the request of each of its exchanges that began in the same
-// segment. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
+// To compute a frame's leaves, a reader must hash the request of each of its exchanges that has no saved
+// transcript. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
 // for each sampled frame.
 const (
 	largeRequest      = 64 << 10
@@ -430,11 +430,11 @@ func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Rec
 	return leaves, sampled, nil
 }
 
-// transcript returns the state of an exchange's hashes before a part. The part's origin has that state, unless the
-// exchange began in this segment, in which case the request must be read and hashed.
+// transcript returns the state of an exchange's hashes before a part. If the part's origin lacks that state, the
+// exchange began in this segment, and its request must be read and hashed.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	id, t := exchangeID{r.conn.Lane, p.pieces.Exchange}, new(link.Transcript)
-	if p.from.Kind == shard.Frames {
+	if p.from.Kind == shard.Frames || p.from.Transcript != nil {
 		return t, canon.Decode(p.from.Transcript, t.Code)
 	}
 	if state, ok := r.requestHashes[id]; ok {

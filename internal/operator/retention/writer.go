@@ -22,6 +22,11 @@ const (
 	// Every segment saves the transcript of each exchange that continues in it. A transcript is the state of the
 	// exchange's running hashes, and takes about a hundred bytes. So this keeps that overhead to about a tenth.
 	sizePerExchange = 1024
+	// To open a sample by byte, a vault needs the transcript of every exchange that has a piece in the sampled frame.
+	// If the exchange began in the same segment, the vault would have to fetch and hash its request. At a real model's
+	// pace, that can be thousands of requests. So while at least manyOpen exchanges are open, one that goes on beyond
+	// its first piece has its transcript saved with that piece.
+	manyOpen = 256
 	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth zstd entropy tables of its
 	// own.
 	ownTablesSize = 512
@@ -269,7 +274,6 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 // encode fills w.encoder with a frame of the segment that begins at frame start. It returns one more than the highest
 // block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
-	accord := w.client.self.Accord()
 	w.encoder.reset()
 	for i := range f.Pieces {
 		p := &f.Pieces[i]
@@ -289,11 +293,14 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		switch {
 		case x.at.Kind == shard.Requests:
 			requestBlocks = max(requestBlocks, x.at.Block+1)
+			if p.Finish == audit.Open && len(w.open) >= manyOpen {
+				from.Transcript = w.saveTranscript(x)
+			}
 		case x.at.Kind == shard.Bulk:
 			w.sequence.after(x.retained)
 		case x.at.Block < start: // The previous piece is in an earlier segment.
-			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
-			from.Transcript, from.Copy = w.saved, w.advanceCopy(x, p)
+			from.Transcript = w.saveTranscript(x)
+			from.Copy = w.advanceCopy(x, p)
 		default: // The previous piece is in this segment, so no origin is needed.
 			from = nil
 		}
@@ -307,6 +314,12 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		}
 	}
 	return requestBlocks, nil
+}
+
+// saveTranscript returns an exchange's transcript, encoded. The next call overwrites it. The caller holds framesMu.
+func (w *Writer) saveTranscript(x *exchange) []byte {
+	w.saved = canon.Append(w.saved[:0], x.hashes(w.client.self.Accord()).Code)
+	return w.saved
 }
 
 // sequenceFrame adds a frame's confirmation to the sequence, after flushing the current block of requests if the

@@ -1,0 +1,39 @@
+package retention_test
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// As at a real model's pace, hundreds of answers begin in one segment of frames, and each frame has a piece of every one.
+func TestASampleByByteInACrowdedFrameReadsOnlyItsOwnRequest(t *testing.T) {
+	const answers, promptSize = 400, 8 << 10 // their requests fill several segments
+	ring := vaulttest.Start(t, 1)
+	l := ring.Link(ring.Client(), 1)
+	var numbers []uint64
+	for range answers {
+		number, _ := l.Ask(make([]byte, promptSize))
+		numbers = append(numbers, number)
+	}
+	for range 3 {
+		var pieces []link.Piece
+		for _, number := range numbers {
+			pieces = append(pieces, l.Piece(number, "token", audit.Open))
+		}
+		if err := l.Send(pieces...).Wait(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(l.Draws) != 3*answers {
+		t.Fatalf("%d pieces can be drawn, want all %d", len(l.Draws), 3*answers)
+	}
+	for i := 0; i < len(l.Draws); i += 57 {
+		if cost := ring.Cost(l.Draws[i]); cost.Segments[shard.Requests] != 1 {
+			t.Errorf("a sample in frame %d read %d segments of requests, want 1", l.Draws[i].Record.Frame, cost.Segments[shard.Requests])
+		}
+	}
+}
