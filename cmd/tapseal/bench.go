@@ -21,6 +21,7 @@ type benchCmd struct {
 	Duration  time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
 	Interrupt bool          `help:"End a paced trial without waiting for the streams that are still open, which can take over a minute."`
 	Taps      int           `default:"8" help:"Number of links."`
+	Load      []string      `sep:"none" placeholder:"FLAG" help:"Give a flag to \"tapseal load\", as in --load=--prompt-scale=2."`
 	Binary    string        `help:"Measure this build of tapseal. The default is this one." type:"existingfile"`
 	Dir       string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
 	Up        []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
@@ -68,7 +69,7 @@ func (c *benchCmd) measure(ctx context.Context, pace, rate float64) error {
 		return err
 	}
 	defer b.Close()
-	b.Interrupt = c.Interrupt
+	b.Interrupt, b.LoadFlags = c.Interrupt, c.Load
 	return b.Report(ctx, rate)
 }
 

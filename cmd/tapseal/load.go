@@ -31,6 +31,7 @@ type loadCmd struct {
 	Model        string  `default:"nano" help:"The model to ask for." group:"Traffic"`
 	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
 	Features     float64 `help:"Share of requests with tools, structured output, reasoning, sampling options or images. The model must accept them all." group:"Traffic"`
+	PromptScale  float64 `default:"1" help:"Make prompts this many times as long as the reference load's." group:"Traffic"`
 	EveryRelease bool    `help:"Ask for a receipt with every release, and check each." group:"Traffic"`
 	Pace         float64 `help:"The servers' pace in tokens a second, if they have one. The time that it imposes is left out of total latency." group:"Traffic"`
 	Apart        bool    `help:"Report the first link separately." group:"Traffic"`
@@ -71,7 +72,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 	}
 	config := load.Config{
 		Links: c.Links, Rate: c.Rate, Start: c.Start, Warmup: c.Warmup, Duration: c.Duration, Seed: rand.Uint64(),
-		Model: c.Model, Unstreamed: c.Unstreamed, Features: c.Features, EveryRelease: c.EveryRelease, Pace: c.Pace,
+		Model: c.Model, Unstreamed: c.Unstreamed, Features: c.Features, PromptScale: c.PromptScale, EveryRelease: c.EveryRelease, Pace: c.Pace,
 		Apart: c.Apart, Hot: c.Hot, Long: c.Long, Unruly: c.Unruly, Connections: c.Connections, Timeout: c.Timeout,
 	}
 	if c.Seed != nil {

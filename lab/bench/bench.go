@@ -36,6 +36,7 @@ type Bench struct {
 	Pace          float64
 	Duration      time.Duration // the length of a reported trial; a search's trials are a third as long
 	Interrupt     bool          // see [Plan.Interrupt]; a search's paced trials are always interrupted
+	LoadFlags     []string      // see [Plan.Flags]
 	Log           io.Writer
 
 	seed uint64
@@ -63,7 +64,7 @@ func (b *Bench) Close() {
 // Plan returns a plan for a reported trial, with requests that no earlier plan had.
 func (b *Bench) Plan(rate float64) Plan {
 	b.seed++
-	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace}
+	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace, Flags: b.LoadFlags}
 	if b.Pace > 0 { // warm up until the number of open streams has nearly stopped growing
 		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
 		p.Interrupt = b.Interrupt
@@ -124,6 +125,21 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 		return nil, err
 	}
 	return c, errors.Join(b.Audited.CheckNoneEnded(), b.Bare.CheckNoneEnded())
+}
+
+// compareWarm is Compare for clusters that have just started. A new process takes a fault for each page that its heap
+// touches, which is slow on a virtual machine. Flat out, a plan's warm-up is too short to cover that, so both clusters
+// first get a short trial at half the rate.
+func (b *Bench) compareWarm(ctx context.Context, rate float64) (*Comparison, error) {
+	if b.Pace == 0 {
+		warmup := b.short(rate / 2)
+		for _, c := range []*Cluster{b.Bare, b.Audited} {
+			if _, err := c.Run(ctx, warmup); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return b.Compare(ctx, b.Plan(rate))
 }
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.
@@ -218,7 +234,7 @@ func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
 	var c *Comparison
 	var bare *Trial
 	if rate > 0 {
-		c, err = b.Compare(ctx, b.Plan(rate))
+		c, err = b.compareWarm(ctx, rate)
 	} else if bare, err = b.HighestBare(ctx); err == nil {
 		c, err = b.HighestAudited(ctx)
 	}

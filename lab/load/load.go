@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -47,6 +48,7 @@ type Config struct {
 	Model        string  // default nano
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
 	Features     float64 // share of requests with tools, reasoning, images and so on; 0 in the reference load
+	PromptScale  float64 // how many times as long as the reference load's the prompts are; default 1
 	EveryRelease bool    // ask for a receipt with every part of a streamed answer, not only at its end
 	// Pace is the servers' tokens a second, if they are paced. The time that the pace imposes is then left
 	// out of total latency, where it would hide differences of a few milliseconds.
@@ -116,6 +118,8 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		return nil, errors.New("the rate and the duration must be positive")
 	case min(c.Unstreamed, c.Features, c.Long, c.Unruly) < 0 || max(c.Unstreamed, c.Features, c.Long+c.Unruly) > 1:
 		return nil, errors.New("shares must be from 0 to 1")
+	case !(c.PromptScale >= 0 && c.PromptScale <= maxPromptScale):
+		return nil, fmt.Errorf("the prompts' scale must be from 0 to %d", maxPromptScale)
 	}
 	c.Model = cmp.Or(c.Model, "nano")
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ const (
 	promptSigma   = 0.63  // p99 is about 4,100 tokens
 	answerSigma   = 0.504 // p99 is about 600 tokens
 	longPrompt    = 100_000
+
+	maxPromptScale = 10 // see Config.PromptScale
 
 	tenants     = 1000
 	tenantSkew  = 1.1 // the busiest tenant sends 18% of the requests
@@ -107,7 +110,7 @@ func (s *schedule) next() arrival {
 		seed:   r.Uint64(),
 		link:   s.links.at(r.Float64()),
 		tenant: s.tenants.at(r.Float64()),
-		prompt: int(math.Ceil(s.logNormal(promptMean, promptSigma))),
+		prompt: int(math.Ceil(s.logNormal(promptMean*cmp.Or(c.PromptScale, 1), promptSigma))),
 		answer: int(math.Ceil(s.logNormal(AnswerMean, answerSigma))),
 		prefix: r.Float64() < prefixShare,
 		stream: r.Float64() >= c.Unstreamed,

@@ -102,3 +102,13 @@ func TestASeedFixesTheTextAndAnotherSharesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAScaleChangesOnlyTheLengthOfPrompts(t *testing.T) {
+	usual := arrivals(Config{Links: fourLinks, Rate: 100}, 1000)
+	for i, a := range arrivals(Config{Links: fourLinks, Rate: 100, PromptScale: 2}, len(usual)) {
+		a.prompt = (a.prompt + 1) / 2 // lengths are rounded up
+		if a != usual[i] {
+			t.Fatalf("with its prompt halved, arrival %d is %+v, want %+v", i, a, usual[i])
+		}
+	}
+}
