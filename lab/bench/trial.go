@@ -56,7 +56,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		roles[n.PID] = n.Role
 	}
 	maps.Copy(roles, p.Watch)
-	start := time.Now().Add(500 * time.Millisecond) // by when the generators have connected
+	start := time.Now().Add(timeToConnect(p.Rate))
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
 	for i := range generators {
@@ -110,6 +110,13 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		return nil, fmt.Errorf("%w: answers were wrong\n%s", ErrUnsound, &report)
 	}
 	return t, nil
+}
+
+// timeToConnect returns how long the generators get to start, and to open their first connections. Those grow with the
+// rate, and each needs a TLS handshake. A generator that is late sends everything overdue at once, and a cluster near
+// its limit then takes the whole trial to catch up.
+func timeToConnect(rate float64) time.Duration {
+	return 500*time.Millisecond + time.Duration(rate)*50*time.Microsecond
 }
 
 // timeout returns how long a server may be silent. It is short, so that an overloaded trial ends soon, but
