@@ -12,6 +12,11 @@ var cpuWeight = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "r
 // overcommit lets a node that is busier than its peers use more than its share.
 const overcommit = 3
 
+// leastShare is the part of the machine that a node of these roles may use, however many peers it has. At a real
+// model's pace, the busiest link's tap needs far more than its weight says. Vaults and replicas need little on average,
+// but a draw can occupy three of their threads, and writes must not wait for those.
+var leastShare = map[string]float64{"tap": 1.0 / 5, "vault": 1.0 / 7, "replica": 1.0 / 7}
+
 // shareThreads returns a GOMAXPROCS for each of one machine's nodes.
 //
 // By default every Go process assumes that it has all the cores. Two dozen such processes wake a thread for
@@ -23,8 +28,8 @@ func shareThreads(nodes []Node, cores int) []int {
 	}
 	threads := make([]int, len(nodes))
 	for i, n := range nodes {
-		share := overcommit * float64(cores) * cpuWeight[n.Role] / total
-		threads[i] = min(cores, max(2, int(math.Round(share))))
+		share := max(overcommit*cpuWeight[n.Role]/total, leastShare[n.Role])
+		threads[i] = min(cores, max(2, int(math.Round(share*float64(cores)))))
 	}
 	return threads
 }
