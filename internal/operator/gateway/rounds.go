@@ -9,9 +9,11 @@ const (
 	shortestRound = 4 * time.Millisecond
 	longestRound  = 3 * shortestRound
 
+	// margin is how much longer a round must be than the vaults take to confirm a frame.
+	margin = 2 * time.Millisecond
+
 	// When at least manyExchanges are running, the model is either generating at a real model's slow pace or
-	// overloaded. Saving processor time then matters more than a few milliseconds of latency. So a round lasts as
-	// long as the vaults take to confirm a frame, and not just a fraction of that.
+	// overloaded. Saving processor time then matters more than a few milliseconds of latency, so the margin is doubled.
 	manyExchanges = 512
 )
 
@@ -20,10 +22,9 @@ const (
 // This is the main point on a request's path that waits for a batch to fill. The retention client and the vaults each
 // wait up to about a millisecond more, for frames that were flushed at the same moment.
 //
-// Whatever its size, a frame costs the cluster about as much as ten requests do. So rounds are no shorter than is
-// useful. Only maxRetaining frames may wait for the vaults at once, so a round lasts about the time that recent
-// confirmations took, divided by maxRetaining. While the vaults keep up, rounds are short. When they slow down,
-// frames become fewer and larger, which is cheaper.
+// Whatever its size, a frame costs the cluster about as much as three requests do. So rounds are short only while the
+// vaults are quick. Slower confirmations are the first sign that disks or processors are getting busy, and frames must
+// become fewer and larger before those run out. So a round is longer than recent confirmations took, by a margin.
 type rounds struct {
 	// perFrame is a moving average of the round length that recent frames needed, in nanoseconds. Connections
 	// update it without a lock, since a race loses only one measurement.
@@ -33,11 +34,12 @@ type rounds struct {
 // observe records how long a frame waited for the vaults, and how many exchanges were running. The time to encode
 // the frame must be left out: it grows with the length of the round, so a long round would never shorten again.
 func (r *rounds) observe(took time.Duration, running int64) {
-	if running < manyExchanges {
-		took /= maxRetaining
+	needed := took + margin
+	if running >= manyExchanges {
+		needed += margin
 	}
 	mean := time.Duration(r.perFrame.Load())
-	r.perFrame.Store(int64(mean + (min(took, longestRound)-mean)/16))
+	r.perFrame.Store(int64(mean + (min(needed, longestRound)-mean)/16))
 }
 
 // length returns the current length of a round, which is a multiple of shortestRound.

@@ -7,12 +7,12 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-func TestRoundsLengthenOnlyWhenTheVaultsCannotKeepUp(t *testing.T) {
+func TestRoundsLengthenAsTheVaultsSlowDown(t *testing.T) {
 	var r rounds
 	for _, c := range []struct {
 		wait, round time.Duration
 		running     int64
-	}{{1, 4, 10}, {6, 4, 10}, {10, 8, 10}, {500, 12, 10}, {6, 4, 10}, {6, 8, manyExchanges}, {3, 4, manyExchanges}} {
+	}{{1, 4, 10}, {3, 8, 10}, {5, 8, 10}, {7, 12, 10}, {500, 12, 10}, {1, 4, 10}, {1, 8, manyExchanges}, {5, 12, manyExchanges}} {
 		for range 100 {
 			r.observe(c.wait*time.Millisecond, c.running)
 		}
