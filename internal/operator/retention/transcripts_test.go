@@ -9,9 +9,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// As at a real model's pace, hundreds of answers begin in one segment of frames, and each frame has a piece of every one.
+// As at a real model's pace, over a thousand answers begin in one segment of frames, and each frame has a piece of every one.
 func TestASampleByByteInACrowdedFrameReadsOnlyItsOwnRequest(t *testing.T) {
-	const answers, promptSize = 400, 8 << 10 // their requests fill several segments
+	const answers, promptSize = 1200, 4 << 10 // their requests fill several segments
 	ring := vaulttest.Start(t, 1)
 	l := ring.Link(ring.Client(), 1)
 	var numbers []uint64
@@ -31,7 +31,7 @@ func TestASampleByByteInACrowdedFrameReadsOnlyItsOwnRequest(t *testing.T) {
 	if len(l.Draws) != 3*answers {
 		t.Fatalf("%d pieces can be drawn, want all %d", len(l.Draws), 3*answers)
 	}
-	for i := 0; i < len(l.Draws); i += 57 {
+	for i := 0; i < len(l.Draws); i += 171 {
 		if cost := ring.Cost(l.Draws[i]); cost.Segments[shard.Requests] != 1 {
 			t.Errorf("a sample in frame %d read %d segments of requests, want 1", l.Draws[i].Record.Frame, cost.Segments[shard.Requests])
 		}

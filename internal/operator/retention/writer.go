@@ -26,7 +26,7 @@ const (
 	// If the exchange began in the same segment, the vault would have to fetch and hash its request. At a real model's
 	// pace, that can be thousands of requests. So while at least manyOpen exchanges are open, one that goes on beyond
 	// its first piece has its transcript saved with that piece.
-	manyOpen = 256
+	manyOpen = 1024
 	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth zstd entropy tables of its
 	// own.
 	ownTablesSize = 512
