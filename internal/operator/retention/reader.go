@@ -67,8 +67,8 @@ const (
 	maxCachedBytes    = 20 << 20 // applies however few the segments are, since one can hold a prompt of 8 MiB
 )
 
-// To compute a frame's leaves, a reader must hash the request of each of its exchanges that began in the same
-// segment. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
+// To compute a frame's leaves, a reader must hash the request of each of its exchanges that has no saved
+// transcript. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
 // for each sampled frame.
 const (
 	largeRequest      = 64 << 10
@@ -161,26 +161,17 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 	}
-	stripes := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
-	if !stripes.readable(block) {
+	run := r.fetch(ctx, stream, block)
+	if run.err == shard.ErrTooFew {
 		r.Cost.Failed++
-		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
-	}
-	name := stripes[block][0].Segment
-	coder := coderFor(r.self.Secrets, stripes[name.Start])
-	var compressed []byte
-	for b := name.Start; b <= block; b++ {
-		if stream.Kind == shard.Copies && b > name.Start {
-			compressed = append(compressed, lastBlock...) // Each block of a copy is a zstd stream of its own.
-		}
-		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
-			return nil, 0, err
-		}
+		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, run.err))
+	} else if run.err != nil {
+		return nil, 0, run.err
 	}
 	r.Cost.Segments[stream.Kind]++
-	r.Cost.Bytes[stream.Kind] += len(compressed)
-	plain, err = decompress(compressed)
-	return plain, name.Start, err
+	r.Cost.Bytes[stream.Kind] += len(run.data)
+	plain, err = decompress(run.data)
+	return plain, run.start, err
 }
 
 // lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
@@ -439,11 +430,11 @@ func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Rec
 	return leaves, sampled, nil
 }
 
-// transcript returns the state of an exchange's hashes before a part. The part's origin has that state, unless the
-// exchange began in this segment, in which case the request must be read and hashed.
+// transcript returns the state of an exchange's hashes before a part. If the part's origin lacks that state, the
+// exchange began in this segment, and its request must be read and hashed.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	id, t := exchangeID{r.conn.Lane, p.pieces.Exchange}, new(link.Transcript)
-	if p.from.Kind == shard.Frames {
+	if p.from.Kind == shard.Frames || p.from.Transcript != nil {
 		return t, canon.Decode(p.from.Transcript, t.Code)
 	}
 	if state, ok := r.requestHashes[id]; ok {

@@ -25,6 +25,9 @@ import (
 type Ring struct {
 	*nodetest.Cluster
 	Capacity int64 // of vaults started from now on
+	// Hedge lets gateways that start from now on hedge their writes. It is off by default, because what the vaults
+	// then store depends on how fast the machine is.
+	Hedge bool
 
 	t      testing.TB
 	reader *node.Self
@@ -202,10 +205,20 @@ func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	r.gateways = append(r.gateways, self)
 	c, err := retention.NewClient(ctx, self)
 	r.check(err)
-	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
-		return c.Err() == nil && r.metric(self, "retention_vaults_storing") == float64(len(r.nodes))
-	})
+	if !r.Hedge {
+		c.DelayHedging(time.Hour)
+	}
+	r.AwaitGreetings()
+	nodetest.Eventually(r.t, "the gateway to admit requests", func() bool { return c.Err() == nil })
 	return c
+}
+
+// AwaitGreetings waits until the latest gateway takes every vault to be storing.
+func (r *Ring) AwaitGreetings() {
+	r.t.Helper()
+	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
+		return r.metric(r.gateways[len(r.gateways)-1], "retention_vaults_storing") == float64(len(r.nodes))
+	})
 }
 
 func (r *Ring) check(err error) {
