@@ -59,7 +59,7 @@ type CoverageClaim struct {
 	Links   []LinkCoverage `json:"links"`
 
 	start, end   time.Time     // of the period, as it was asked for
-	firstEpoch   uint64        // the epoch that was open when the period began, by the replicas' watches, or 0
+	firstEpoch   uint64        // by the replicas' watches, the period begins no later than this epoch
 	firstCounted uint64        // the period's first epoch, which may not be sealed yet
 	ended        bool          // the period has an end, and all its epochs are sealed
 	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
@@ -116,7 +116,10 @@ func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	all := groupWatches(e.Watches)
-	c := CoverageClaim{Links: []LinkCoverage{}, start: e.From, end: e.To, firstEpoch: all.openEpoch(a, e.From.Add(-e.Skew))}
+	c := CoverageClaim{Links: []LinkCoverage{}, start: e.From, end: e.To, firstEpoch: 1}
+	if !e.From.IsZero() {
+		c.firstEpoch = all.latestOpenEpoch(a, e.From.Add(-e.Skew))
+	}
 	doubts := c.measure(a, all, e)
 	c.findEnd(a, all, e)
 	e.Epochs = c.epochsToEnd(e.Epochs)
@@ -152,12 +155,13 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 // EpochsSince returns the epochs in the claim's period, given all the published epochs and the period's
 // start t.
 //
-// The period normally starts with the first epoch that was sealed after t. But a seal's date comes from
-// one replica, which could backdate the seal to hide its epoch. So if a majority's watches show that an
-// earlier epoch was still open at t, the period starts with that earlier epoch. period.go says where it ends.
+// The period normally starts with the first epoch that was sealed after t. But a seal's date is that of its
+// reports, which a replica could gather early, or choose from slow clocks. So if the replicas' watches show that an
+// earlier epoch was still open at t, the period starts with that earlier epoch. The date of an epoch that is
+// [Summary.Unverified] counts for nothing. period.go says where the period ends.
 func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	epochs = c.epochsToEnd(epochs)
-	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) || e.Epoch == c.firstEpoch })
+	i := slices.IndexFunc(epochs, func(e *Summary) bool { return !e.Unverified && e.Time.After(t) || e.Epoch == c.firstEpoch })
 	if i < 0 {
 		return nil
 	}

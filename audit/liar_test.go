@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
 // The last moment of a timeline is usually covered by a bare majority, even if every replica is running.
@@ -27,7 +28,42 @@ func TestOneReplicaCannotStretchRecordedTime(t *testing.T) {
 	}
 }
 
-// A seal's date and length are the word of the replica that made it.
+// The liar makes the seal, and signs one of its reports. The honest replicas' clocks are an hour apart.
+func TestOneReplicaCannotDateASealBeyondTheHonestClocks(t *testing.T) {
+	const earliest, hour, year = 1e12, 3600_000, 365 * 24 * 3600_000 // in milliseconds
+	for _, replicas := range []int{4, 5, 6} {
+		c := nodetest.New(t, nodetest.Counts{audit.Replica: replicas})
+		for _, lie := range []uint64{0, earliest - year, earliest + year, math.MaxUint64} {
+			for reports := 1; reports <= replicas; reports++ {
+				seal := audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Version: c.Accord.Version()}
+				var latest uint64 // of the honest reports
+				for i, name := range c.Accord.Names(audit.Replica)[:reports] {
+					report := audit.HeadReport{Epoch: 1, Previous: seal.Previous, UnixMilli: lie}
+					if i > 0 {
+						latest = earliest + uint64(i-1)*hour
+						report.UnixMilli = latest
+					}
+					c.Sign(&report, name)
+					seal.Reports = append(seal.Reports, report)
+				}
+				seal.Derive(nil)
+				c.Sign(&seal, "replica-0")
+				valid, honest := seal.Verify(c.Accord) == nil, earliest <= seal.UnixMilli && seal.UnixMilli <= latest
+				if valid != (reports >= c.Accord.Majority()) || valid && !honest {
+					t.Errorf("%d reports of %d, with the lie %d: the date is %d, and the seal is valid: %v", reports, replicas, lie, seal.UnixMilli, valid)
+				}
+
+				seal.UnixMilli = lie
+				c.Sign(&seal, "replica-0")
+				if seal.Verify(c.Accord) == nil {
+					t.Errorf("%d reports of %d: a seal with the date %d is valid", reports, replicas, lie)
+				}
+			}
+		}
+	}
+}
+
+// A seal's date and length are medians, which a liar can still move with the help of a wrong clock.
 func TestBackdatedSealsCannotMoveAMismatchOutOfThePeriod(t *testing.T) {
 	for _, c := range []struct {
 		period time.Duration // 0 for the whole life
@@ -56,6 +92,40 @@ func TestBackdatedSealsCannotMoveAMismatchOutOfThePeriod(t *testing.T) {
 		s := audit.Assess(in.accord, audit.Evidence{From: in.From, Read: in.Now, Epochs: in.Epochs, Coverage: audit.AssessCoverage(in.accord, in.CoverageEvidence)})
 		if s.Overall != c.want {
 			t.Errorf("over %v the standing is %s, want %s: %s", c.period, s.Overall, c.want, s.Because)
+		}
+	}
+}
+
+// A liar can erase watches before the others save them, and can put any epoch on its own. Neither shows that an old epoch was still open.
+func TestMissingWatchesCannotMoveAMismatchIntoALaterPeriod(t *testing.T) {
+	for name, c := range map[string]struct {
+		missing []string // whose watches of epochs 4 to 9 the reader lacks
+		want    audit.Compliance
+	}{
+		"the liar's":                 {[]string{"replica-0"}, audit.Compliant},
+		"those of one that was down": {[]string{"replica-1"}, audit.Compliant},
+		"all of them":                {[]string{"replica-0", "replica-1", "replica-2", "replica-3"}, audit.ComplianceUnconfirmed},
+	} {
+		in := newInspection(t, 4)
+		in.serve(2)
+		ownPeriod := in.Now.Add(5 * time.Second)
+		in.mismatch()
+		in.serve(4)
+		laterPeriod := in.Now.Add(5 * time.Second)
+		in.serve(5)
+		in.Watches = slices.DeleteFunc(in.Watches, func(w *audit.Watch) bool {
+			return 4 <= w.Epoch && w.Epoch <= 9 && slices.Contains(c.missing, w.Signer)
+		})
+		for _, w := range in.Watches {
+			if w.Signer == "replica-0" {
+				w.Epoch = 1
+			}
+		}
+		if s := in.standing(laterPeriod, time.Time{}); s.Overall != c.want {
+			t.Errorf("without %s, a later period is %s, want %s: %s", name, s.Overall, c.want, s.Because)
+		}
+		if s := in.standing(ownPeriod, ownPeriod.Add(time.Second)); s.Overall != audit.NotCompliant {
+			t.Errorf("without %s, the mismatch's own period is %s: %s", name, s.Overall, s.Because)
 		}
 	}
 }

@@ -11,15 +11,21 @@ import (
 // Two periods that meet share that epoch, and no epoch can fall between them. Time on the links is cut exactly.
 
 // findEnd looks for the epoch that was open at the end of the period. As in [CoverageClaim.EpochsSince], the seal's date and
-// a majority's watches must both say that no later epoch had begun. If that epoch is not sealed yet, the period's
-// epochs are all those that there are. The claim's times must have been measured.
+// a majority's watches must both say that no later epoch had begun. Without a verified seal, the watches alone decide. If that
+// epoch is not sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
 func (c *CoverageClaim) findEnd(a *Accord, all replicaWatches, e CoverageEvidence) {
 	if e.To.IsZero() || c.ended {
 		return
 	}
 	end := e.To.Add(-e.Skew)
-	open := all.openEpoch(a, end.Add(-1)) // the moment of the end belongs to the next period
-	i := slices.IndexFunc(e.Epochs, func(s *Summary) bool { return s.Epoch >= open && !s.Time.Before(end) })
+	lastMoment := end.Add(-1) // the moment of the end belongs to the next period
+	earliest, latest := all.openEpoch(a, lastMoment), all.latestOpenEpoch(a, lastMoment)
+	i := slices.IndexFunc(e.Epochs, func(s *Summary) bool {
+		if s.Unverified {
+			return s.Epoch >= max(earliest, latest)
+		}
+		return s.Epoch >= earliest && !s.Time.Before(end)
+	})
 	if i < 0 {
 		return
 	}

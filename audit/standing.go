@@ -337,7 +337,7 @@ func overdueVerdicts(a *Accord, epochs []*Summary, now time.Time, later time.Dur
 }
 
 // overdue reports whether all the epoch's verdicts should be in by now. The argument later is the total
-// length of the epochs that follow this one. The seal's date comes from one replica's clock and could be
+// length of the epochs that follow this one. The seal's date comes from the replicas' wall clocks and could be
 // in the future, so the epoch's age is taken to be at least later.
 func (s *Summary) overdue(a *Accord, now time.Time, later time.Duration) bool {
 	p := a.At(s.Epoch).Policy

@@ -142,6 +142,10 @@ type Summary struct {
 
 	// Breakdown is neither encoded nor signed. It is nil unless a reader has made it, from evidence that it verified.
 	Breakdown *Breakdown
+
+	// Unverified is neither encoded nor signed. A reader sets it if it could not get the epoch's seal. Time, Length and
+	// Totals are then one replica's word, which may be shown, but must not decide what a period includes.
+	Unverified bool
 }
 
 func (*Summary) kind() string  { return "summary" }

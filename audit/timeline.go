@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -240,6 +241,23 @@ func (all replicaWatches) openEpoch(a *Accord, t time.Time) uint64 {
 	var epochs []uint64
 	for _, replica := range a.Names(Replica) {
 		epochs = append(epochs, max(said[replica], 1))
+	}
+	return lowerMedian(epochs)
+}
+
+// latestOpenEpoch returns the epoch that was open at time t by the replicas' clocks, or a later one. It takes the median
+// of the epochs in the replicas' first watches that end after t, so that no single replica can move the result to an
+// earlier epoch, not even by erasing watches. If too few have such a watch, the result is above every epoch.
+func (all replicaWatches) latestOpenEpoch(a *Accord, t time.Time) uint64 {
+	said := map[string]uint64{}
+	for _, own := range all {
+		if i := slices.IndexFunc(own, func(w *Watch) bool { return w.End.After(t) }); i >= 0 {
+			said[own[i].Signer] = own[i].Epoch
+		}
+	}
+	var epochs []uint64
+	for _, replica := range a.Names(Replica) {
+		epochs = append(epochs, cmp.Or(said[replica], math.MaxUint64))
 	}
 	return lowerMedian(epochs)
 }

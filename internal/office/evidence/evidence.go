@@ -126,7 +126,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	}
 	next.Epochs = append(slices.Clip(last.Epochs[:last.Archived]), recent...)
 	for i := max(last.Archived, 1); i < len(next.Epochs); i++ {
-		if e := next.Epochs[i]; verified(e) && e.Previous != next.Epochs[i-1].Root {
+		if e := next.Epochs[i]; !e.Unverified && e.Previous != next.Epochs[i-1].Root {
 			return nil, fmt.Errorf("epoch %d does not name the root of epoch %d", i+1, i)
 		}
 	}

@@ -51,7 +51,7 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 	for i, epochHints := range hints {
 		first := epochHints[0]
 		if epochs[i] == nil {
-			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &audit.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier})
+			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &audit.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier, Unverified: true})
 		}
 		for _, h := range epochHints {
 			if h.Root != epochs[i].Root {
@@ -84,7 +84,7 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	}
 	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(b.Facts(), a.Facts()) })
 	most, second, least := hints[0], hints[min(1, len(hints)-1)], hints[len(hints)-1]
-	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && h.Facts() <= known.Facts() })
+	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return !known.Unverified && h.Facts() <= known.Facts() })
 	best := *known
 	if len(ahead) > 0 {
 		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
@@ -98,8 +98,8 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 		fetched, err := r.fetchAny(ctx, known, enough)
 		if err == nil {
 			best = *fetched
-		} else if !verified(known) || known.Facts() < second.Facts() {
-			if !verified(known) { // show the size and date that a replica gave, with no verdicts
+		} else if known.Unverified || known.Facts() < second.Facts() {
+			if known.Unverified { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
 			}
 			return &best, fmt.Errorf("the evidence of epoch %d: %w", known.Epoch, err)
@@ -174,10 +174,6 @@ func (r *Reader) count(b *audit.Bundle) (*audit.Summary, error) {
 	c.Breakdown = breakdown
 	return c, nil
 }
-
-// verified reports whether one of the reader's own summaries was made from a verified seal. Otherwise
-// it is a placeholder, which has no previous root.
-func verified(s *audit.Summary) bool { return s.Previous != audit.Hash{} }
 
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
 // moves on to the next when one fails or has taken hedgeAfter.

@@ -183,6 +183,42 @@ func TestCountsThatNobodyCanProveAreAnError(t *testing.T) {
 	}
 }
 
+// A liar can erase an epoch's evidence. The reader then has no seal, and so only a replica's word for the epoch's date.
+func TestTheDateOfAnEpochWithoutEvidenceMovesNoViolationIntoAnotherPeriod(t *testing.T) {
+	start := time.Now().Add(-3 * time.Hour)
+	hour := func(h float64) time.Time { return start.Add(time.Duration(h * float64(time.Hour))) }
+	for name, date := range map[string]time.Time{"a year ahead": start.AddDate(1, 0, 0), "a year behind": start.AddDate(-1, 0, 0)} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, nil)
+			for _, f := range serve(t, c, func(f *fake) { f.summary.Time, f.summary.Participation = date, nil }) {
+				f.bundle = new(audit.Bundle)
+			}
+			epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
+			if err == nil || len(epochs) != 1 {
+				t.Fatalf("got %d epochs, and the error %v", len(epochs), err)
+			}
+
+			// That epoch lasted an hour, and so did two more. The second of the three has a mismatch.
+			r := &Reading{Read: hour(3), Observed: Observed{At: hour(3)}, Epochs: append(epochs,
+				&audit.Summary{Epoch: 2, Time: hour(2), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Mismatch: 1}},
+				&audit.Summary{Epoch: 3, Time: hour(3), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Match: 1}},
+			)}
+			for i := range r.Epochs {
+				for _, w := range watched(hour(float64(i)), time.Hour).Watches {
+					w.Epoch, w.From, w.To = uint64(i+1), w.Start.Sub(start), w.End.Sub(start)
+					r.Observed.Watches = append(r.Observed.Watches, w)
+				}
+			}
+			for i, want := range []audit.Compliance{audit.ComplianceUnconfirmed, audit.NotCompliant, audit.ComplianceUnconfirmed} {
+				s := r.StandingBetween(c.Accord, hour(float64(i)+0.25), hour(float64(i)+0.75), "Evidence is missing.")
+				if s.Overall != want {
+					t.Errorf("a period within epoch %d is %s, want %s: %s", i+1, s.Overall, want, s.Because)
+				}
+			}
+		})
+	}
+}
+
 func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
 	c := nodetest.New(t, nil)
 	fakes := serve(t, c, nil)
