@@ -15,6 +15,13 @@ A report for March has to be written in April, and should say the same when it i
 
 A replica can misdate a seal or a finding. So, as at a period's start, something is left out only if both its epoch and its date say so, and the last epoch is no earlier than the one that a majority's watches show as open.
 
+A review suspected that nobody checks a seal's date. That was wrong: the date has to be the median of the seal's reports. But the effect that it feared, an old mismatch that counts in every later period, was there by two other ways, and a test showed each:
+
+- A reader that could not get an epoch's evidence used the date in one replica's summary. A median of the summaries would not do, since a liar can be the only one to list an epoch. Such an epoch is now marked as unverified, and the watches alone place it.
+- A period's start went by each replica's last watch *before* it. One replica that was down, and a liar, then made an old epoch look still open, and so did erased watches. The start now goes by each replica's first watch that ends *after* it, so a missing watch can only name a later epoch, and the seals' dates correct that.
+
+A liar can still date a seal at any moment at which its epoch was open. Letting the watches alone end a period would stop that, but traffic between a cut and a delayed seal would then fall outside its period.
+
 Two cases needed a rule of their own:
 
 - A gap that is explained only later, as a bypass. The later finding settled the gap, and was itself outside the period, so the period would have *held*. Now the gap stays in doubt.
