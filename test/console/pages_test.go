@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -76,7 +77,11 @@ func (c *crawler) isPage(path string) (html bool) {
 func (c *crawler) check(path, name string) []string {
 	c.open(c.console + path)
 	run(c.browser, chromedp.Evaluate[bool](c.axe+`; document.querySelectorAll("details").forEach(d => d.open = true); true`))
-	for _, width := range []int{desktop, telephone} {
+	widths := []int{telephone}
+	if longtest.Variants() || *gallery != "" {
+		widths = []int{desktop, telephone}
+	}
+	for _, width := range widths {
 		c.do(chromedp.EmulateViewport(int64(width), 800))
 		c.until(fmt.Sprint("innerWidth == ", width))
 		for _, fault := range c.faults() {
@@ -101,7 +106,7 @@ func (c *crawler) faults() []string {
 }
 
 // Every page must fit a telephone and pass axe-core, and every link must work. The test finds the pages by following
-// links, so a new page is covered as soon as another links to it.
+// links, so a new page is covered as soon as another links to it. With the variants, it checks a desktop's width too.
 func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	t.Parallel()
 	chromium, axe := findChromium(t), installAxe(t)
@@ -129,7 +134,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 
 	for _, want := range []string{
 		"/findings", "/epochs", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/links", "/links/tap-N", "/models",
-		"/models/nano", "/accord", "/report", "/search", "/guide",
+		"/models/nano", "/accord", "/report", "/receipt", "/search", "/guide",
 	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)
@@ -141,6 +146,16 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 		}
 	}
 	t.Log("the pages' heights:", b.heights)
+
+	// A busy machine can put the warnings of a stale page on any of those, so see them once for certain.
+	if longtest.Variants() {
+		c.Kill("replica-0", "replica-1", "replica-2")
+		harness.Eventually(t, "the console to be out of date", func() bool {
+			return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
+		})
+		b.check("/", "/stale")
+		b.check("/links", "/stale/links")
+	}
 
 	// The checks themselves must be able to fail.
 	run(b.browser, chromedp.Evaluate[bool](`document.body.insertAdjacentHTML("beforeend",

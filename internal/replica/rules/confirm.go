@@ -12,7 +12,7 @@ import (
 //
 // A figure that comes from a seal must be exact. Any other may be no larger than the observer's own. It may be smaller,
 // because a replica that has restarted has seen only part of a gap or a delay, and must still be able to agree with one
-// that saw all of it.
+// that saw all of it. fair.go keeps a liar from taking advantage of that.
 const (
 	// lengthSlack is how far a draft's duration may exceed the observer's, which looks only once a tick.
 	lengthSlack = time.Second
@@ -30,10 +30,11 @@ func (o *Observer) Confirms(s State, draft *audit.Finding) bool {
 }
 
 // Version returns an unsigned draft of f, with a date that this replica can vouch for, and with no figure that is larger than it
-// has seen. It returns nil if the replica has not seen what f reports.
+// has seen, or unfairly smaller. It returns nil if the replica has not seen what f reports.
 func (o *Observer) Version(s State, f *audit.Finding) *audit.Finding {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	f = o.corrected(s, f)
 	own := o.version(s, f, lengthSlack)
 	if own == nil {
 		return nil
@@ -247,7 +248,13 @@ func (e *observedEpoch) sawDelay(s State, f *audit.Finding, slack time.Duration)
 		waited, limit := e.waited[awaitingReveals], policy.Deadline.Duration
 		limit = min(limit, max(inFlight*policy.Epoch.Duration, policy.Overdue.Duration))
 		f.Length = min(f.Length, waited+slack)
-		return f.Subject == "vaults" && reached(waited-e.unattended, limit, slack) || f.Subject == "taps" && e.unattended > 0 && reached(waited, limit, slack)
+		switch f.Subject {
+		case "vaults":
+			return reached(waited-e.unrecorded-e.unattended, limit, slack)
+		case "taps":
+			return e.unattended > 0 && reached(waited-e.unrecorded, limit, slack)
+		}
+		return f.Subject == "replicas" && e.unrecorded > 0 && reached(waited, limit, slack)
 	case audit.VerdictOverdue:
 		f.Length = min(f.Length, e.waited[awaitingVerdicts]+slack)
 		return f.Subject == "checkers" && reached(e.waited[awaitingVerdicts], policy.Overdue.Duration, slack)
