@@ -208,3 +208,6 @@ func countSigners(reports []HeadReport) int {
 // even if one of them lies. That many share two replicas with every majority. With four or six replicas
 // it is a majority, and with three or five it is one more.
 func (a *Accord) ConclusiveReports() int { return len(a.Names(Replica)) - a.Majority() + 2 }
+
+// SurvivesALiar reports whether any two majorities share two replicas, and so an honest one. They do among four or six.
+func (a *Accord) SurvivesALiar() bool { return a.ConclusiveReports() <= a.Majority() }

@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -22,6 +26,7 @@ import (
 // silent, so the next coordinator fences it again and records the gap.
 func (r *replica) watchLanes() task {
 	var nothingToFenceAt time.Duration // the ledger time at which that was last so
+	var dueSince map[audit.LaneID]time.Duration
 	return func(ctx context.Context, state rules.State) error {
 		heard, err := r.listen(ctx, state)
 		if err != nil {
@@ -33,13 +38,18 @@ func (r *replica) watchLanes() task {
 				return err
 			}
 		}
+		due := map[audit.LaneID]time.Duration{}
+		for _, e := range edges {
+			due[e.Previous.Lane] = cmp.Or(dueSince[e.Previous.Lane], state.Now())
+		}
+		dueSince = due
 		if len(edges) == 0 || nothingToFenceAt == 0 {
 			nothingToFenceAt = state.Now()
 		}
 		if len(edges) == 0 || !coordinating && state.Now()-nothingToFenceAt < fenceTakeOver {
 			return nil
 		}
-		return r.fence(ctx, state, edges, heard)
+		return r.fence(ctx, state, edges, heard, dueSince)
 	}
 }
 
@@ -60,12 +70,41 @@ func (r *replica) listen(ctx context.Context, state rules.State) (rules.LastHear
 	return heard, nil
 }
 
-// fence fences lanes, and records their gaps.
-func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard) error {
+// claimed is the hook that tells the lane store whether a lane has begun: see [lanes.Hooks].
+func (r *replica) claimed(id audit.LaneID) bool {
+	defer r.haltOnPanic(nil)
+	return r.local().IsClaimed(id)
+}
+
+// silenceLimit is the hook that tells the lane store how long a tap may go unheard: see [lanes.Hooks].
+func (r *replica) silenceLimit() (limit time.Duration) {
+	defer r.haltOnPanic(nil)
+	limit = math.MaxInt64 // in case the ledger is wrecked
+	return r.local().OpenPolicy().Silence.Duration
+}
+
+// fence fences lanes, and records their gaps. dueSince has the ledger time since which each lane should have been fenced.
+func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard, dueSince map[audit.LaneID]time.Duration) error {
 	// Every one of these edges asks for a fence, so taking their heads is what fences the lanes.
 	heads, err := r.cut(ctx, edges)
+	if err != nil && len(edges) > 1 && state.Accord.SurvivesALiar() {
+		// The others may see no grounds for one of the fences, which must not hold up the rest.
+		var each errgroup.Group
+		each.SetLimit(readers())
+		for i := range edges {
+			each.Go(func() error {
+				return r.guard(func() error { return r.fence(ctx, state, edges[i:i+1], heard, dueSince) })
+			})
+		}
+		return each.Wait()
+	}
 	if err != nil {
-		return err
+		id := edges[0].Previous.Lane
+		own, fenced := r.lanes.FencedHead(id)
+		if !fenced || state.Now()-dueSince[id] < fenceSpoiledAfter {
+			return err
+		}
+		heads = []audit.Head{own}
 	}
 	var txns []kv.Txn
 	for _, head := range heads {
@@ -75,3 +114,8 @@ func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Ed
 	}
 	return r.commit(ctx, txns...)
 }
+
+// fenceSpoiledAfter is for how much ledger time a replica tries to get a majority's fence and head for a lane. A liar can
+// spoil every attempt, for example with a head whose records it does not hand over. So a replica that has fenced the lane
+// itself then records the gap with its own head. That is safe, since the seal that closes the lane takes its own cut.
+const fenceSpoiledAfter = 2 * fenceTakeOver

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,7 +194,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	default:
 		// No seal will close a lane that was never opened, so have the replicas sign that they fenced it.
 		var err error
-		edge, anyReport := lanes.Edge{Previous: audit.Head{Lane: id}, Fence: true}, func(*audit.HeadReport) bool { return true }
+		edge, anyReport := lanes.Edge{Previous: audit.Head{Lane: id}, Fence: true, Lacks: &lookup.release}, func(*audit.HeadReport) bool { return true }
 		if _, evidence.Fences, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, []lanes.Edge{edge}, anyReport); err != nil {
 			return err
 		}
@@ -202,6 +203,22 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
 	return r.report(ctx, state, &audit.Finding{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})
+}
+
+// tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. A liar can write
+// any finding or complaint to the ledger, so it checks the evidence.
+func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Release) bool {
+	defer r.haltOnPanic(nil)
+	state := r.local()
+	if state.ProvesLie(id) {
+		return true
+	}
+	release := cmp.Or(shown, state.Complaint(id))
+	if release == nil || release.Lane != id || release.Verify(state.Accord) != nil {
+		return false
+	}
+	lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
+	return err == nil && lookups[0].status.State == ledger.Missing
 }
 
 // pursueComplaints is the coordinator's task that looks each complaint up again once its lane is closed.

@@ -144,6 +144,7 @@ func newReplica(self *node.Self) *replica {
 		Admit:  r.admitAppend,
 		Fork:   func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load,
+		Claimed: r.claimed, SilenceLimit: r.silenceLimit, TapLied: r.tapLied,
 	})
 	r.registerMetrics()
 	self.SetReady(func() (err error) {

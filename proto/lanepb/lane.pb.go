@@ -587,7 +587,7 @@ func (x *Hello) GetIncarnations() []uint64 {
 }
 
 // Inventory asks for a list of all that the replica holds.
-// It is answered with lanes, retired, blob_summaries, dropped and genesis.
+// It is answered with lanes, retired, blob_summaries, dropped, genesis and remembers_fences.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1103,23 +1103,24 @@ type Answer struct {
 	RunId        uint64   `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`         // random, and new each time the replica opens its disk
 	CaughtUp     bool     `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the replica had caught up before it was asked
 	// Each kind of question says which of the rest it fills in.
-	Prior         []uint64       `protobuf:"varint,4,rep,packed,name=prior,proto3" json:"prior,omitempty"` // the incarnation numbers that the replica knew before the Hello
-	Lanes         []*Lane        `protobuf:"bytes,5,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Retired       []*LaneID      `protobuf:"bytes,6,rep,name=retired,proto3" json:"retired,omitempty"` // for each tap, the last of its lanes that has expired and been forgotten
-	BlobSummaries []*BlobSummary `protobuf:"bytes,7,rep,name=blob_summaries,json=blobSummaries,proto3" json:"blob_summaries,omitempty"`
-	Dropped       uint64         `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"` // the blobs of this epoch and all earlier ones are deleted
-	Genesis       bool           `protobuf:"varint,9,opt,name=genesis,proto3" json:"genesis,omitempty"` // the disk has not been found empty or damaged since the genesis, or since the last catch-up
-	HeadStatuses  []HeadStatus   `protobuf:"varint,10,rep,packed,name=head_statuses,json=headStatuses,proto3,enum=tapseal.lane.HeadStatus" json:"head_statuses,omitempty"`
-	Ranges        []*RecordRange `protobuf:"bytes,11,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Pruned        bool           `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"` // the record has expired, or the epoch's blobs are deleted
-	Blobs         [][]byte       `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Data          []byte         `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
-	Report        []byte         `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"` // a marshalled audit.HeadReport
-	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
-	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
-	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prior           []uint64       `protobuf:"varint,4,rep,packed,name=prior,proto3" json:"prior,omitempty"` // the incarnation numbers that the replica knew before the Hello
+	Lanes           []*Lane        `protobuf:"bytes,5,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Retired         []*LaneID      `protobuf:"bytes,6,rep,name=retired,proto3" json:"retired,omitempty"` // for each tap, the last of its lanes that has expired and been forgotten
+	BlobSummaries   []*BlobSummary `protobuf:"bytes,7,rep,name=blob_summaries,json=blobSummaries,proto3" json:"blob_summaries,omitempty"`
+	Dropped         uint64         `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"` // the blobs of this epoch and all earlier ones are deleted
+	Genesis         bool           `protobuf:"varint,9,opt,name=genesis,proto3" json:"genesis,omitempty"` // the disk has not been found empty or damaged since the genesis, or since the last catch-up
+	HeadStatuses    []HeadStatus   `protobuf:"varint,10,rep,packed,name=head_statuses,json=headStatuses,proto3,enum=tapseal.lane.HeadStatus" json:"head_statuses,omitempty"`
+	Ranges          []*RecordRange `protobuf:"bytes,11,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Pruned          bool           `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"` // the record has expired, or the epoch's blobs are deleted
+	Blobs           [][]byte       `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Data            []byte         `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
+	Report          []byte         `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"`                                           // a marshalled audit.HeadReport
+	RemembersFences bool           `protobuf:"varint,16,opt,name=remembers_fences,json=remembersFences,proto3" json:"remembers_fences,omitempty"` // the replica's process has run since it last had caught up, so it has lost no fence
+	Full            bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`                                              // the replica has no room for the blobs, and has stored none
+	Token           uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"`                                           // the token that was issued, or 0 if the request is refused
+	Redeemed        bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -1255,6 +1256,13 @@ func (x *Answer) GetReport() []byte {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Answer) GetRemembersFences() bool {
+	if x != nil {
+		return x.RemembersFences
+	}
+	return false
 }
 
 func (x *Answer) GetFull() bool {
@@ -1532,7 +1540,8 @@ func (x *BlobSummary) GetSum() []byte {
 type Survey_Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lane          *LaneID                `protobuf:"bytes,1,opt,name=lane,proto3" json:"lane,omitempty"`
-	Fence         bool                   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence         bool                   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`    // one of four or six replicas may refuse, and its answer then shows the lane unfenced
+	Release       []byte                 `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"` // a marshalled audit.Release that the lane lacks, if that is the reason for the fence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1588,13 @@ func (x *Survey_Item) GetFence() bool {
 		return x.Fence
 	}
 	return false
+}
+
+func (x *Survey_Item) GetRelease() []byte {
+	if x != nil {
+		return x.Release
+	}
+	return nil
 }
 
 type Hold_Item struct {
@@ -1740,13 +1756,14 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04kind\"+\n" +
 	"\x05Hello\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\v\n" +
-	"\tInventory\"\x97\x01\n" +
+	"\tInventory\"\xb1\x01\n" +
 	"\x06Survey\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.tapseal.lane.Survey.ItemR\x05items\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x1aF\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x1a`\n" +
 	"\x04Item\x12(\n" +
 	"\x04lane\x18\x01 \x01(\v2\x14.tapseal.lane.LaneIDR\x04lane\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\bR\x05fence\"\x85\x01\n" +
+	"\x05fence\x18\x02 \x01(\bR\x05fence\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\fR\arelease\"\x85\x01\n" +
 	"\x04Hold\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.tapseal.lane.Hold.ItemR\x05items\x1aN\n" +
 	"\x04Item\x12\x12\n" +
@@ -1783,7 +1800,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\xd8\x04\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\x83\x05\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1800,7 +1817,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
 	"\x04data\x18\x0e \x01(\fR\x04data\x12\x16\n" +
-	"\x06report\x18\x0f \x01(\fR\x06report\x12\x12\n" +
+	"\x06report\x18\x0f \x01(\fR\x06report\x12)\n" +
+	"\x10remembers_fences\x18\x10 \x01(\bR\x0fremembersFences\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
 	"\bredeemed\x18\x1f \x01(\bR\bredeemed\"2\n" +

@@ -33,6 +33,10 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	if inc.Admit != nil {
 		err = inc.Admit(head.Lane)
 	}
+	if errors.Is(err, ErrFenced) && inc.checksGrounds() && !inc.isFenced(head.Lane) {
+		// A liar can mark any lane as closed in the ledger. If it truly is, a majority has fenced it, and tells the tap.
+		return &pb.Ack{Status: pb.Ack_LATER}, nil
+	}
 	if err == nil && inc.full() {
 		err = ErrFull
 	}
@@ -135,7 +139,7 @@ func (inc *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64
 func (inc *incarnation) serveInventory(a *pb.Answer) {
 	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
 	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
-	a.Genesis = inc.logStore.Metadata().Genesis
+	a.Genesis, a.RemembersFences = inc.logStore.Metadata().Genesis, inc.remembersFences
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))

@@ -86,7 +86,7 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 		own, _ := inc.logStore.Lane(heads[i].Lane)
 		lacking := heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned
 		// A forked lane cannot be copied until a seal has chosen between its histories.
-		forked := status == pb.HeadStatus_DIVERGED && own.Fenced && own.End == nil
+		forked := status == pb.HeadStatus_DIVERGED && (own.Fenced || states[i].Fenced) && own.End == nil
 		if lacking && !forked {
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}

@@ -45,6 +45,8 @@ type cluster struct {
 	// not nil, is a replica whose messages are falsified. See liar_test.go.
 	sceptical bool
 	liar      *replica
+	fencing   bool          // the liar's aim is to end lanes, and not to lose records; see fence_test.go
+	silence   time.Duration // how long a tap may go unheard
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed
@@ -95,7 +97,7 @@ type simStream struct {
 }
 
 func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
-	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true}
+	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
 	for i := range keys.Accord.Names(audit.Replica) {
 		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
@@ -121,13 +123,16 @@ func (c *cluster) crash(r *replica) {
 }
 
 // start does for a replica what Store.Run does.
-func (c *cluster) start(r *replica) {
+func (c *cluster) start(r *replica) { c.startAfter(r, nil) }
+
+// startAfter starts a replica's next incarnation. previous is the one before it in the same process, or nil.
+func (c *cluster) startAfter(r *replica, previous *incarnation) {
 	c.crash(r)
 	p := &process{world: c.world}
 	s := &environment{
 		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
 		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
-		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
+		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }}, latest: previous,
 	}
 	if c.sceptical {
 		c.addLedgerHooks(&s.Hooks, r)
@@ -138,7 +143,7 @@ func (c *cluster) start(r *replica) {
 		c.in(c.upTo(300*time.Millisecond), func() {
 			if r.process == p {
 				r.disk.FailAfter(-1, false)
-				c.start(r)
+				c.startAfter(r, s.latest)
 			}
 		})
 	}
@@ -199,7 +204,9 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		if err != nil {
 			a = nil
 		}
-		if a != nil && r == c.liar {
+		if a != nil && r == c.liar && c.fencing {
+			c.pretendFenced(a)
+		} else if a != nil && r == c.liar {
 			c.falsify(q, a)
 		}
 		answer(a)
@@ -214,7 +221,9 @@ func (c *cluster) open(tap int, number uint64) *simLane {
 	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
 	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
 	key := c.keys.Secrets[id.Tap].SigningKey()
-	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, smallWriterLimits)
+	limits := smallWriterLimits
+	limits.Silence = c.silence
+	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, limits)
 	c.lanes = append(c.lanes, l)
 	var watch func()
 	watch = func() {
@@ -275,7 +284,9 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
-			if head, _ := parseHead(batch.Head); r == c.liar && ack.Incarnations != nil {
+			if head, _ := parseHead(batch.Head); r == c.liar && c.fencing {
+				ack.Status, ack.Size = pick(c.world, pb.Ack_FENCED, pb.Ack_HELD, pb.Ack_LATER), head.Size+pick[uint64](c.world, 0, 1<<20)
+			} else if r == c.liar && ack.Incarnations != nil {
 				ack.Status, ack.Size = pb.Ack_HELD, head.Size // even through a fence
 			}
 			carry(1, r.index, l.node, l.process, func() {

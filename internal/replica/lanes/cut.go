@@ -22,6 +22,8 @@ type Edge struct {
 	Previous audit.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
 	Fence    bool       // fence the lane first, so that the seal can close it
 	Forked   bool       // the tap is proved to have signed rival histories, so a seal may take a head below the highest
+
+	Lacks *audit.Release // a release that is the reason for the fence, if the ledger does not have it
 }
 
 // A candidate is a head at which a lane might be cut, and the index of a replica that says that it holds the head's records.
@@ -137,23 +139,40 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
 	}
-	replies, err := inc.surveyMajority(ctx, edges)
-	if err != nil {
-		return nil, err
+	if !inc.accord().SurvivesALiar() {
+		replies, err := inc.surveyMajority(ctx, edges)
+		if err != nil {
+			return nil, err
+		}
+		return nthSilences(replies, 0), nil
 	}
-	shortest := nthSilences(replies, 0)
-	if a := inc.accord(); a.ConclusiveReports() > a.Majority() {
-		return shortest, nil
+	replies := inc.poll(ctx, edges, shortTimeout, func(replies []reply) bool { return inc.isMajority(len(replies)) })
+	if !inc.isMajority(len(replies)) {
+		return nil, ErrNoMajority
 	}
-	second := nthSilences(replies, 1)
+	shortest, second := nthSilences(replies, 0), nthSilences(replies, 1)
 	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
-		all, _ := inc.askMajority(ctx, survey(0, edges), stragglerTimeout, func(all []reply) bool { return len(all) == inc.replicas })
-		all = wellFormed(all, edges)
+		all := inc.poll(ctx, edges, stragglerTimeout, func([]reply) bool { return false })
 		if len(all) > len(replies) {
 			second = nthSilences(all, 1)
 		}
 	}
 	return second, nil
+}
+
+// poll surveys the ready replicas until enough returns true for their replies, or no more come. It keeps stale replies
+// (see dropStale), which a liar could otherwise use to discredit all the honest ones. So it proves nothing about what is durable.
+func (inc *incarnation) poll(ctx context.Context, edges []Edge, timeout time.Duration, enough func([]reply) bool) (replies []reply) {
+	for r := range inc.ask(ctx, inc.everyone(), survey(0, edges), timeout) {
+		if !r.CaughtUp || len(r.Lanes) != len(edges) {
+			continue
+		}
+		replies = append(replies, r)
+		if enough(replies) {
+			break
+		}
+	}
+	return replies
 }
 
 // silencesAgreeWithin is how far apart two replicas' silences may be although both hear the tap, or neither does.
@@ -173,43 +192,54 @@ func nthSilences(replies []reply, n int) []time.Duration {
 	return nth
 }
 
-// wellFormed returns the replies to a survey that have a state for each of its edges.
-func wellFormed(replies []reply, edges []Edge) []reply {
-	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return len(r.Lanes) != len(edges) })
+// complying returns the replies to a survey that have a state for each of its edges, and every fence that those ask for.
+func complying(replies []reply, edges []Edge) []reply {
+	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool {
+		return !slices.EqualFunc(r.Lanes, edges, func(l *pb.Lane, e Edge) bool { return l.Fenced || !e.Fence })
+	})
 }
 
 // surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies.
 // Each reply has the state of one lane for every edge, in the edges' order.
 func (inc *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
 	replies, err := inc.askMajority(ctx, survey(0, edges), shortTimeout, func(replies []reply) bool {
-		return inc.isMajority(len(wellFormed(replies, edges)))
+		return inc.isMajority(len(complying(replies, edges)))
 	})
-	return wellFormed(replies, edges), err
+	return complying(replies, edges), err
 }
 
 // survey returns the question that asks about the edges' lanes, and for a report if epoch is not 0.
 func survey(epoch uint64, edges []Edge) *pb.Question {
 	q := &pb.Survey{Epoch: epoch}
 	for _, e := range edges {
-		q.Items = append(q.Items, &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence})
+		item := &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence}
+		if e.Lacks != nil {
+			item.Release = audit.Marshal(e.Lacks)
+		}
+		q.Items = append(q.Items, item)
 	}
 	return &pb.Question{Kind: &pb.Question_Survey{Survey: q}}
 }
 
-// serveSurvey reports the state of some lanes, and fences those that it is asked to.
+// serveSurvey reports the state of some lanes, and fences those that it is asked to, unless it sees no grounds (fence.go).
 // Fencing a lane and reading its head are one atomic step, so no batch can slip in between.
 func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Answer) error {
+	for _, item := range q.Items {
+		if err := checkID(parseID(item.Lane)); err != nil {
+			return err
+		}
+	}
+	refused := inc.groundlessFences(ctx, q.Items)
 	// The report is dated before the lanes are read, so that it covers whatever was committed before its epoch began.
 	report := inc.beginReport(ctx, q.Epoch)
 	surveyed := map[audit.LaneID]logstore.State{}
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
-		if err := checkID(id); err != nil {
-			return err
-		}
-		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence})
+		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence && !refused[id]})
 		l := wireState(surveyed[id])
-		l.SilentNs = int64(inc.silence(id))
+		if inc.mayBeSilent(id) {
+			l.SilentNs = int64(inc.silence(id))
+		}
 		a.Lanes = append(a.Lanes, l)
 	}
 	if report != nil {

@@ -84,7 +84,8 @@
 //
 // The rules above survive crashes. Two more things keep one lying replica from losing a confirmed record, if there are four
 // or six replicas. A seal's cut comes with the replicas' signed reports (reports.go). And no replica deletes or closes
-// anything on another's word (proved.go). A liar can still fence lanes, and keep others from catching up.
+// anything on another's word (proved.go). Nor can a liar end a healthy lane, because each replica needs grounds of its own
+// for a fence (fence.go). A liar can still keep others from catching up.
 //
 // # What is not detected
 //

@@ -53,6 +53,7 @@ type environment struct {
 	log      *slog.Logger
 	behind   chan struct{} // signalled when there is something to copy from the others, which wakes anti-entropy
 	counters counters
+	latest   *incarnation // the last one that open returned, or nil; only open uses it
 }
 
 // counters are exported as metrics. metrics.go says what each counts.
@@ -78,6 +79,8 @@ type incarnation struct {
 	space  atomic.Pointer[space] // the free space on the disk, as last measured
 
 	storing sync.Mutex // held from checking that blobs fit on the disk until they are written
+
+	remembersFences bool // set by open if this process knows every fence that the replica has acknowledged (fence.go)
 
 	predecessor predecessor     // set by open, and then constant
 	tokens      handover.Keeper // the tokens given to other replicas when they stopped (handover.go)
@@ -127,6 +130,8 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 		}
 	}
 	inc.predecessor = inc.readPredecessor()
+	inc.inheritFences(env.latest)
+	env.latest = inc
 	return inc, inc.measureSpace()
 }
 

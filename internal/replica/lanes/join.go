@@ -165,6 +165,9 @@ func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 			return err
 		}
 	}
+	if inc.checksGrounds() { // Otherwise mergeInventory has taken every fence.
+		inc.copyFences(sources, lists)
+	}
 	for _, damage := range inc.damagedTiles() {
 		repaired, _ := inc.repairTile(ctx, damage)
 		listed := slices.ContainsFunc(slices.Concat(lists...), func(s logstore.State) bool {

@@ -33,6 +33,11 @@ func TestSimulationWithALiar(t *testing.T) {
 func (c *cluster) addLedgerHooks(h *Hooks, r *replica) {
 	h.Report = func(_ context.Context, epoch uint64) *audit.HeadReport { return &audit.HeadReport{Epoch: epoch} }
 	h.Sign = func(s audit.Statement) { c.keys.Sign(s, fmt.Sprint("replica-", r.index)) }
+	h.Claimed = func(id audit.LaneID) bool {
+		return slices.ContainsFunc(c.lanes, func(l *simLane) bool { return l.Lane() == id })
+	}
+	h.SilenceLimit = func() time.Duration { return c.silence }
+	h.TapLied = func(context.Context, audit.LaneID, *audit.Release) bool { return false }
 	h.Proved = func() *Proved {
 		p := &Proved{Ends: map[audit.LaneID]audit.Head{}, OldestKept: new(audit.Seal), Archived: c.dropped}
 		for _, l := range c.lanes {

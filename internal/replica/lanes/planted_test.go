@@ -69,3 +69,21 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 		})
 	}
 }
+
+// TestTheLiarFencesThroughPlantedFaults takes away one defence at a time, and requires that a healthy lane is then fenced.
+func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"fence whatever is asked", "cut.go", "item.Fence && !refused[id]", "item.Fence || refused[id]"},
+		{"believe one word of a fence", "fence.go", "fenced >= 2", "fenced >= 1"},
+		{"copy a fence from an inventory", "proved.go", "flags.Fenced && !inc.checksGrounds()", "flags.Fenced || false"},
+		{"catch up with one source's fence", "fence.go", "witnesses >= 2", "witnesses >= 1"},
+		{"forget fences between incarnations", "fence.go", "inc.remembersFences = true", "_ = inc"},
+		{"find a lane silent before it is opened", "fence.go", "inc.Claimed(id)", "true"},
+		{"give up a lane on one word", "../../tap/lanewriter/fence.go", "return f.fenced }) >= 2", "return f.fenced }) >= 1"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarThatFences$", fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}

@@ -65,11 +65,13 @@ func (inc *incarnation) believeRetired(last audit.LaneID) bool {
 	return true
 }
 
-// believeFlags returns as much of a peer's flags for a lane as is proved. A fence is always believed, since it loses nothing.
+// believeFlags returns as much of a peer's flags for a lane as is proved. A replica that needs its own grounds
+// for a fence (fence.go) takes none from here, except by way of a lane's proved end.
 func (inc *incarnation) believeFlags(id audit.LaneID, flags logstore.Flags) logstore.Flags {
 	if inc.Proved == nil {
 		return flags
 	}
+	flags.Fenced = flags.Fenced && !inc.checksGrounds()
 	proved := inc.Proved()
 	expired := proved.Expired(id)
 	if end, closed := proved.Ends[id]; flags.End != nil && expired != math.MaxUint64 && (!closed || end != *flags.End) {

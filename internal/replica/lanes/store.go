@@ -59,6 +59,13 @@ type Hooks struct {
 	// Proved returns what this replica has verified to be closed or expired. It gives up no records or blobs
 	// beyond that on another replica's word. If the hook is nil, other replicas are believed.
 	Proved func() *Proved
+	// The last three give one of four or six replicas its own grounds for a fence (fence.go). If they are nil, it fences
+	// whatever it is asked to. Claimed reports whether the tap has signed its claim to a lane. SilenceLimit is how long a tap
+	// may go unheard. TapLied reports whether the tap is proved to have forked a lane or to have signed a release that
+	// the lane lacks. It is given the asker's evidence, unverified, or nil. It may wait for other replicas.
+	Claimed      func(audit.LaneID) bool
+	SilenceLimit func() time.Duration
+	TapLied      func(ctx context.Context, id audit.LaneID, shown *audit.Release) bool
 }
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.
@@ -128,6 +135,7 @@ func (s *Store) Full() error {
 // that was committed before the call. If the edge asks for a fence, the head covers every record that ever will be committed.
 //
 // Cut fails with ErrFenced if one of the lanes is already closed, which means that the caller has missed a seal.
+// It fails with ErrNoMajority if too few replicas see a reason for a fence. The other lanes may then be fenced already.
 func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	inc, err := s.ready()
 	if err != nil {
@@ -175,6 +183,17 @@ func (s *Store) Size(id audit.LaneID) (uint64, error) {
 	}
 	state, _ := inc.logStore.Lane(id)
 	return state.Head.Size, nil
+}
+
+// FencedHead returns this replica's head of a lane, if it has fenced the lane on grounds that it checked for itself.
+// Other replicas may hold a higher head. One of three or five replicas checks no grounds, and always returns false.
+func (s *Store) FencedHead(id audit.LaneID) (audit.Head, bool) {
+	inc, err := s.ready()
+	if err != nil || !inc.checksGrounds() {
+		return audit.Head{}, false
+	}
+	state, _ := inc.logStore.Lane(id)
+	return state.Head, state.Fenced && state.End == nil
 }
 
 // Close ends each lane at the head where a seal closed it. It does not close the store. Records beyond that head are

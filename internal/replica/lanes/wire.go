@@ -15,6 +15,15 @@ func parseHead(data []byte) (*audit.Head, error) {
 	return head, audit.Unmarshal(data, head)
 }
 
+// parseRelease decodes a release, without verifying its signature. It returns nil if data is not one.
+func parseRelease(data []byte) *audit.Release {
+	release := new(audit.Release)
+	if audit.Unmarshal(data, release) != nil {
+		return nil
+	}
+	return release
+}
+
 func wireID(id audit.LaneID) *pb.LaneID { return &pb.LaneID{Tap: id.Tap, Number: id.Number} }
 
 func parseID(id *pb.LaneID) audit.LaneID {

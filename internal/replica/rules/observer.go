@@ -140,6 +140,9 @@ func (s State) validClaim(id audit.LaneID) *audit.LaneClaim {
 	return nil
 }
 
+// IsClaimed reports whether the ledger has a claim to a lane that its tap did sign.
+func (s State) IsClaimed(id audit.LaneID) bool { return s.validClaim(id) != nil }
+
 // Follow looks at the ledger and the saved evidence. It is called about once a tick, with the real time since the process
 // started. It returns hunches: unsigned findings that seem to be called for, and that a lying coordinator might leave out.
 func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCountCache) (hunches []*audit.Finding) {

@@ -76,6 +76,20 @@ func (s State) Complain(release *audit.Release) []kv.Txn {
 	return []kv.Txn{create(k.entry(release))}
 }
 
+// Complaint returns the release that the ledger says a lane lacks, or nil. It has not been verified.
+func (s State) Complaint(id audit.LaneID) *audit.Release { return complaints.at(id).get(s) }
+
+// ProvesLie reports whether the ledger has a finding, or a draft, whose evidence proves that a tap lied about a lane.
+func (s State) ProvesLie(id audit.LaneID) bool {
+	for _, cause := range []audit.Cause{audit.LaneForked, audit.ReceiptMissing, audit.ReceiptUnproven} {
+		wanted := &audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number}
+		if f := keyOf(wanted).get(s); f != nil && f.Key() == wanted.Key() && (f.Verify(s.Accord) == nil || f.VerifyDraft(s.Accord) == nil) {
+			return true
+		}
+	}
+	return false
+}
+
 // ProvableComplaints yields the recorded releases whose lanes a published seal has closed.
 func (s State) ProvableComplaints() iter.Seq[*audit.Release] {
 	return func(yield func(*audit.Release) bool) {

@@ -23,13 +23,15 @@ const (
 	redialAfter = 3 * time.Second         // how long a replica may leave a batch unanswered before its stream is closed
 )
 
-// Limits bound a Sender's messages and memory. Simulations shrink them, so that short runs reach them.
+// Limits bound a Sender's messages, memory and silence. Simulations shrink them, so that short runs reach them.
 type Limits struct {
 	Batch   uint64 // records that may gather before they are signed as a batch
 	Backlog uint64 // committed records that are kept for a replica that lags
+
+	Silence time.Duration // how long the replicas let a tap go unheard before they fence its lane
 }
 
-// DefaultLimits are those of a real tap.
+// DefaultLimits are those of a real tap, but for Silence, which is in the accord.
 var DefaultLimits = Limits{Batch: 16 << 10, Backlog: 16 << 10}
 
 // A Sender is the protocol of a [Writer] with no I/O and no clock: records and acknowledgements go in,
@@ -52,6 +54,7 @@ type Sender struct {
 	batches   []batch             // the last committed batch (at first an empty one), then every later batch
 	gathering time.Duration       // when the first record that is in no batch yet was added
 	fenced    bool
+	lapsed    bool // at some time a majority went unheard for as long as justifies a fence
 
 	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
 	measured        time.Duration // when latest was measured
@@ -83,6 +86,9 @@ type follower struct {
 	inFlight     int           // batches not yet answered
 	waitingSince time.Duration // since when an answer has been outstanding
 	retryAt      time.Duration // nothing is sent before this time
+
+	answeredAt time.Duration // when it last answered, whatever it said
+	fenced     bool          // it has said that the lane is fenced
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
@@ -109,6 +115,11 @@ func (s *Sender) signed() uint64 { return s.batches[len(s.batches)-1].size }
 func (s *Sender) Add(records []audit.Record, counters audit.Counters, now time.Duration) {
 	if s.tree.Size == s.signed() {
 		s.gathering = now
+	}
+	if s.tree.Size == 0 {
+		for i := range s.replicas {
+			s.replicas[i].answeredAt = now // nothing was asked of it before
+		}
 	}
 	start := len(s.records)
 	for i := range records {
@@ -137,7 +148,7 @@ func (s *Sender) due(i int, now time.Duration) bool {
 	case f.probing:
 		return f.inFlight == 0
 	}
-	return f.next < s.signed() || s.maySign(now)
+	return f.next < s.signed() || s.maySign(now) || s.owesKeepAlive(f, now)
 }
 
 // window returns how many batches may be on their way at once. While it is full, records gather into
@@ -172,7 +183,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 		return nil
 	}
 	f := &s.replicas[i]
-	if s.signed() == 0 || !f.probing && f.next == s.signed() {
+	if s.signed() == 0 || !f.probing && f.next == s.signed() && s.maySign(now) {
 		s.signBatch(now)
 	}
 	f.inFlight++
@@ -196,7 +207,8 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 // the statuses.
 func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status
-	f.inFlight, f.waitingSince = max(f.inFlight-1, 0), now
+	s.noteLapse(now)
+	f.inFlight, f.waitingSince, f.answeredAt = max(f.inFlight-1, 0), now, now
 	current := false // whether the ack comes from the replica's latest known incarnation
 	if len(ack.Incarnations) == len(s.incarnations) {
 		s.mergeIncarnations(ack.Incarnations)
@@ -206,8 +218,11 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 		status = pb.Ack_LATER
 	}
 	if status == pb.Ack_FENCED || ack.Size > s.signed() { // a longer lane means that another process is writing with our key
-		s.fenced = true
-		return
+		f.fenced, status = true, pb.Ack_LATER
+		s.fenced = s.fenced || s.believesFence(now)
+		if s.fenced {
+			return
+		}
 	}
 
 	// Work out from the ack where sending could go on, and whether the ack shows that at all. The result is

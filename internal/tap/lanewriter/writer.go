@@ -55,7 +55,9 @@ type stream struct {
 // New starts a writer, which runs until ctx ends or the lane is fenced.
 func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 	replicas := self.Accord().Names(audit.Replica)
-	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, DefaultLimits), streams: make([]stream, len(replicas))}
+	limits := DefaultLimits
+	limits.Silence = self.Accord().At(self.Epoch()).Policy.Silence.Duration
+	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
