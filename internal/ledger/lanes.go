@@ -36,9 +36,15 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 // OpenLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
 // earlier ones. If another process with the same key claims that number first, OpenLane tries the next,
 // so no two processes ever get the same lane. It retries through any outage, until ctx ends.
+//
+// Among four or six replicas it takes only a majority's word, so that a liar cannot give it a lane that has been used.
 func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
+	list, submit := c.Links, c.submitClaim
+	if c.self.Accord().SurvivesALiar() {
+		list, submit = c.AgreedLinks, c.reserveLane
+	}
 	for {
-		links, err := retry(ctx, func() ([]Link, error) { return c.Links(ctx) })
+		links, err := retry(ctx, func() ([]Link, error) { return list(ctx) })
 		if err != nil {
 			return audit.LaneID{}, err
 		}
@@ -50,14 +56,28 @@ func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 		rand.Read(claim.Nonce[:])
 		claim.Mask = c.LaneMask(claim.Lane)
 		c.self.Sign(claim)
-		results, err := retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
-		if err != nil {
-			return audit.LaneID{}, err
-		}
-		if !errors.Is(results[0], ErrConflict) {
-			return claim.Lane, results[0]
+		id, err := retry(ctx, func() (audit.LaneID, error) { return submit(ctx, claim) })
+		if !errors.Is(err, ErrConflict) {
+			return id, err
 		}
 	}
+}
+
+// submitClaim returns the claim's lane once one replica says that the ledger has taken the claim.
+func (c *Client) submitClaim(ctx context.Context, claim *audit.LaneClaim) (audit.LaneID, error) {
+	results, err := c.Submit(ctx, claim)
+	if err != nil {
+		return audit.LaneID{}, err
+	}
+	return claim.Lane, results[0]
+}
+
+// reserveLane is like submitClaim, but needs a majority. Each honest replica among them has synced the claim to its own disk.
+func (c *Client) reserveLane(ctx context.Context, claim *audit.LaneClaim) (audit.LaneID, error) {
+	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (audit.LaneID, error) {
+		return replica.submitClaim(ctx, claim)
+	})
+	return claim.Lane, err
 }
 
 // LaneMask returns the [audit.LaneClaim.Mask] of one of self's lanes.

@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 )
 
@@ -44,6 +45,31 @@ func TestFourReplicasFenceALaneThatHasAReceiptButWasNeverOpened(t *testing.T) {
 	c.Sign(&release, "tap-0")
 	c.complain(release)
 	c.finding(audit.ReceiptMissing, "tap-0")
+}
+
+// The liar erases a lane's claim, and the tap restarts. If it got the same lane again, it would sign a second history
+// of that lane, which is concealment (P9).
+func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
+	t.Parallel()
+	c := newErasedCluster(t)
+	first := c.tap("tap-0")
+	first.serve(2)
+	first.kill()
+	for _, name := range honestReplicas {
+		c.stops[name]()
+		c.start(name)
+		c.status()
+	}
+	c.tamper(kv.Txn{DeletePrefix: []string{"lane/", "open/"}})
+	var second audit.LaneID
+	c.eventually("the tap has a lane", func() bool {
+		var err error
+		second, err = c.client("tap-0").OpenLane(c.ctx)
+		return err == nil
+	})
+	if second.Number <= first.id.Number {
+		t.Fatalf("the tap got %s again", second)
+	}
 }
 
 func (c *cluster) complain(release audit.Release) {

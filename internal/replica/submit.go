@@ -112,7 +112,29 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 	if err != nil {
 		return results, err
 	}
-	return results, r.saveSubmitted(ctx, facts, results)
+	return results, errors.Join(r.reserveLanes(facts, results), r.saveSubmitted(ctx, facts, results))
+}
+
+// reserveLanes syncs to this replica's own disk each lane claim that the ledger has taken. If it has given that lane, or a
+// later one, to another process, it changes the claim's result to a conflict.
+//
+// A liar can erase a claim from the ledger. A restarted tap would then get its old lane again and sign a second history of
+// it, which is concealment. So among four or six replicas, a tap writes to a lane only once a majority has reserved it.
+func (r *replica) reserveLanes(facts []audit.Fact, results []error) error {
+	for i, f := range facts {
+		claim, ok := f.(*audit.LaneClaim)
+		if !ok || results[i] != nil || !r.self.Accord().SurvivesALiar() {
+			continue
+		}
+		err := r.changeEvidence(func(state rules.State) (t kv.Txn) {
+			t, results[i] = state.ReserveLane(claim)
+			return t
+		})
+		if err := errors.Join(err, r.syncEvidence()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // storedOpenings says how a set of openings was stored. If their epoch has been swept, each blob is the opening with

@@ -109,6 +109,7 @@ func TestALaneThatOneReplicaHasFencedLastsUntilAnotherDies(t *testing.T) {
 	s.crash(s.replica(C))
 	s.cluster.run(3500 * time.Millisecond)
 	s.want(s.Fenced(), "the tap should give up a lane that has no majority left")
+	s.wait()
 	must(t, s.sealAt(A, true))
 }
 

@@ -25,6 +25,7 @@ import (
 //   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
 //   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
 //   - published, the last epoch that this replica has seen published.
+//   - reserved/TAP, the claim of the tap's latest lane, as the tap itself submitted it to this replica.
 //
 // This file says what goes into the store and what follows from it. saved.go in package replica does the I/O.
 
@@ -172,6 +173,19 @@ func (s State) NotePublished(epoch uint64) kv.Txn {
 		return put(publishedKey.entry(epoch))
 	}
 	return kv.Txn{}
+}
+
+// ReserveLane returns the transaction by which the saved evidence remembers a verified claim as its tap's latest. It fails
+// with [ErrConflict] if another claim to that lane, or to a later one, is remembered already.
+func (s State) ReserveLane(claim *audit.LaneClaim) (kv.Txn, error) {
+	reserved := key[*audit.LaneClaim]{"reserved/" + claim.Lane.Tap, statement[audit.LaneClaim]()}
+	switch latest := reserved.get(s.saved()); {
+	case latest == nil || latest.Lane.Number < claim.Lane.Number:
+		return put(reserved.entry(claim)), nil
+	case latest.Lane != claim.Lane || latest.Nonce != claim.Nonce:
+		return kv.Txn{}, ErrConflict
+	}
+	return kv.Txn{}, nil
 }
 
 // CheckNothingErased returns an error if the ledger lacks something that this replica knows to have been there: the seal
