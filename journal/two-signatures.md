@@ -44,8 +44,7 @@ Our first observer excused a stage only when the ledger's note of having no room
 
 ## What is left
 
-A liar can fence a healthy lane, which is then truly reported as a restart. It has many ways: its answer to the tap, a survey, its inventory, or a gap that it writes to the ledger.
-A tap could sign whether its new lane comes from a new process, and only those could count. But the seal counts a lane when it ends, which may be before there is a next one. And a leader that delays the next lane still makes a real gap.
-Closing this means changing the lane protocol, which we have not done. The [threat model](../docs/threat-model.md#a-lying-replica) lists all that is left.
+A liar could still fence a healthy lane, which was then truly reported as a restart. [That took a change to the lane protocol](fences.md).
+The [threat model](../docs/threat-model.md#a-lying-replica) lists all that is left.
 
 A finding now appears up to two ticks later, and up to a few seconds if the coordinator lies. Observations are in memory. If all replicas but one restart during a delay, its finding may never be made, and a gap's length is understated.

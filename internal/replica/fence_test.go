@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // The liar asks for a fence, with a true receipt and a forged finding as its grounds (P9).
@@ -70,6 +74,57 @@ func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
 	if second.Number <= first.id.Number {
 		t.Fatalf("the tap got %s again", second)
 	}
+}
+
+// A spoiler answers every survey with a head whose records nobody has, and agrees to all else.
+type spoiler struct {
+	lanepb.UnimplementedLanesServer
+	replicapb.UnimplementedReplicaServer
+	head audit.Head
+}
+
+func (spoiler) Saved(context.Context, *replicapb.Cursor) (*replicapb.Facts, error) {
+	return new(replicapb.Facts), nil
+}
+
+func (s spoiler) Ask(_ context.Context, q *lanepb.Question) (*lanepb.Answer, error) {
+	a := &lanepb.Answer{CaughtUp: true, Incarnations: []uint64{1 << 20, 0, 0, 0}}
+	for range q.GetSurvey().GetItems() {
+		a.Lanes = append(a.Lanes, &lanepb.Lane{Head: audit.Marshal(&s.head), Fenced: true, SilentNs: int64(time.Hour)})
+	}
+	return a, nil
+}
+
+// One honest replica is down, so that the liar is in every majority, and spoils every attempt (P9).
+func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = time.Second })
+	for name, r := range c.replicas {
+		c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
+	}
+	c.stops[eraser]()
+	self := c.Self(eraser)
+	store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
+	store.Register(srv)
+	replicapb.RegisterReplicaServer(srv, spoiler{})
+	lanepb.RegisterLanesServer(srv, spoiler{head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
+	ctx, stop := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { self.RPC.Serve(ctx, srv) })
+	running.Go(func() { store.Run(ctx) })
+	defer func() { stop(); running.Wait() }()
+	c.eventually("the liar takes part in the ledger", func() bool { return store.Err() == nil })
+	c.stops["replica-3"]()
+
+	claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	c.Sign(claim, "tap-0")
+	c.eventually("the tap has claimed a lane, and died", func() bool {
+		results, err := c.client("tap-0").Pinned("replica-1").Submit(c.ctx, claim)
+		return err == nil && results[0] == nil
+	})
+	c.eventually("the gap has a finding", func() bool {
+		return c.replicas["replica-1"].local().HasSavedFinding(claim.Lane, audit.TapSilent)
+	})
 }
 
 func (c *cluster) complain(release audit.Release) {

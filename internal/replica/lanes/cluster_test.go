@@ -57,6 +57,9 @@ type cluster struct {
 // A replica is one simulated host: its disk, and the process that runs on it now.
 type replica struct {
 	*process
+	// host lasts through all the incarnations of one real process. Only a cluster whose liar is fencing uses it, because
+	// only there does it matter that a replica between two incarnations still answers the taps.
+	host  *process
 	index int
 	disk  *disktest.Disk
 	inc   *incarnation // nil while it is down
@@ -100,7 +103,7 @@ func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)
 	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
 	for i := range keys.Accord.Names(audit.Replica) {
-		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
+		r := &replica{process: &process{world: c.world}, host: &process{world: c.world}, index: i, disk: disktest.New()}
 		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
 			fatalf("%v", err)
 		}
@@ -118,16 +121,24 @@ func (c *cluster) stop() {
 func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logStore.Err() == nil }
 
 func (c *cluster) crash(r *replica) {
+	r.host.kill()
+	c.endIncarnation(r)
+}
+
+func (c *cluster) endIncarnation(r *replica) {
 	r.kill()
 	r.inc = nil
 }
 
 // start does for a replica what Store.Run does.
-func (c *cluster) start(r *replica) { c.startAfter(r, nil) }
+func (c *cluster) start(r *replica) {
+	c.crash(r)
+	r.host = &process{world: c.world}
+	c.startAfter(r, nil)
+}
 
 // startAfter starts a replica's next incarnation. previous is the one before it in the same process, or nil.
 func (c *cluster) startAfter(r *replica, previous *incarnation) {
-	c.crash(r)
 	p := &process{world: c.world}
 	s := &environment{
 		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
@@ -139,7 +150,7 @@ func (c *cluster) startAfter(r *replica, previous *incarnation) {
 	}
 	again := func(err error) {
 		c.log("replica %d starts over: %v", r.index, err)
-		c.crash(r)
+		c.endIncarnation(r)
 		c.in(c.upTo(300*time.Millisecond), func() {
 			if r.process == p {
 				r.disk.FailAfter(-1, false)
@@ -253,6 +264,9 @@ func (c *cluster) send(l *simLane) {
 				continue
 			}
 			l.streams[i] = &simStream{to: r.process}
+			if c.fencing {
+				l.streams[i].to = r.host
+			}
 		}
 		for batch := l.Next(i, c.now); batch != nil; batch = l.Next(i, c.now) {
 			c.deliver(l, r, l.streams[i], batch)
@@ -271,7 +285,19 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		}
 	}
 	carry(0, l.node, r.index, s.to, func() {
+		answer := func(ack *pb.Ack) {
+			carry(1, r.index, l.node, l.process, func() {
+				if !s.finished {
+					l.Ack(r.index, ack, c.now)
+					c.send(l)
+				}
+			})
+		}
 		inc := r.inc
+		if inc == nil {
+			answer(&pb.Ack{Status: pb.Ack_LATER})
+			return
+		}
 		ack, err := inc.appendBatch(l.Lane().Tap, batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
@@ -289,12 +315,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			} else if r == c.liar && ack.Incarnations != nil {
 				ack.Status, ack.Size = pb.Ack_HELD, head.Size // even through a fence
 			}
-			carry(1, r.index, l.node, l.process, func() {
-				if !s.finished {
-					l.Ack(r.index, ack, c.now)
-					c.send(l)
-				}
-			})
+			answer(ack)
 			if c.onReply != nil {
 				c.onReply(r, false)
 			}

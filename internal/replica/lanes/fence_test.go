@@ -20,8 +20,9 @@ func TestSimulationWithALiarThatFences(t *testing.T) {
 	runSchedules(t, evenKeys(t), longtest.Pick(4, 20), func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
 		s := startSchedule(t, keys, seed, logf, true)
 		defer s.stop()
+		s.fencing = true
 		s.run(200 * time.Millisecond)
-		s.liar, s.fencing, s.fenceChance = s.replicas[0], true, 0.5 // Honest sealers are fooled by gaps in the ledger.
+		s.liar, s.fenceChance = s.replicas[0], 0.5 // Honest sealers are fooled by gaps in the ledger.
 		s.after = s.checkNoLaneEnds
 		if len(s.replicas) == 6 && s.chance(0.5) {
 			s.crash(s.replicas[5])
@@ -111,6 +112,19 @@ func TestALaneThatOneReplicaHasFencedLastsUntilAnotherDies(t *testing.T) {
 	s.want(s.Fenced(), "the tap should give up a lane that has no majority left")
 	s.wait()
 	must(t, s.sealAt(A, true))
+}
+
+func TestALedgerThatCallsALaneClosedDoesNotEndIt(t *testing.T) {
+	s := scepticalScript(t)
+	for _, r := range s.cluster.replicas {
+		r.inc.Admit = func(audit.LaneID) error { return ErrFenced }
+	}
+	s.wait()
+	s.want(!s.Fenced(), "the tap gave up its lane on the ledger's word")
+	s.fenceAt(B)
+	s.fenceAt(C)
+	s.wait()
+	s.want(s.Fenced(), "the tap was not told of a real fence")
 }
 
 func TestATapThatWasAwayBelievesOneReplica(t *testing.T) {

@@ -47,11 +47,11 @@ func (s *Sender) noteLapse(now time.Duration) {
 
 // owesKeepAlive reports whether to send the latest head again to a replica that holds it already.
 //
-// A tap adds no heartbeats while it cannot commit, so such a replica would find it silent. That is right if the tap is cut
+// A tap signs no more batches while it cannot commit, so such a replica would find it silent. That is right if the tap is cut
 // off from a majority. It is wrong if a majority answers but does not take the records, which a liar can bring about.
 func (s *Sender) owesKeepAlive(f *follower, now time.Duration) bool {
-	if !s.survivesALiar() || !f.idle() || now-f.answeredAt < keepAliveAfter || s.Err(now) != ErrNoMajority {
+	if !s.survivesALiar() || !f.idle() || now-f.answeredAt < keepAliveAfter || s.committed == s.signed() {
 		return false
 	}
-	return s.isMajority(s.count(func(f *follower) bool { return f.idle() || now-f.answeredAt < refuseAfter }))
+	return s.isMajority(s.count(func(f *follower) bool { return f.idle() || now-f.answeredAt < 2*keepAliveAfter }))
 }
