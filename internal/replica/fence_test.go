@@ -23,6 +23,7 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 	tap, liar := c.tap("tap-0"), c.replicas[eraser]
 	release := tap.serve(2)
 	c.sealed(release)
+	c.eventually("the liar has caught up", func() bool { return liar.lanes.Err() == nil })
 
 	forged := release
 	forged.Index += 100
