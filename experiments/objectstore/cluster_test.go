@@ -141,6 +141,7 @@ type design struct {
 var (
 	coded    = design{"coded", 9, false}   // the product: a 6+3 code over nine vaults
 	buffered = design{"buffered", 3, true} // three copies, and then the store
+	fourfold = design{"fourfold", 4, true} // four copies, so that two vaults can be away, as in the product
 	copies   = design{"copies", 3, false}  // the product with three vaults, which tells what is due to copies alone
 )
 

@@ -70,7 +70,7 @@ var storeFaults = []fault{
 func BenchmarkFaults(b *testing.B) {
 	s := startStore(b)
 	for _, f := range vaultFaults {
-		for _, d := range []design{coded, buffered} {
+		for _, d := range []design{coded, buffered, fourfold} {
 			b.Run("vault/"+f.name+"/"+d.name, func(b *testing.B) { endure(b, startCluster(b, d, s), f, 12*time.Second) })
 		}
 	}

@@ -21,7 +21,7 @@ func BenchmarkHealthy(b *testing.B) {
 	s := startStore(b)
 	for _, t := range []traffic{{200, true, *length}, {1000, true, *length}, {2000, false, *length}, {20_000, false, *length}} {
 		for run := range *repeats {
-			for _, d := range []design{coded, buffered, copies} {
+			for _, d := range []design{coded, buffered, fourfold, copies} {
 				name := fmt.Sprintf("%s-%.0f/%s/%d", map[bool]string{true: "paced", false: "whole"}[t.paced], t.rate, d.name, run)
 				b.Run(name, func(b *testing.B) { measure(b, startCluster(b, d, s), t) })
 			}

@@ -21,7 +21,10 @@ console() { printf '%s\n' "$@" | weed shell -master 127.0.0.1:9333 >&2; }
 start() {
 	export AWS_ACCESS_KEY_ID=experiment AWS_SECRET_ACCESS_KEY=experiment
 	daemon master master -mdir . -peers none -defaultReplication 002 -volumeSizeLimitMB 1024 -telemetry=false
-	for n in {0..8}; do daemon "volume.$n" volume -dir . -max 200 -port $((8080 + n)) -master 127.0.0.1:9333; done
+	for n in {0..8}; do
+		# Without the last option, volume servers do not copy shards to each other over loopback.
+		daemon "volume.$n" volume -dir . -max 200 -port $((8080 + n)) -master 127.0.0.1:9333 -volume.allowUntrustedRemoteEndpoints
+	done
 	daemon filer filer -master 127.0.0.1:9333 -s3 -s3.port 7480
 	until curl -s -o /dev/null 127.0.0.1:7480; do sleep 0.5; done
 	console 'fs.configure -locationPrefix=/buckets/ -fsync -apply' # By default it confirms a write without a sync.
@@ -33,7 +36,7 @@ pids() { cat "$dir"/*.pid; }
 # encode codes every volume that holds objects, and deletes its copies.
 encode() {
 	sleep 6 # The volume servers report every five seconds.
-	console lock 'ec.encode -collection=^retention-.* -fullPercent=0.00001 -quietFor=1s' unlock
+	console lock 'ec.encode -collection=^retention-.* -fullPercent=0.00001 -quietFor=1s -shardReplicaPlacement=000' unlock
 }
 
 used() { du -s -B1 "$dir"/volume.? | awk '{ sum += $1 } END { printf "%.0f\n", sum }'; }
