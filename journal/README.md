@@ -18,6 +18,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
+| [object-store](object-store.md) | Should the vaults be only a buffer in front of an S3 server? | No. It takes less CPU and code, but reveals more slowly, cannot tell when it has lost data, and the demo would need Ceph |
 | [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
 | **Speed** | | |
 | [baseline](baseline.md) | What is speed measured against? | The first version that did the whole job |

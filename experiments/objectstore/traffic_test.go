@@ -21,7 +21,7 @@ import (
 
 const (
 	gateways      = 4
-	round         = 4 * time.Millisecond // the gateway's shortest
+	round         = 4 * time.Millisecond // a link sends at most one frame in each
 	bytesPerToken = 4
 	tokenRounds   = 5 // the rounds from one paced token to the next, for 50 tokens a second
 )
