@@ -109,6 +109,10 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			}
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
+		if x.inQueue && p.Size() > 0 { // An engine's refusal is quick, and would hide the queue.
+			x.inQueue = false
+			s.shedder.answered(m.received, m.received.Sub(x.admitted))
+		}
 		x.size, x.last, x.lastPiece = x.size+p.Size(), f.Number, now
 		if x.cancelled == audit.Open {
 			s.delivered += uint64(p.Size())
@@ -243,6 +247,9 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 	}
 	if !x.isSeed() && (reason == audit.OverAge || reason == audit.WentSilent) {
 		c.session.counters.OverAge++
+	}
+	if x.inQueue {
+		c.session.shedder.abandon()
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil

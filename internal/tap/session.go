@@ -79,6 +79,7 @@ type exchange struct {
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
+	inQueue   bool               // the shedder counts it as waiting for its first piece
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 	lastPiece time.Duration      // when its latest piece came, as time since the session started
 
@@ -130,6 +131,10 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Prof
 		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
 	}
 	c.begin(x, request)
+	if request.Stream {
+		x.inQueue = true
+		s.shedder.enqueue(x.admitted)
+	}
 	if x.scheduled != nil {
 		s.enqueue(x, &request.Request, profile)
 	}

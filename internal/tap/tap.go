@@ -18,7 +18,7 @@
 //   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
-// the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
+// the samples can cover. overload.go refuses what would only queue. seeds.go hands out idle work, and says what credit an exchange earns.
 //
 // The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
@@ -58,6 +58,7 @@ type tap struct {
 	relay   *relay.Relay
 	limiter *rate.Limiter
 	quota   quota
+	shedder shedder
 	session atomic.Pointer[session] // nil between lanes
 	seals   sealCheck
 
@@ -90,6 +91,14 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
+	self.Gauge("tap_overload_limit", "How many streamed requests may wait for their first piece while the link is overloaded. Otherwise 0.", func() float64 {
+		limit, _ := t.shedder.state(time.Now())
+		return limit
+	})
+	self.Counter("tap_overload_refused_total", "Requests refused with 429 because a queue stood on the link.", func() float64 {
+		_, refused := t.shedder.state(time.Now())
+		return float64(refused)
+	})
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
@@ -180,8 +189,8 @@ func (t *tap) ready() error {
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
-// commit now, if the checkers cannot replay the model, if the link is over its rate limit or its quota, or if no
-// gateway has room.
+// commit now, if the checkers cannot replay the model, if the link is over its rate limit or its quota, if it
+// is overloaded, or if no gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
@@ -203,6 +212,9 @@ func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReas
 		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
 	}
 	models, now := t.models(), time.Now()
+	if !t.shedder.admits(now) {
+		return nil, t.turnAway(audit.ByInput, openai.ErrOverloaded)
+	}
 	a, model := models.accord, models.admitted[call.Request.Model]
 	if model == nil {
 		return nil, t.turnAway(audit.ByTap, errUnattested)
