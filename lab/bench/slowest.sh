@@ -4,9 +4,9 @@
 #     unshare -rn lab/bench/slowest.sh ./tapseal faults surge
 #
 # It needs Linux, jq and iproute2, and a network namespace of its own, in which it can drop a node's packets.
-# PACED is the rate under which nodes fail. RATE is about half of what the machine can serve flat out.
+# PACED is the rate under which nodes fail. RATE is about two thirds of what the machine can serve flat out.
 set -euo pipefail
-tapseal=$1 paced=${PACED:-1000} rate=${RATE:-16000} links=${LINKS:-8} work=$(mktemp -d)
+tapseal=$1 paced=${PACED:-1000} rate=${RATE:-20000} links=${LINKS:-8} work=$(mktemp -d)
 shift
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 ip link set lo up
@@ -79,18 +79,18 @@ faults() {
 
 # flat TITLE FLAGS... sends load at once, and prints what became of each group.
 flat() {
-	"$tapseal" load --dir "$dir" --seed 1 --quiet --json --timeout 5s "${@:2}" | jq -r --arg title "$1" '.seconds as $s | .groups | to_entries[] | .key as $group | .value |
+	"$tapseal" load --dir "$dir" --seed 1 --quiet --json --timeout 2s "${@:2}" | jq -r --arg title "$1" '.seconds as $s | .groups | to_entries[] | .key as $group | .value |
 		"\($title), \($group): \(.completed / $s | round)/s in \(.total.p50_ms | round)/\(.total.p99_ms | round) (first \(.first_token.p50_ms | round)), \(.refused) refused in \(.refusal.p50_ms | round)/\(.refusal.p99_ms | round), \(.failed) failed"'
 }
 
 # surge prints the median and the p99 of whole answers and of refusals, in ms. Its warm-ups leave out how an overload begins.
 surge() {
 	up
-	flat calm --rate "$rate" --apart --warmup 1s --duration 3s
+	flat calm --rate "$rate" --apart --warmup 3s --duration 2s
 	(sleep 1.5 && pause 0.2 gateway-0) &
 	flat paused --rate "$rate" --warmup 1s --duration 2s
-	flat surge --rate "$rate" --hot "${HOT:-20}" --warmup 3s --duration 3s
-	flat overload --rate $((rate * 3)) --warmup 3s --duration 3s
+	flat surge --rate "$rate" --hot "${HOT:-10}" --warmup 3s --duration 3s
+	flat overload --rate $((rate * 5 / 2)) --warmup 3s --duration 3s
 	down
 }
 
