@@ -223,10 +223,16 @@ func (s *shedder) steer(now time.Time, m measurement) {
 	s.limit = max(leastLimit, s.limit/2, s.limit+step)
 }
 
-// state returns the limit, or 0 if the link is not shedding, and how many requests have been refused.
-func (s *shedder) state(now time.Time) (limit float64, refused uint64) {
+// A shedState is what a shedder shows in the tap's metrics.
+type shedState struct {
+	waiting int
+	limit   float64
+	refused uint64
+}
+
+func (s *shedder) state(now time.Time) shedState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.advance(now)
-	return s.limit, s.refused
+	return shedState{s.waiting, s.limit, s.refused}
 }

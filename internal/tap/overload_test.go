@@ -108,7 +108,7 @@ func TestALinkThatSurgesGetsWhatIsSpareAndTheOthersLoseNothing(t *testing.T) {
 
 	hot.rate = 4000
 	m.run(2 * time.Second)
-	if limit, _ := hot.state(m.now); limit != 0 {
+	if limit := hot.state(m.now).limit; limit != 0 {
 		t.Errorf("the surge is over, and the limit is %v", limit)
 	}
 }
@@ -137,7 +137,7 @@ func TestAPauseRefusesNothing(t *testing.T) {
 		m.run(pause * time.Millisecond)
 		m.capacity = 10_000
 		m.run(10 * time.Second)
-		if _, refused := m.links[0].state(m.now); refused > 0 {
+		if refused := m.links[0].state(m.now).refused; refused > 0 {
 			t.Errorf("a pause of %d ms refused %d", pause, refused)
 		}
 	}
@@ -161,7 +161,7 @@ func TestSlownessThatSheddingCannotCureRefusesNothing(t *testing.T) {
 	slowModel.run(30 * time.Second)
 
 	for name, m := range map[string]*simMachine{"a starved machine": starved, "a slow disk": slowDisk, "a slow model": slowModel} {
-		if _, refused := m.links[0].state(m.now); refused > 0 {
+		if refused := m.links[0].state(m.now).refused; refused > 0 {
 			t.Errorf("%s refused %d", name, refused)
 		}
 	}

@@ -91,14 +91,9 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
-	self.Gauge("tap_overload_limit", "How many streamed requests may wait for their first piece while the link is overloaded. Otherwise 0.", func() float64 {
-		limit, _ := t.shedder.state(time.Now())
-		return limit
-	})
-	self.Counter("tap_overload_refused_total", "Requests refused with 429 because a queue stood on the link.", func() float64 {
-		_, refused := t.shedder.state(time.Now())
-		return float64(refused)
-	})
+	self.Gauge("tap_waiting_streams", "Streamed requests that have had no output yet.", func() float64 { return float64(t.shedder.state(time.Now()).waiting) })
+	self.Gauge("tap_overload_limit", "How many of those there may be while the link is overloaded. Otherwise 0.", func() float64 { return t.shedder.state(time.Now()).limit })
+	self.Counter("tap_overload_refused_total", "Requests refused with 429 because a queue stood on the link.", func() float64 { return float64(t.shedder.state(time.Now()).refused) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
