@@ -78,7 +78,7 @@ So a gateway with 512 exchanges running keeps the longer rounds, and its frames 
 
 An overloaded gateway takes 4,096 exchanges before its taps refuse any. With 22,000 a second offered to the 12 Xeon cores, about twice what they can do, the p99 of those admitted was 2.0 to 2.9 s.
 With a limit of 512 it was 220 to 380 ms, and with 128 it was 78 to 118. But the same queue is what carries a busy link through a pause with no request failing: 512 is 50 ms of one, and 128 refused some at a rate that the cores could bear.
-The limit would have to fall only once a queue has stood for seconds while answers flow. That is not built.
+The limit would have to fall only once a queue has stood for seconds while answers flow. [That was built later](slowest.md#a-link-that-surges).
 
 ## What is left
 

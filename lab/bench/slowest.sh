@@ -5,8 +5,10 @@
 #
 # It needs Linux, jq and iproute2, and a network namespace of its own, in which it can drop a node's packets.
 # PACED is the rate under which nodes fail. RATE is about two thirds of what the machine can serve flat out.
+# SERVE_ON and LOAD_ON, such as 0-15 and 16-31, keep the cluster and the clients on different cores.
 set -euo pipefail
 tapseal=$1 paced=${PACED:-1000} rate=${RATE:-20000} links=${LINKS:-8} work=$(mktemp -d)
+cores=$(taskset -pc $$ | grep -o '[^ ]*$')
 shift
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 ip link set lo up
@@ -14,7 +16,7 @@ ip link set lo up
 # up FLAGS... starts a new cluster, in $dir.
 up() {
 	dir=$(mktemp -u -p "$work")
-	"$tapseal" up --dir "$dir" --https --taps "$links" --no-restart "$@" >"$dir.log" 2>&1 &
+	taskset -c "${SERVE_ON:-$cores}" "$tapseal" up --dir "$dir" --https --taps "$links" --no-restart "$@" >"$dir.log" 2>&1 &
 	cluster=$!
 	until [ -e "$dir/cluster.json" ]; do sleep 0.1; done
 }
@@ -52,7 +54,7 @@ cutoff() {
 
 # gaps TITLE COMMAND... runs a command one second into three seconds of paced streams, and prints their longest gaps.
 gaps() {
-	"$tapseal" load --dir "$dir" --rate "$paced" --pace 50 --unstreamed 0 --duration 1m --seed 1 --quiet --json >"$work/load" &
+	taskset -c "${LOAD_ON:-$cores}" "$tapseal" load --dir "$dir" --rate "$paced" --pace 50 --unstreamed 0 --duration 1m --seed 1 --quiet --json >"$work/load" &
 	local load=$!
 	sleep 1
 	"${@:2}" &
@@ -79,7 +81,7 @@ faults() {
 
 # flat TITLE FLAGS... sends load at once, and prints what became of each group.
 flat() {
-	"$tapseal" load --dir "$dir" --seed 1 --quiet --json --timeout 2s "${@:2}" | jq -r --arg title "$1" '.seconds as $s | .groups | to_entries[] | .key as $group | .value |
+	taskset -c "${LOAD_ON:-$cores}" "$tapseal" load --dir "$dir" --seed 1 --quiet --json --timeout 2s "${@:2}" | jq -r --arg title "$1" '.seconds as $s | .groups | to_entries[] | .key as $group | .value |
 		"\($title), \($group): \(.completed / $s | round)/s in \(.total.p50_ms | round)/\(.total.p99_ms | round) (first \(.first_token.p50_ms | round)), \(.refused) refused in \(.refusal.p50_ms | round)/\(.refusal.p99_ms | round), \(.failed) failed"'
 }
 
