@@ -45,6 +45,8 @@ type cluster struct {
 	// not nil, is a replica whose messages are falsified. See liar_test.go.
 	sceptical bool
 	liar      *replica
+	fencing   bool          // the liar's aim is to end lanes, and not to lose records; see fence_test.go
+	silence   time.Duration // how long a tap may go unheard
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed
@@ -55,6 +57,9 @@ type cluster struct {
 // A replica is one simulated host: its disk, and the process that runs on it now.
 type replica struct {
 	*process
+	// host lasts through all the incarnations of one real process. Only a cluster whose liar is fencing uses it, because
+	// only there does it matter that a replica between two incarnations still answers the taps.
+	host  *process
 	index int
 	disk  *disktest.Disk
 	inc   *incarnation // nil while it is down
@@ -95,10 +100,10 @@ type simStream struct {
 }
 
 func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
-	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true}
+	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
 	for i := range keys.Accord.Names(audit.Replica) {
-		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
+		r := &replica{process: &process{world: c.world}, host: &process{world: c.world}, index: i, disk: disktest.New()}
 		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
 			fatalf("%v", err)
 		}
@@ -116,6 +121,11 @@ func (c *cluster) stop() {
 func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logStore.Err() == nil }
 
 func (c *cluster) crash(r *replica) {
+	r.host.kill()
+	c.endIncarnation(r)
+}
+
+func (c *cluster) endIncarnation(r *replica) {
 	r.kill()
 	r.inc = nil
 }
@@ -123,22 +133,28 @@ func (c *cluster) crash(r *replica) {
 // start does for a replica what Store.Run does.
 func (c *cluster) start(r *replica) {
 	c.crash(r)
+	r.host = &process{world: c.world}
+	c.startAfter(r, nil)
+}
+
+// startAfter starts a replica's next incarnation. previous is the one before it in the same process, or nil.
+func (c *cluster) startAfter(r *replica, previous *incarnation) {
 	p := &process{world: c.world}
 	s := &environment{
 		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
 		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
-		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
+		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }}, latest: previous,
 	}
 	if c.sceptical {
 		c.addLedgerHooks(&s.Hooks, r)
 	}
 	again := func(err error) {
 		c.log("replica %d starts over: %v", r.index, err)
-		c.crash(r)
+		c.endIncarnation(r)
 		c.in(c.upTo(300*time.Millisecond), func() {
 			if r.process == p {
 				r.disk.FailAfter(-1, false)
-				c.start(r)
+				c.startAfter(r, s.latest)
 			}
 		})
 	}
@@ -199,7 +215,9 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		if err != nil {
 			a = nil
 		}
-		if a != nil && r == c.liar {
+		if a != nil && r == c.liar && c.fencing {
+			c.pretendFenced(a)
+		} else if a != nil && r == c.liar {
 			c.falsify(q, a)
 		}
 		answer(a)
@@ -214,7 +232,9 @@ func (c *cluster) open(tap int, number uint64) *simLane {
 	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
 	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
 	key := c.keys.Secrets[id.Tap].SigningKey()
-	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, smallWriterLimits)
+	limits := smallWriterLimits
+	limits.Silence = c.silence
+	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, limits)
 	c.lanes = append(c.lanes, l)
 	var watch func()
 	watch = func() {
@@ -244,6 +264,9 @@ func (c *cluster) send(l *simLane) {
 				continue
 			}
 			l.streams[i] = &simStream{to: r.process}
+			if c.fencing {
+				l.streams[i].to = r.host
+			}
 		}
 		for batch := l.Next(i, c.now); batch != nil; batch = l.Next(i, c.now) {
 			c.deliver(l, r, l.streams[i], batch)
@@ -262,7 +285,19 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		}
 	}
 	carry(0, l.node, r.index, s.to, func() {
+		answer := func(ack *pb.Ack) {
+			carry(1, r.index, l.node, l.process, func() {
+				if !s.finished {
+					l.Ack(r.index, ack, c.now)
+					c.send(l)
+				}
+			})
+		}
 		inc := r.inc
+		if inc == nil {
+			answer(&pb.Ack{Status: pb.Ack_LATER})
+			return
+		}
 		ack, err := inc.appendBatch(l.Lane().Tap, batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
@@ -275,15 +310,12 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
-			if head, _ := parseHead(batch.Head); r == c.liar && ack.Incarnations != nil {
+			if head, _ := parseHead(batch.Head); r == c.liar && c.fencing {
+				ack.Status, ack.Size = pick(c.world, pb.Ack_FENCED, pb.Ack_HELD, pb.Ack_LATER), head.Size+pick[uint64](c.world, 0, 1<<20)
+			} else if r == c.liar && ack.Incarnations != nil {
 				ack.Status, ack.Size = pb.Ack_HELD, head.Size // even through a fence
 			}
-			carry(1, r.index, l.node, l.process, func() {
-				if !s.finished {
-					l.Ack(r.index, ack, c.now)
-					c.send(l)
-				}
-			})
+			answer(ack)
 			if c.onReply != nil {
 				c.onReply(r, false)
 			}
