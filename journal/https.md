@@ -14,8 +14,10 @@ Memory is the tap's peak resident size, less its size when idle, divided among t
 |---|---|---|---|---|---|
 | `81159ce`: TLS through `net/http` | 24.7, 23.1, 22.0 | 26.0, 23.6, 23.9 | 0.95, 0.98, 0.92 | 100, 100, 99 | 28, 248 |
 | TLS on the short path | 18.1, 16.6, 19.1 | 24.1, 22.9, 24.3 | 0.75, 0.72, **0.79** | 30.8, 29.7, **31.7** | 39, 108 |
+| The same with longer rounds at the gateway, on a busier host, not in turn with the others | 18.6, 18.1, 19.2 | 27.9, 29.7, 27.4 | 0.67, 0.61, 0.70 | **37.1**, 33.8, 34.9 | 38, 120 |
 
-So memory is met, narrowly, and **CPU is missed**. The idle process has also grown by 10 MB since `81159ce`. Counting all of the peak, a stream has 49 KB, where it had 113.
+The ratio moves more with nginx's cost than with the tap's, so by the worse runs **CPU is missed**. **Memory is missed** as well, narrowly, since frames became larger.
+The idle process has also grown by 10 MB since `81159ce`. Counting all of the peak, a stream has 55 KB, where it had 113.
 
 ## Serve TLS, or delete the short path
 
@@ -62,3 +64,5 @@ Little of that looks like computing. The time is on the first instructions that 
   We had expected no gain, since the packets are the same. Part of it seems to be that the sender is preempted less often by the readers that it wakes, which would not happen if they were on other machines.
   If all of it carried over, the ratio would be about 0.6. We did not take it. Recent container runtimes' default seccomp profiles, which our chart uses, forbid `io_uring` because of its record of kernel exploits.
   So it would be a second way of writing that most deployments do not run, in the one box that both parties must trust.
+- **Keeping each stream on one of three writers, each locked to its thread**, so that its socket stays in one core's cache: 19.8, 19.6 and 18.7 µs a token, against 18.6, 18.1 and 19.2 in turn with it.
+- **A raw `sendto`, and touching sixteen streams' memory at once** so that the misses overlap: 18.2, 20.1 and 19.0, in the same runs. Neither of these two gained anything. They were sketches of a few lines, measured after a shorter warm-up, and are not kept.
