@@ -54,7 +54,8 @@ partly because the soak builds the product again on a changed standard library.
 | `test/cheats` | 5,600 s, and its hundred thousand challenges do not fit in eight cores | It starts at once. `test/retention` starts late, so that its heavy tests come afterwards. Three packages run at a time instead of two |
 | `test/replicas` | Four clusters at once passed, at 1.6 cores each | Six at once instead of four |
 
-From these we expect about 10 minutes for `race+packages+simulations`, 17 for `clusters` and 10 for `timed`. That is an estimate: we had no quiet machine of 32 cores. `.ci/run` prints each stage's time.
+Running the long tests beside `race` was a mistake. On a machine that had other work too, four tests whose replicas share one process failed, because
+those replicas stalled for seconds. So `race` now runs alone. On 24 cores, `clusters` took 18 minutes. `.ci/run` prints each stage's time.
 
 **What we left.** The long stages run the ordinary tests again. That is CI's only run of them without the race detector, and several grow under `TAPSEAL_LONG`. Half of the
 year of epochs is Ed25519 verification by the real rules, so we hid its time instead of cutting it. Nothing runs beside `timed`.
