@@ -136,3 +136,26 @@ func (c *cluster) complain(release audit.Release) {
 		return s.State == ledger.Missing
 	})
 }
+
+// The tap dies before its lane has a record, and the liar then spoils the signature on the lane's claim (P9).
+func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = 2 * time.Second })
+	for name, r := range c.replicas {
+		c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
+	}
+	id, err := c.client("tap-0").OpenLane(c.ctx)
+	must(t, err)
+	for name, r := range c.replicas {
+		c.eventually(name+" listens to the lane", func() bool {
+			_, listening := (*r.lastHeard.Load())[id]
+			return listening || r.local().HasGap(id)
+		})
+	}
+	spoiled := &audit.LaneClaim{Lane: id}
+	c.Sign(spoiled, eraser)
+	c.tamper(kv.Txn{Put: []kv.Entry{{Key: spoiled.Key(), Value: audit.Marshal(spoiled)}}})
+	c.eventually("the gap has a finding", func() bool {
+		return c.replicas["replica-1"].local().HasSavedFinding(id, audit.TapSilent)
+	})
+}

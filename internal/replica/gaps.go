@@ -73,7 +73,7 @@ func (r *replica) listen(ctx context.Context, state rules.State) (rules.LastHear
 // claimed is the hook that tells the lane store whether a lane has begun: see [lanes.Hooks].
 func (r *replica) claimed(id audit.LaneID) bool {
 	defer r.haltOnPanic(nil)
-	return r.local().IsClaimed(id)
+	return r.observer.SawClaim(r.local(), id)
 }
 
 // silenceLimit is the hook that tells the lane store how long a tap may go unheard: see [lanes.Hooks].

@@ -102,7 +102,7 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 	defer o.mu.Unlock()
 	o.listenedAt = o.now
 	for i, id := range ids {
-		if o.lanes[id] == nil && s.validClaim(id) == nil {
+		if !o.sawClaim(s, id) {
 			continue
 		}
 		l, at := o.lane(id), o.now-silences[i]
@@ -140,8 +140,18 @@ func (s State) validClaim(id audit.LaneID) *audit.LaneClaim {
 	return nil
 }
 
-// IsClaimed reports whether the ledger has a claim to a lane that its tap did sign.
-func (s State) IsClaimed(id audit.LaneID) bool { return s.validClaim(id) != nil }
+// SawClaim reports whether the ledger has, or was seen to have, a claim to a lane that its tap did sign. A liar can
+// spoil a claim afterwards, which must not make a dead lane look as if it had never begun.
+func (o *Observer) SawClaim(s State, id audit.LaneID) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sawClaim(s, id)
+}
+
+func (o *Observer) sawClaim(s State, id audit.LaneID) bool {
+	previous := o.lanes[audit.LaneID{Tap: id.Tap, Number: id.Number - 1}]
+	return o.lanes[id] != nil || previous != nil && previous.next != nil || s.validClaim(id) != nil
+}
 
 // Follow looks at the ledger and the saved evidence. It is called about once a tick, with the real time since the process
 // started. It returns hunches: unsigned findings that seem to be called for, and that a lying coordinator might leave out.
@@ -156,7 +166,7 @@ func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCoun
 	o.now, o.credit, o.ledgerTime, o.realTime = o.now+step, o.credit-step, s.Now(), realTime
 
 	for g := range gaps.values(s) {
-		if l := o.lanes[g.head.Lane]; (l == nil || l.head == nil) && s.validClaim(g.head.Lane) != nil && g.head.Verify(s.Accord) == nil {
+		if l := o.lanes[g.head.Lane]; (l == nil || l.head == nil) && o.sawClaim(s, g.head.Lane) && g.head.Verify(s.Accord) == nil {
 			o.lane(g.head.Lane).head = &g.head
 		}
 	}
