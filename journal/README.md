@@ -24,10 +24,11 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [baseline](baseline.md) | What is speed measured against? | The first version that did the whole job |
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
 | [pipes](pipes.md) | Can a frame cost less? | Yes, without gRPC, growing files or late timers; the saving bought shorter rounds |
-| [batching](batching.md) | How long may a frame wait to fill? | About as long as the vaults take over one, or half that |
+| [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, and an open stream holds no buffer |
+| [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |

@@ -27,7 +27,7 @@ The fixed rows are single runs, and the host's other tenants move a p99 more tha
 round when the machine is idle, and the 8 ms round under load, where it saves two cores and a few ms at p99, and loses 2 ms at the median. It never
 beats the best fixed round for a given load. It wins because nobody has to know the load, or the disk, beforehand.
 
-Since [tail.md](tail.md), an unpaced gateway lengthens its rounds only when vaults take twice that long.
+[tail.md](tail.md) made rounds shorter than that, and [frames.md](frames.md) longer. The latter has the present rule.
 
 The loser is one file, in `experiments/fixedrounds`:
 
