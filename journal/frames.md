@@ -72,3 +72,37 @@ What remains is the link's whole output while the answer lasted. Only a second c
 | A faster stand-in | Not tried. It is the largest item below, but making it cheaper would say nothing about the audit |
 | Spreading a draw over more of a short epoch | Not tried. It would change only the benchmark, since an hour's draw is already spread over 18 s |
 
+## Where it stands
+
+`81159ce` and `116e63a` took turns, three times each, each with its own generator. The later version also has [TLS on the short path](https.md), so the gains are of both changes together.
+Our processors waited 14 to 26 s for the host in each of the earlier version's runs, and 34 to 54 s in the later one's. No answer was wrong. These trials did not wait for the verdicts.
+
+    tapseal up --dir D --https --taps 8 --epoch 5s                     # add --pace 50, or --bare
+    tapseal load --dir D --seed 256 --rate 20000 --warmup 1s --duration 5s --start SOON   # paced: --pace 50 --warmup 9s
+
+| First token at p99, ms | `81159ce` | `116e63a` | Bare |
+|---|---|---|---|
+| 10,000 a second, on a new cluster | 36, 30, 56 | 21, 31, 26 | |
+| 20,000 | 1,213, 246, 610 | 358, 226, 337 | 3.2, 3.1 |
+| 25,000 | 1,260, 1,632, 1,419 | 913, 554, 1,484. The first two refused 15% and 8% | 3.6 |
+| 2,000 at 50 tokens/s | 311, 213, 305 | 84, 100, 128 | 5.7 |
+| The same, longest gap | 223, 112, 186 | 89, 83, 94 | 28 |
+| 15,000, with prompts twice as long | | 71 | |
+
+| Cores, without the generator | `81159ce` | `116e63a` | Bare |
+|---|---|---|---|
+| 10,000 a second | 17.5 to 19.2 | 15.3 to 16.3 | |
+| 20,000 | 20.7 to 21.2 | 20.1 to 21.0 | 10.2, 10.9 |
+| 2,000 at 50 tokens/s | 18.8 to 19.7 | 17.4 to 17.8 | 7.0 |
+
+So the tail is shorter, the cost is about a tenth lower where the machine has room, and **the highest rate within 25 ms is only about 10,000 a second**. Both versions do far worse here than `81159ce` did with
+the reviewers' generator, which held 25,000. We did not find out why. Ours has bursts of 1.7 times the mean, and hosts differ: an earlier trial on another had a p99 of 46 ms at 20,000.
+
+- **The machine is full at about 26 cores.** In every overloaded trial, five stayed idle. At 20,000 a second, the gateways take 10.6 cores, the taps 4.7, the vaults 3.0, the generator 3.0 and the replicas 1.9.
+  In a gateway's profile, 57% is the model and 23% is zstd. 40,000 a second needs more than the machine has, even without bursts.
+- **At a real model's pace**, the taps take 7.9 cores and the generator 6.6, mostly for one socket write and one read for each token. The bare server and the generator alone would need about 27 cores for 4,000 a second.
+- **Reveals still show.** With 4 samples an epoch, which is the Accord's rate, the paced p99 was 45 ms and the cluster took 15.4 cores. So the draw adds 39 ms or more, where the target is 5. Flat out, it made no clear difference.
+  Pruning and repair were not measured apart.
+- **Paced streams have a gap that we have not explained.** The median stream's longest gap was 45 to 62 ms, with or without large draws, against 23 on the bare server. An earlier trial had 33.
+- **Commits have not become slower**, as [a run on 33 machines](one-way-out.md#under-the-reference-load) had made us suspect. At 10,000 a second the mean was 2.2 to 2.4 ms, against 2.6 to 3.8. That is with three replicas, where that run had four.
+  Replicas do use about as much CPU for half as many frames.
