@@ -88,6 +88,10 @@ On the same machine, flat out at 20,000 requests a second, the busiest link was 
 **Both targets are missed here:** 5 ms for the other links, and 50 ms for a refusal. The machine had no processor to spare, and making the requests and refusing them took what there was.
 Times are counted from when a request was due, so they include the load generator's own backlog.
 
+We then gave the clients cores of their own (`SERVE_ON=0-15 LOAD_ON=16-31 RATE=10000 HOT=12`), and compared the commits just before and after the shedding, three times each. **It made no difference.**
+On sixteen cores the cluster was already full at 10,000 a second, with a p99 of 250 ms or more before any surge. The surging link then answered only 1,800 to 2,600 a second, which is below the protected rate, so it was taken for a starved one.
+Its requests waited 2.5 to 2.8 s with either version. In one run with shedding, 48 of the other links' requests failed. So the fixed 2,500 is too high for a small cluster, which still needs `--max-rate`.
+
 **What is left.** A refusal costs a tap over half of what an answer does (84 µs against 150, on a busy Xeon), since the request must still be read, decrypted and parsed. So a flood takes processor time from whatever shares the tap's machine, however much is refused.
 Unstreamed requests are refused with the rest, but a surge of only those is not noticed. Nor is overload at a real model's pace, where a link is below 2,500 a second and the damage is to the gaps.
 Both still end at the gateway's capacity, or at `--max-rate`. A disk that suddenly takes 40 ms longer makes a busy link refuse requests for a second or two. No real engine has been measured.
