@@ -47,7 +47,7 @@ const (
 	// baseDrift is how far the base delay may rise in an interval, so that it follows a path that has become slower.
 	baseDrift = 50 * time.Microsecond
 	// If a link sheds all that it may, or half of what it was answering, for futileIntervals, then the delay is not
-	// its queue, but perhaps a slow disk. That delay becomes the base.
+	// its queue, but perhaps a slow disk. That delay becomes the base. If it has not even been falling, shedding ends.
 	futileIntervals = 6
 )
 
@@ -68,10 +68,11 @@ type shedder struct {
 	drained  time.Time // by when the backlog of the last pause should be gone
 	standing standing
 
-	limit       float64   // on waiting; 0 unless the link is shedding
-	began       time.Time // when the limit was imposed
-	rateBefore  float64   // answers a second, before that
-	futile      int       // consecutive intervals; see futileIntervals
+	limit       float64       // on waiting; 0 unless the link is shedding
+	began       time.Time     // when the limit was imposed
+	rateBefore  float64       // answers a second, before that
+	futile      int           // consecutive intervals; see futileIntervals
+	futileFrom  time.Duration // the shortest wait in the first of those
 	lastRefusal time.Time
 	refused     uint64
 }
@@ -175,6 +176,11 @@ type measurement struct {
 func (s *shedder) overBase(shortest time.Duration) time.Duration {
 	if s.limit == 0 { // Under a limit the queue is never empty, and the base would rise for ever.
 		s.base, s.futile = s.base+baseDrift, 0
+	}
+	if s.futile == 0 {
+		s.futileFrom = shortest
+	} else if s.futile > futileIntervals && shortest >= s.futileFrom*9/10 {
+		s.limit = 0 // Steering would take many seconds to reach the limit that the longer delay needs.
 	}
 	if s.base <= baseDrift || s.futile > futileIntervals {
 		s.base = shortest

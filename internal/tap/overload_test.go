@@ -191,3 +191,17 @@ func TestNoDelayTakesALinkBelowItsProtectedRate(t *testing.T) {
 		t.Errorf("in two seconds, %d were admitted and %d refused", l.open-before, l.shed)
 	}
 }
+
+// A longer delay needs a limit of thousands, and the link must not go on refusing while it steers towards that.
+func TestALinkThatBecomesMuchSlowerSoonStopsRefusing(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+		m := newMachine(30_000, 8000)
+		m.run(time.Second)
+		m.delay = delay
+		m.run(12 * time.Second)
+		m.run(5 * time.Second)
+		if l := m.links[0]; l.shed > 0 {
+			t.Errorf("with a delay of %v and no queue, %d were still refused", delay, l.shed)
+		}
+	}
+}
