@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -112,4 +113,14 @@ func Overlay(t testing.TB, texts map[string]string) string {
 	}
 	list, _ := json.Marshal(map[string]any{"Replace": copies}) // strings always encode
 	return write("overlay.json", list)
+}
+
+// LimitUnderRace lets only a few parallel tests run at once under the race detector. Call it from the TestMain of
+// a package whose tests each run several nodes in the test's own process. With dozens of those, the detector stalls
+// the whole process for seconds, however many cores there are. The -parallel flag overrides it.
+func LimitUnderRace() {
+	const most = 4
+	if Race() && runtime.GOMAXPROCS(0) > most {
+		flag.Set("test.parallel", strconv.Itoa(most))
+	}
 }

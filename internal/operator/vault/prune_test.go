@@ -135,6 +135,9 @@ func TestALateRequestDoesNotKeepTheFilesBeforeIt(t *testing.T) {
 	filler(t, l, 3)
 	large, _ := l.Ask(noise(200_000)) // which fills the file
 	confirm(t, l.Send(l.Piece(large, "done", audit.Stop)))
+	for i := range ring.All() { // A vault that lagged behind the quorum could write the probe together with the burst.
+		nodetest.Eventually(t, "every vault to hold the burst", func() bool { return ring.Metric(i, "bytes") > 350_000 })
+	}
 	time.Sleep(epoch / 3) // for segments to grow old, and not for the writer to find itself idle
 	probe, _ := l.Ask([]byte("anyone there?"))
 	confirm(t, l.Send(l.Piece(probe, "Yes", audit.Open)))
