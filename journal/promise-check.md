@@ -489,3 +489,75 @@ Such findings carry no evidence, and the soak does not judge them.
 
 **With compute and a schedule,** the claim about compute was always unconfirmed, and 41 epochs of 47 had `unexplained-compute`. Twenty samples are too few to bound the share below its budget,
 so give such a run `--samples 200`. The first try did not start, because the rig's folder had the name of a file that `up` now makes.
+
+## The check of hedging, HTTPS and guarded fences
+
+Someone who wrote none of the product repeated the check after findings with two signatures, guarded fences, hedged writes, shedding, TLS on the short path and saved transcripts.
+
+**What the soak lacked.** It has nine vaults, so no gateway ever hedged. Its clients do not trust the certificate of `--up=--https`. Its load is too light to reach shedding, or the 1,024 open exchanges from which first transcripts are saved.
+And none of its liars signs false findings or asks for fences. These were added for the runs below. **They are not in the repository,** so only the rows with nothing but flags can be repeated as they stand.
+
+| Addition | What it does |
+|---|---|
+| More vaults | Three more faults strike three to five neighbours: a pause, a partition, and a pause followed by a loss of power. In half of the last kind the gateways die too, so that some blocks exist only in twins |
+| HTTPS | Seven requests in eight use HTTP/1.1, and so can take the short path. The rest use HTTP/2 |
+| False fences | Three times a second, replica-0's key asks each other replica to fence every tap's latest sealed lane and the next two |
+| `slandering-replica` | A listed finding that has one of its figures is a violation |
+| Lowered thresholds | A build in which `manyOpen` is 4, `protectedRate` and `standingAnswers` are 20, `targetQueue` is 2 and `leastLimit` is 1 |
+
+**The runs** each had a virtual machine with 8 AMD EPYC cores and 32 GB, at load averages of about 20 to 45.
+
+| Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|---|
+| 8cbe541 | `--seed 9401 --replicas 3 --cheat --amend` | 9 | 272 | 54,360 | 4,038 | 0 |
+| 8cbe541 | `--seed 9411 --replicas 4 --amend --heavy`, 12 vaults, HTTPS † | 9 | 153 | 57,904 | 4,085 | 0 |
+| 8cbe541 | `--seed 9421 --replicas 4 --samples 200 --up=--accelerators=2 --up=--release-tick=100ms --up=--pace=100`, HTTPS † | 10 | 80 | 60,140 | 80,030 | 0 |
+| 8cbe541 | `--seed 9431 --replicas 4 --liar erasing-replica --cheat` | 9 | 170 | 51,886 | 5,906 | **2** |
+| 8cbe541 | `--seed 9441 --replicas 4 --liar hiding-replica`, four clusters | 10 | 234 | 53,641 | 1,941 | 0 |
+| 8cbe541 | `--seed 9451 --replicas 6 --liar framing-replica`, four clusters | 9 | 216 | 48,170 | 2,169 | 0 |
+| 8cbe541, with lowered thresholds | `--seed 9461 --replicas 6 --relays --heavy --samples 60`, 12 vaults, HTTPS, false fences | 9 | 185 | 58,977 | 17,539 | 0 |
+| 8cbe541 | `--seed 9471 --replicas 4 --rate 250 --up=--pace=3`, 18 vaults, HTTPS, up to 6,000 open requests | 9 | 184 | 137,272 | 4,815 | 0 |
+| d2902d8 | `--seed 9481 --replicas 4`, `slandering-replica`, 12 vaults, HTTPS, false fences | 9 | 246 | 53,112 | 5,285 | **4** |
+| d2902d8 | `--seed 9501 --replicas 4 --amend --heavy`, 12 vaults, HTTPS, false fences † | 2 | 64 | 9,554 | 812 | 0 |
+
+† Stopped for lack of machine time, before the checks that end a run were through. The figures are those of its last whole round.
+
+**The new paths were taken.** Seeds 9461, 9471 and 9481 hedged 896, 1,230 and 785 segments, and got 232,923 responses over TLS. In 9461 the taps shed 3,702 requests. In 9471 some gateway had 1,024 or more exchanges in 465 half-second readings.
+Replicas answered 11,612 requests for false fences, and lanes ended about as often as in the other runs. The last fix to shedding was not exercised.
+
+**The new fault can fail.** On `a1043ec`, seed 9302 ran only the loss of power, with 12 vaults, for three minutes. It hedged 451 segments, and all 11,295 challenges matched. With a reader that ignores twins, the same seed missed 47 reveals.
+
+**A liar chose a finding's length.** In 9481 four findings of `seal-overdue` said `1h0m0s`, which is the slanderer's figure. Each followed a leap of all clocks by a day or more, so the finding itself was due. But an honest replica would have given the whole leap.
+`fair.go` takes any length from the service limit up as fair, and the threat model had not said so. It does now. The code is unchanged, so the check would fail again.
+
+**A finding still had two values.** In 9431, with the eraser, one finding of `seal-overdue` was replaced in the list, and another's evidence was rewritten. This is [the failure from before](#a-lying-replica-among-the-faults), and two signatures did not cure it.
+
+**Punctual seals were called overdue.** In the same run all clocks had leapt, and faults then set two replicas' clocks far behind the others. From then on, about one epoch in five was "sealed only after 21h7m4s", which is one of those differences plus a few seconds.
+A seal's date is the median of its reports, so it presumably moved with the majority that reported. These findings name the replicas, and the soak does not judge them.
+
+**Two vaults said that confirmed data was lost.** In 9411 each logged 164 blocks, 0.1 to 0.2 s after the first tap came back from a loss of power to all nodes. No vault's disk had been damaged in that round. Both were ready within 17 s, and no reveal was missed.
+Our guess is a false alarm: a vault keeps in memory how far it has pruned, and takes the first answer of a tap that has itself just started as current. It was not reproduced, so a real loss of blocks that no sample needed is not ruled out.
+The soak does not look for that line, and we read only this run's logs.
+
+**Calms were longer.** In 9411 one took about 100 s, and epochs closed up to half a minute after their seals. In 9421, with 400 challenges an epoch, they took one to two minutes. Both machines were saturated, and we did not find out whether anything else was the cause.
+
+### The tests that had changed
+
+Every change to an existing test from `7ca326a` to `67d8243` was read. No time limit or seed was changed.
+
+| Test | Judgement |
+|---|---|
+| The HTTP server's tests, and the key rotation | Stricter. More run over TLS, and the rotation now meets a stopped tap |
+| The quoted lines in `rules/planted_test.go` and `close-without-fencing.patch` | The same bugs |
+| `drawFirstCredit` in `test/link` | As strict. It skips only epochs with no samples, as before |
+| The console by keyboard | The same assertions, after 120 requests where there were 8. Nothing promises that 8 outweigh the probes |
+| The slander tests | Every list is still searched for lies. A list may now be incomplete for a while, where that used to fail at once |
+| The length of rounds | Still exact, with the figures of the new rule |
+| `TestALateRequestDoesNotKeepTheFilesBeforeIt` | The same bound. It now waits for every vault first, so it no longer covers one that lags, which may keep the burst's file for longer |
+| `longtest.LimitUnderRace` | No test's own load or limits change. But four packages run fewer tests at once under the race detector, and so meet fewer stalls |
+| `vaulttest.Ring` | Hedging is off unless a test asks for it, so the older tests of wide rings do not run as a gateway now does |
+| `harness.InstallPackages` | It skips without npm's registry, except in CI |
+| The lanes' `cluster_test.go` and `liar_test.go` | The older checks are unchanged. A replica that answers between incarnations is what `service.Append` does, and only the test of false fences models it |
+
+That last model is incomplete. `TestSimulationWithALiarThatFences` runs seeds 0 to 199, and of the next 578, **seed 480 fails**: the tap gives up its lane. The taps' first streams are opened before `fencing` is set, so they still die with an incarnation, which real ones do not.
+With those streams tied to the host too, seeds 0 to 1,199 pass. So the fault is the test's. That correction has not been made in the repository.
