@@ -225,6 +225,7 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	}
 	c.archiveWithout(*bundle, "checker-0")
 	c.wantMismatches(epoch, n)
+	c.finding(audit.Dissented, "checker-2") // It may still be waiting for its second signature.
 	c.wantFindings(audit.Dissented)
 }
 
