@@ -80,7 +80,7 @@ func (o *Observer) isWellDated(s State, draft *audit.Finding) bool {
 
 // lastSealTime returns the time of the last published seal, on which replicas agree whatever their clocks say.
 func (o *Observer) lastSealTime(s State) (time.Time, bool) {
-	seal, err := s.VerifiedSeal(o.published)
+	seal, err := o.verifiedSeal(s, o.published)
 	if err != nil {
 		return time.Time{}, false
 	}
@@ -105,7 +105,7 @@ func (o *Observer) version(s State, f *audit.Finding, slack time.Duration) *audi
 		last, made := s.saved().lastFinding(f.Cause, f.Subject)
 		seen = !made || !slices.ContainsFunc(f.Probes, func(p audit.Probe) bool { return p.Lane.Number <= last.Lane })
 	case audit.RestartsOverBudget, audit.InputOverBudget, audit.AbortsOverBudget, audit.SignallingOverBudget:
-		return s.provenBySeal(f)
+		return o.provenBySeal(s, f)
 	case audit.TapSilent, audit.TapReturned:
 		seen = o.sawGap(s, &own, slack)
 	case audit.GapsOverBudget:
@@ -129,8 +129,8 @@ func (o *Observer) version(s State, f *audit.Finding, slack time.Duration) *audi
 func reached(measured, limit, slack time.Duration) bool { return measured >= limit-min(slack, limit/2) }
 
 // provenBySeal returns the finding with f's key that follows from the counters in two published seals, or nil.
-func (s State) provenBySeal(f *audit.Finding) *audit.Finding {
-	seal, err := s.VerifiedSeal(f.Epoch)
+func (o *Observer) provenBySeal(s State, f *audit.Finding) *audit.Finding {
+	seal, err := o.verifiedSeal(s, f.Epoch)
 	if err != nil {
 		return nil
 	}
@@ -214,7 +214,7 @@ func (o *Observer) gapsIn(epoch uint64, tap string, slack time.Duration) observe
 
 // lasted returns how long a published epoch was open.
 func (o *Observer) lasted(s State, epoch uint64) time.Duration {
-	seal, err := s.VerifiedSeal(epoch)
+	seal, err := o.verifiedSeal(s, epoch)
 	if err != nil {
 		return 0
 	}
@@ -224,7 +224,7 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 	}
 	// A seal may also have been cut on time, and been slow to reach the ledger. The next epoch's length then includes that
 	// delay (see [State.servedAfterCut]). Without that, this replica may only have been cut off from the others.
-	next, err := s.VerifiedSeal(epoch + 1)
+	next, err := o.verifiedSeal(s, epoch+1)
 	if e, previous := o.epochs[epoch], o.epochs[epoch-1]; e != nil && previous != nil && err == nil {
 		length = max(length, min(e.publishedReal-previous.publishedReal, seal.Length+next.Length))
 	}

@@ -54,6 +54,7 @@ type observedLane struct {
 
 // An observedEpoch is a published epoch. Each of its waits is as of the last look at which it was still going on.
 type observedEpoch struct {
+	seal          *audit.Seal // verified
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	stage         stage
@@ -247,7 +248,7 @@ func (o *Observer) followSeals(s State) (hunches []*audit.Finding) {
 		if err != nil {
 			break
 		}
-		o.published, o.epochs[epoch] = epoch, &observedEpoch{publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
+		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
 		o.epochs[epoch].began[awaitingDraw] = o.now
 		taps := map[string]bool{}
 		for _, e := range seal.Cut {
@@ -264,6 +265,15 @@ func (o *Observer) followSeals(s State) (hunches []*audit.Finding) {
 		hunches = append(hunches, s.sealOverdue(epoch, o.lasted(s, epoch))...)
 	}
 	return hunches
+}
+
+// verifiedSeal is like [State.VerifiedSeal], but does not verify a recent seal again. Every pending draft is reviewed at
+// every tick, so a liar's drafts would otherwise keep the replica busy checking the same signatures.
+func (o *Observer) verifiedSeal(s State, epoch uint64) (*audit.Seal, error) {
+	if e := o.epochs[epoch]; e != nil && e.seal != nil {
+		return e.seal, nil
+	}
+	return s.VerifiedSeal(epoch)
 }
 
 // followEpoch times an epoch's stages, and returns hunches about them, of which some may be nil.
