@@ -536,8 +536,17 @@ Replicas answered 11,612 requests for false fences, and lanes ended about as oft
 A seal's date is the median of its reports, so it presumably moved with the majority that reported. These findings name the replicas, and the soak does not judge them.
 
 **Two vaults said that confirmed data was lost.** In 9411 each logged 164 blocks, 0.1 to 0.2 s after the first tap came back from a loss of power to all nodes. No vault's disk had been damaged in that round. Both were ready within 17 s, and no reveal was missed.
-Our guess is a false alarm: a vault keeps in memory how far it has pruned, and takes the first answer of a tap that has itself just started as current. It was not reproduced, so a real loss of blocks that no sample needed is not ruled out.
 The soak does not look for that line, and we read only this run's logs.
+
+A false alarm that fits those logs has been reproduced. A vault keeps in memory how far it has pruned, so after a restart it raises no alarm until its peers have heard from a tap which epoch is settled. They believed the first answer.
+But a replica with an empty disk reports epoch 0 as settled until it has verified the latest archived bundle, and a tap that has just started passes on what a majority has reached.
+In 9411 two of the four replicas had been wiped, and all taps had restarted. Those replicas began to serve 0.22 and 0.08 s before the first alarm, when epoch 20 was already archived.
+`TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne` restarts five vaults, of which four have pruned, beside a stand-in for such a tap. All four raised the alarm. That test has no twins, so the false alarm does not need hedging.
+By our reading of the code, an original that never had a quorum gets no end mark, even if its twin does. So it counts as a torn write, unless two or more of its vaults are refilling.
+
+A vault now waits for a seal that is at least as late as the last frozen epoch, which replicas read straight from the ledger. The test also checks that the alarm is raised if that seal does not cover the blocks.
+Waiting for the last drawn epoch would hide a real loss until its reveals had been missed. Saving the pruned epoch on disk would be exact, but is a larger change, and has not been made.
+So a brief false alarm remains possible for an epoch that is settled but not yet frozen. The logs name neither the 164 blocks nor the taps' answers, so that this was the cause in 9411 is an inference. The soak has not been run since the fix.
 
 **Calms were longer.** In 9411 one took about 100 s, and epochs closed up to half a minute after their seals. In 9421, with 400 challenges an epoch, they took one to two minutes. Both machines were saturated, and we did not find out whether anything else was the cause.
 

@@ -60,8 +60,13 @@ func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
 
 // followSeals applies the latest seal that the taps say is settled, each time that there is a later one. It may skip
 // some, since a seal also says which lanes the earlier ones closed.
+//
+// A tap's settled epoch can be too low for a moment, since a replica that has just started may report an old one, or
+// 0. The frozen epoch comes straight from the ledger, and a frozen epoch is settled. So the vault stays uninformed
+// until it has applied a seal that is at least as late as the frozen epoch in the first answer.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
-	if status, ok := await(ctx, client, func(ledger.Status) bool { return true }); ok && status.Settled == 0 {
+	first, ok := await(ctx, client, func(ledger.Status) bool { return true })
+	if ok && first.Settled == 0 && first.Frozen == 0 {
 		v.uninformed.Store(false) // With no settled epoch, nothing can have been pruned.
 	}
 	for {
@@ -75,7 +80,9 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			continue
 		}
 		v.Settled(&published.Seal)
-		v.uninformed.Store(false)
+		if published.Seal.Epoch >= first.Frozen {
+			v.uninformed.Store(false)
+		}
 	}
 }
 

@@ -166,10 +166,11 @@ func (r *Ring) Bytes() (total int64) {
 // Metric reads one of a vault's metrics, named without the common prefix.
 func (r *Ring) Metric(i int, name string) float64 {
 	r.t.Helper()
-	return r.metric(r.nodes[i].self, "vault_"+name)
+	return r.MetricOf(r.nodes[i].self, "vault_"+name)
 }
 
-func (r *Ring) metric(self *node.Self, name string) float64 {
+// MetricOf reads a metric of any node, named without the prefix "tapseal_".
+func (r *Ring) MetricOf(self *node.Self, name string) float64 {
 	families, err := self.Metrics.Gather()
 	r.check(err)
 	for _, f := range families {
@@ -217,7 +218,7 @@ func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 func (r *Ring) AwaitGreetings() {
 	r.t.Helper()
 	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
-		return r.metric(r.gateways[len(r.gateways)-1], "retention_vaults_storing") == float64(len(r.nodes))
+		return r.MetricOf(r.gateways[len(r.gateways)-1], "retention_vaults_storing") == float64(len(r.nodes))
 	})
 }
 

@@ -1,0 +1,119 @@
+package vault_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A laggingTap says that epoch 2 is frozen, but that only a given epoch is settled. A real tap that has just started
+// does so while it depends on a replica that has just started too.
+type laggingTap struct {
+	pb.UnimplementedReplicaServer
+	pb.UnimplementedRelayServer
+	settled atomic.Pointer[pb.SettledSeal]
+}
+
+func (l *laggingTap) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.Progress, error) {
+	sleep.For(ctx, 50*time.Millisecond) // in place of the long poll
+	return &pb.Progress{Settled: l.settled.Load().GetEpoch(), Frozen: 2}, nil
+}
+
+func (l *laggingTap) Prunable(context.Context, *pb.Epoch) (*pb.SettledSeal, error) {
+	if seal := l.settled.Load(); seal != nil {
+		return seal, nil
+	}
+	return nil, status.Error(codes.Unavailable, "no epoch is settled")
+}
+
+// settle makes the tap say that the epoch after prev is settled, and returns its seal, which lets the vaults prune
+// nothing. For the first epoch, prev is nil.
+func (l *laggingTap) settle(c *nodetest.Cluster, prev *audit.Seal) *audit.Seal {
+	seal := &audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second}
+	if prev != nil {
+		seal.Epoch, seal.Previous, seal.Earlier = prev.Epoch+1, prev.Root(), prev.Next().Earlier
+	}
+	c.Justify(seal, prev)
+	c.Sign(seal, "replica-0")
+	facts := [][]byte{audit.Marshal(seal)}
+	for _, replica := range c.Accord.Names(audit.Replica) {
+		cosignature := seal.Cosignature()
+		c.Sign(cosignature, replica)
+		facts = append(facts, audit.Marshal(cosignature))
+	}
+	l.settled.Store(&pb.SettledSeal{Epoch: seal.Epoch, Seal: &pb.Facts{Facts: facts}})
+	return seal
+}
+
+// All vaults restart, and so forget what they have pruned. Only the last still has its shards of some confirmed blocks.
+// Whether the others pruned or lost theirs, only the latest settled seal can tell.
+func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T) {
+	t.Parallel()
+	const last = 4
+	ring := vaulttest.Start(t, last+1, shortSegments)
+	gateway, die := context.WithCancel(t.Context())
+	l := ring.Link(ring.ClientUntil(gateway), 1)
+	filler(t, l, 10)
+	l.Close()
+	ring.AwaitRepair(ring.All()...)
+	die()
+	ring.Stop(last)
+	cut, _ := l.Cut()
+	cut.Closed = true
+	ring.Settled(cut)
+	for i := range last {
+		nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Metric(i, "bytes") == 0 })
+	}
+	ring.Stop(ring.All()...)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	tap, tapNode := new(laggingTap), ring.Self("tap-0")
+	srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {audit.Vault}, pb.Relay_Prunable_FullMethodName: {audit.Vault}})
+	pb.RegisterReplicaServer(srv, tap)
+	pb.RegisterRelayServer(srv, tap)
+	running.Go(func() { _ = tapNode.RPC.Serve(ctx, srv) })
+	var vaults []*node.Self
+	for i := range ring.All() {
+		self := ring.Self(fmt.Sprint("vault-", i))
+		vaults = append(vaults, self)
+		running.Go(func() { _ = vault.Run(ctx, self, vault.Options{}) })
+	}
+	metric := func(name string) float64 { return ring.MetricOf(vaults[0], "vault_"+name) }
+	wantNoAlarm := func(settled float64) {
+		t.Helper()
+		nodetest.Eventually(t, "the vaults to take the tap's answer", func() bool {
+			return metric("repair_backlog") > 0 &&
+				!slices.ContainsFunc(vaults, func(v *node.Self) bool { return ring.MetricOf(v, "vault_pruned_epoch") != settled })
+		})
+		rounds := metric("repair_rounds_total")
+		nodetest.Eventually(t, "more rounds of repair", func() bool { return metric("repair_rounds_total") >= rounds+8 })
+		if lost := metric("lost_blocks"); lost > 0 {
+			t.Errorf("%v blocks are called lost, while epoch %v is settled and epoch 2 is frozen", lost, settled)
+		}
+	}
+	wantNoAlarm(0)
+	first := tap.settle(ring.Cluster, nil)
+	wantNoAlarm(1)
+
+	tap.settle(ring.Cluster, first) // This seal is current and does not cover the blocks, so they count as lost.
+	nodetest.Eventually(t, "the alarm", func() bool { return metric("lost_blocks") > 0 })
+}
