@@ -42,6 +42,9 @@ Two signatures stop false findings. They did not stop a liar from weakening true
 
 Our first observer excused a stage only when the ledger's note of having no room changed. One note dated far ahead would then have had honest replicas refuse a draw, and call the office late for it.
 
+**False drafts kept honest replicas busy.** A draft is reviewed at every tick for a minute, and each review verified a seal's signatures again. Under the race detector, with one replica of four down, the slanderer's test could not get a complete list of findings in two minutes.
+We first took that for an election, and let the test wait. A profile showed the cause. Observers now keep the seals that they have verified, and the test passes there in 24 to 48 s.
+
 ## What is left
 
 A liar could still fence a healthy lane, which was then truly reported as a restart. [That took a change to the lane protocol](fences.md).
