@@ -318,24 +318,12 @@ func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
 	c.Load("--rate=3000", "--duration=80s", "--unruly=0.05")
-
-	// A busy machine may have a backlog. Probes alone give every later epoch 3,000 samples too, so the last epoch to
-	// wait for is fixed now, as in Settle, and each epoch up to it need only close in its turn.
-	last := len(c.Epochs()) + 3
-	for epoch := range last {
+	for epoch := range len(c.Epochs()) { // a busy machine may have a backlog, which need only shrink
 		c.WaitClosed(epoch + 1)
 	}
-	challenges := 0
-	for i, e := range c.Epochs() {
-		if e.Mismatch+e.RevealMissed > 0 || i < last && e.Match != e.Challenges {
-			t.Errorf("an honest operator got %+v", e)
-		}
-		if i < last {
-			challenges += e.Challenges
-		}
-	}
-	t.Logf("%d challenges in %d epochs", challenges, last)
-	if challenges < 100_000 {
-		t.Errorf("only %d challenges", challenges)
+	sum := c.WantClean()
+	t.Logf("%+v", sum)
+	if sum.Challenges < 100_000 {
+		t.Errorf("only %d challenges", sum.Challenges)
 	}
 }
