@@ -44,7 +44,7 @@ func (c demoCmd) Run(ctx context.Context) error {
 	}
 	defer os.RemoveAll(dir)
 	d := &demo{up: upCmd{Dir: filepath.Join(dir, "serving"), Restart: true, engineFlags: c.engineFlags, New: shapeFlags{
-		Taps: 2, Replicas: 3, Vaults: 9, Replayers: 1,
+		Taps: 2, Replicas: 4, Vaults: 9, Replayers: 1,
 		planFlags: planFlags{
 			Name: "demo", Models: []string{"nano", "small"},
 			Epoch: 3 * time.Second, Samples: 100, Deadline: 10 * time.Second, ReceiptWindow: time.Hour,

@@ -22,7 +22,7 @@ const demoTraining = 0.3
 // a slow machine cannot make the operator miss a reveal.
 func newTrainingDemo(dir string) *demo {
 	return &demo{up: upCmd{Dir: dir, Restart: true, Cheat: []string{fmt.Sprint(cheat.CovertTraining, "=", demoTraining)}, New: shapeFlags{
-		Taps: 1, Replicas: 3, Vaults: 3, Replayers: 1,
+		Taps: 1, Replicas: 4, Vaults: 3, Replayers: 1,
 		planFlags: planFlags{
 			Name: "demo", Models: []string{"nano"}, Accelerators: 2,
 			Epoch: 3 * time.Second, Samples: 200, Deadline: time.Minute, ReceiptWindow: time.Hour,

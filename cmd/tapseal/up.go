@@ -41,7 +41,7 @@ type engineFlags struct {
 // shapeFlags describe a new cluster on this machine.
 type shapeFlags struct {
 	Taps      int    `default:"4" help:"Links, each with its tap."`
-	Replicas  int    `default:"3" help:"Replicas: from 3 to 6. With 4 or 6, one that lies can lose no record."`
+	Replicas  int    `default:"4" help:"Replicas: from 3 to 6. With 4 or 6, one that lies can lose no record."`
 	Vaults    int    `default:"9" help:"Vaults."`
 	Gateways  int    `help:"Gateways (default: one for each tap, and at least two)."`
 	Replayers int    `default:"1" help:"Replayers for each checker."`

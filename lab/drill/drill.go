@@ -112,7 +112,7 @@ func (d Drill) flags() []string {
 	}
 	if d.Kind.ByReplica() { // it needs something to hide, and lies about the second tap
 		flags[0] = "--taps=2"
-		return append(flags, "--replicas=4", "--cheat=other-model", fmt.Sprint("--cheat=", d.Kind))
+		return append(flags, "--cheat=other-model", fmt.Sprint("--cheat=", d.Kind))
 	}
 	if d.Kind == cheat.Leak {
 		return append(flags, "--cheat=leak", "--policy=grace=1h")

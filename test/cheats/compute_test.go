@@ -48,7 +48,7 @@ func waitAccounted(t *testing.T, c *harness.Cluster) (claim audit.ComputeClaim) 
 func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 	t.Parallel()
 	launched := time.Now()
-	c := start(t, "--accelerators=1", "--cheat=covert-training=0.5", "--deadline=1m", "--samples=100")
+	c := start(t, "--replicas=3", "--accelerators=1", "--cheat=covert-training=0.5", "--deadline=1m", "--samples=100")
 	waitAccounted(t, c)
 	firstSealed := time.Now()
 	c.Chat(10)

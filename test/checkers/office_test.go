@@ -73,7 +73,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 	for name, away := range map[string]bool{"the office is there": false, "the office is away": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := start(t)
+			c := start(t, "--replicas=3")
 			c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
 			replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, site.Dir(c.Dir)
 			c.Kill("tap-0")

@@ -58,7 +58,7 @@ type auditCost struct {
 // auditOf sends requests to a quiet cluster, and measures their audit. The replayers are away until every
 // opening is stored. So no epoch is archived before the disks are measured, and the checkers meet a backlog.
 func auditOf(t *testing.T, requests []string, flags ...string) (cost auditCost, epochs int) {
-	c := start(t, append([]string{"--samples=200", "--deadline=1m", "--policy=probe=1000h"}, flags...)...)
+	c := start(t, append([]string{"--replicas=3", "--samples=200", "--deadline=1m", "--policy=probe=1000h"}, flags...)...)
 	replayers := []string{"replayer-0", "replayer-1", "replayer-2"}
 	c.Kill(replayers...)
 	c.postAll(requests, 2) // A tap refuses more than a few large requests at once.

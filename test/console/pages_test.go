@@ -149,7 +149,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 
 	// A busy machine can put the warnings of a stale page on any of those, so see them once for certain.
 	if longtest.Variants() {
-		c.Kill("replica-0", "replica-1", "replica-2")
+		c.Kill("replica-0", "replica-1", "replica-2", "replica-3")
 		harness.Eventually(t, "the console to be out of date", func() bool {
 			return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
 		})

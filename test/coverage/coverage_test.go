@@ -91,7 +91,7 @@ func pauseEverything(c *harness.Cluster, length time.Duration) {
 // it.
 func wantOutageShown(t *testing.T, stop outage) {
 	const length = 11 * time.Second // just over what the default policy tolerates
-	c := harness.Start(t)
+	c := harness.Start(t, "--replicas=3")
 	before := waitCoverage(t, c, "holds", "").Claims.Coverage.UnrecordedSeconds
 	began := time.Now()
 	stop(c, length)

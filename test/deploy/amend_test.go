@@ -171,7 +171,7 @@ func TestAProfileIsNotServedBeforeItIsDeclared(t *testing.T) {
 // and every receipt must be sealed (P1).
 func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := startAmendable(t, "--pace=200")
+	c := startAmendable(t, "--replicas=3", "--pace=200")
 	tr := startTraffic(t, c.Links)
 	key, public := c.newKey("tap-1")
 	link := "http://" + elsewhere(c.Links[0])

@@ -36,7 +36,7 @@ func (c *amendable) replace(name string, move bool) (start func()) {
 // amendment.
 func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 	t.Parallel()
-	c := startAmendable(t)
+	c := startAmendable(t, "--replicas=3")
 	answers := c.Chat(10)
 	c.Kill("replica-0")
 	c.replace("replica-1", false)()
@@ -56,7 +56,7 @@ func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 func TestWipedNodesWithTheFirstAccordFindReplicasThatHaveAllChanged(t *testing.T) {
 	longtest.Variant(t) // internal/node tests each of these paths
 	t.Parallel()
-	c := startAmendable(t)
+	c := startAmendable(t, "--replicas=3")
 	answers := c.Chat(10)
 	for _, name := range []string{"replica-1", "replica-2"} {
 		c.replace(name, true)()

@@ -114,7 +114,7 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 // again once they are back.
 func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t)
+	c := harness.Start(t, "--replicas=3")
 	answers := c.Chat(10)
 	c.Stop("replica-0", "replica-2")
 	for i := range 6 {

@@ -157,7 +157,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	// Between them, the cheats bring about every verdict and a dissent.
 	c := harness.Start(t, append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
 		"--cheat=other-model=0.3", "--cheat=forge=0.2", "--cheat=withhold=0.2", "--cheat=lying-checker=0.5")...)
-	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "gateway-0", "gateway-1")
+	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "replica-3", "gateway-0", "gateway-1")
 
 	s := secrets{}
 	s.add("the marker", []byte(marker))
@@ -227,7 +227,7 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
 		"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")
-	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2")
+	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "replica-3")
 	answer(t, c, question(""))
 	epoch := drawnEpoch(t, c)
 

@@ -81,7 +81,7 @@ func takeTurn(t *testing.T) {
 
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
 	harness.TakeSmallMachine(t)
-	wantKept(t, "--seed=1", "--duration=1s", "--storm=12s")
+	wantKept(t, "--seed=1", "--replicas=3", "--duration=1s", "--storm=12s")
 }
 
 func TestPromisesHoldWithThreeReplicas(t *testing.T) {
@@ -99,13 +99,13 @@ func TestPromisesHoldWithFiveReplicasAndCheats(t *testing.T) {
 func TestPromisesHoldWhileDeadlinesPass(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantKept(t, "--seed=7", "--duration=4m", "--withhold", "--deadline=5s")
+	wantKept(t, "--seed=7", "--replicas=3", "--duration=4m", "--withhold", "--deadline=5s")
 }
 
 func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
+	wantKept(t, "--seed=9", "--replicas=3", "--duration=4m", "--storm=6s", "--amend")
 }
 
 // Between them, these two play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
@@ -164,7 +164,8 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 	t.Parallel()
 	eachBug(t, func(t *testing.T, patch string, field func(string) []string) {
 		takeTurn(t)
-		out, exit := soak(t, append(field("Run"), "--bug", patch, "--until", strings.Join(field("Breaks"), ","), "--duration=10m")...)
+		run := append([]string{"--replicas=3"}, field("Run")...) // unless the patch asks for another number
+		out, exit := soak(t, append(run, "--bug", patch, "--until", strings.Join(field("Breaks"), ","), "--duration=10m")...)
 		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {
 			t.Errorf("exit status %d, and no violation of %s", exit, breaks)
 		}

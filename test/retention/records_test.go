@@ -30,7 +30,7 @@ import (
 func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	longtest.Variant(t) // package vault opens every record in one process
 	t.Parallel()
-	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
+	c := harness.Start(t, "--replicas=3", "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
 	c.Stop("office-0")
 	ctx, quiet := context.WithCancel(t.Context())
 	var clients sync.WaitGroup

@@ -18,7 +18,7 @@ import (
 func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	t.Parallel()
 	const liar = "replica-0"
-	c := harness.Start(t, "--cheat=other-model", "--cheat=miscounting-replica")
+	c := harness.Start(t, "--replicas=3", "--cheat=other-model", "--cheat=miscounting-replica")
 
 	// The attack has worked once even an honest replica hands out an archived summary in which everything matched.
 	var forged audit.Summary

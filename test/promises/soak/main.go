@@ -26,7 +26,7 @@ import (
 var flags struct {
 	Seed        uint64        `default:"1" help:"Chooses the faults and the requests."`
 	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
-	Replicas    int           `default:"3" enum:"3,4,5,6" help:"From 3 to 6."`
+	Replicas    int           `default:"4" enum:"3,4,5,6" help:"From 3 to 6."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
 	Cheat       bool          `help:"One link serves another model, and one checker lies unless a replica does."`
 	Liar        string        `placeholder:"CHEAT" help:"From the second storm on, replica-0 lies: ${liars}. If that halts the audit, the run goes on with a new cluster and the next seed."`
