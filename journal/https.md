@@ -38,13 +38,26 @@ One thing changed for clients. A connection that completes its handshake and the
 |---|---|
 | `net/http` has two goroutines and two buffers for each request | The short path has one goroutine, and no buffer |
 | The handshake leaves a large stack | A new goroutine takes over after it |
-| `crypto/tls` keeps a buffer for the largest record that it has read: 38 KB after a long prompt | The connection lends it one from a pool, and takes that back when it is empty |
+| `crypto/tls` keeps a buffer for the largest record that it has read: 38 KB after a long prompt | Nothing, [any more](#we-no-longer-touch-that-buffer) |
 | The collector's headroom was the memory in use, plus a ballast of 48 MB | A tap's headroom is now what it allocates in a second, and at least half of what is in use. Flat out, it has the 48 MB again |
 
-There is no API for that buffer, so `tlsbuffer.go` reaches the private field by reflection. If a later Go has no such field it does nothing, and a test says whether the memory has come back. We weighed two other ways, and built neither.
-A record layer of our own would put home-made cryptography in the sealed box. Kernel TLS needs the keys, which Go gives out only through its debugging log, and our kernel lacks the module.
-
 We had believed that the ballast takes no physical memory. But one idle tap had 63 MB of anonymous memory resident, where 15 is usual. Presumably the runtime had cleared the ballast.
+
+## We no longer touch that buffer
+
+`crypto/tls` has no API for its buffer. The figures above were taken when we reached the private field by reflection, lent it memory from a pool, and took that back when it was empty.
+That was a mistake. The same pool held other users' decrypted requests, and the trick was safe only while `crypto/tls` kept no slice of its buffer after a read that timed out.
+Nothing promises that, and our guard checked only the field's name and type. We saw no failure, but one would have put one user's text on another's connection.
+
+So it is gone, and `test/lint` forbids its like. This is the price, in heap for each open stream at both of its ends, with Go 1.26.8. It is what `go test ./internal/openai -run KeepsNoCopy -v -count 3` logs, with either size of prompt:
+
+| Prompt | With reflection | Without |
+|---|---|---|
+| 2 KiB | 12.7 to 13.1 KB | 18.1 to 18.7 KB |
+| 40 KiB | 12.1 to 12.7 KB | 54.7 to 54.9 KB |
+
+At worst that is 92 MB more for the 2,190 streams above. We weighed two other ways, and built neither. A record layer of our own would put home-made cryptography in the sealed box.
+Kernel TLS needs the keys, which Go gives out only through its debugging log, and our kernel lacks the module.
 
 ## Where the CPU is
 

@@ -22,11 +22,10 @@ import (
 // The connection's goroutine reads requests, and writes only refusals. Answers are written by the server's
 // shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
 // it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
-// connection that is streaming an answer holds no read buffer.
+// connection that is streaming an answer holds no read buffer, apart from the one inside crypto/tls.
 type conn struct {
 	net.Conn    // the socket, or TLS on top of it
 	socket      *socket
-	records     tlsBuffer // where TLS gathers records; unused in cleartext
 	server      *server
 	reply       atomic.Pointer[reply] // the response in progress, or nil
 	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
@@ -46,9 +45,7 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 		if secure.HandshakeContext(ctx) != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
 			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
 		}
-		handshake := tlsBufferOf(secure, "hand")
-		handshake.release()
-		c.Conn, c.records = secure, tlsBufferOf(secure, "rawInput")
+		c.Conn = secure
 	}
 	socket.ordinary = false
 	return c, nil
@@ -145,7 +142,6 @@ func (c *conn) receive() (buf *buffer, n int) {
 // readArrived reads what has arrived, and does not wait for the client to send more. If it returns no bytes and
 // errWouldBlock, then neither TLS nor the kernel has any, and it is safe to wait for the socket.
 func (c *conn) readArrived(b []byte) (n int, err error) {
-	c.records.lend()
 	c.socket.reading = readReady
 	for err == nil && n < len(b) { // TLS returns one record at a time
 		var more int
@@ -154,9 +150,6 @@ func (c *conn) readArrived(b []byte) (n int, err error) {
 		c.socket.reading = readNothing
 	}
 	c.socket.reading = readBlocking
-	if err == errWouldBlock {
-		c.records.release()
-	}
 	return n, err
 }
 

@@ -92,9 +92,10 @@ func TestAClientThatStopsReadingOneLargeReleaseIsASlowReader(t *testing.T) {
 	})
 }
 
-// This fails if a new version of Go renames the field that tlsbuffer.go empties, and still keeps its memory.
-func TestAnOpenStreamKeepsNoBufferFromItsRequest(t *testing.T) {
-	const streams, limit = 100, 24 << 10 // both ends hold about 13 KB together, and a full record would add 16
+func TestAnOpenStreamKeepsNoCopyOfItsRequest(t *testing.T) {
+	// Both ends hold about 13 KB together, and crypto/tls keeps 42 more once it has read a full record. The request's body, or
+	// the short path's read buffer, would add at least 32.
+	const streams, limit = 100, 64 << 10
 	s := newTLSStage(t, openai.Options{ClientTimeout: time.Minute})
 	s.tls.DynamicRecordSizingDisabled = true
 	body := strings.Replace(streamed, "hi", strings.Repeat("x", 40<<10), 1)
