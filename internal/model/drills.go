@@ -83,6 +83,55 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 	return whole
 }
 
+// AnswerFromCycles is like [Answer] in batches of one, but it looks up every step that it has taken before, which is all
+// of them once the answer has fallen into a cycle. It also returns the multiply-adds that it really did. It gives up,
+// and returns nil, rather than compute more than patience steps.
+func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, operations uint64) {
+	type input struct {
+		hidden   [maxWidth]float32
+		last     Token
+		position int
+	}
+	type output struct {
+		hidden, mixed []float32
+		logits        map[int][Choices]float32 // by head
+	}
+	class, profile, seen := classOf(1), m.profile(), map[input]output{}
+	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Profile: profile.Digest()}
+	operations = m.promptOperations(s.promptTokens)
+	choose := func(out output, head int, u uint32) int {
+		logits, known := out.logits[head]
+		if !known {
+			s.project(&logits, head, class.depth())
+			out.logits[head], operations = logits, operations+uint64(Choices*m.width)
+		}
+		return s.choose(&logits, head, u)
+	}
+	for s.Finish() == audit.Open {
+		in := input{last: s.last, position: s.position()}
+		copy(in.hidden[:], s.hidden)
+		out, known := seen[in]
+		switch {
+		case known:
+			copy(s.hidden, out.hidden)
+			copy(s.mixed, out.mixed)
+			s.steps++
+		case len(seen) == patience:
+			return nil, operations
+		default:
+			s.consume(class.depth())
+			out = output{slices.Clone(s.hidden), slices.Clone(s.mixed), map[int][Choices]float32{}}
+			seen[in], operations = out, operations+uint64(len(m.cell)+len(m.mixer))
+		}
+		u := s.random.Uint64()
+		wordClass := choose(out, 0, uint32(u))
+		s.accept(wordClass, choose(out, 1+wordClass, uint32(u>>32)))
+		s.write(p, class)
+	}
+	s.end(p)
+	return p, operations
+}
+
 // Operations returns how many multiply-adds m needs to read a prompt and generate an answer of the given sizes.
 func Operations(m *Model, promptBytes, tokens int) uint64 {
 	return m.promptOperations(uint32(promptBytes/promptTokenBytes)) + uint64(tokens)*m.tokenOperations()
@@ -128,7 +177,7 @@ func backward(s *Sequence, heads []float32, head, wanted int) {
 
 // softmax returns one head's probabilities at temperature 1.
 func softmax(s *Sequence, head int) (p [Choices]float32) {
-	multiply(p[:], s.model.head(s.model.heads, head), s.mixed, classOf(1).depth())
+	s.project(&p, head, classOf(1).depth())
 	highest, total := slices.Max(p[:]), float32(0)
 	for i, l := range p {
 		p[i] = exp(l - highest)

@@ -29,7 +29,7 @@ import (
 const (
 	maxWidth = 64
 
-	// positions is the period of the position embedding, which keeps greedy decoding out of short loops.
+	// positions is how many rows the position embedding has. See [Sequence.position].
 	positions = 61
 )
 

@@ -55,7 +55,7 @@ func (m *Model) computeProfile() audit.Profile {
 		Weights:   m.digest,
 		Tokenizer: sha256.Sum256([]byte(strings.Join(vocabulary[:], "\x00"))),
 		Template:  sha256.Sum256(nil), // the model reads the canonical prompt as it is
-		Build:     "tapseal stand-in 3",
+		Build:     "tapseal stand-in 4",
 		Hardware:  "any",
 		Context:   contextTokens,
 

@@ -21,8 +21,8 @@ import (
 // a prompt of several blocks, top_p, penalties and a schema with fractions.
 func TestGoldenVectors(t *testing.T) {
 	for name, want := range map[string]struct{ profile, answers string }{
-		"nano":  {"42785cb3f0d81ffa056316298b47a6fc8003f1257007c071bfff3970bbff1952", "588412d3bf82490e146715031637ac9cc683fa9712cd39820e3f35e2afb84dd3"},
-		"small": {"c35849ea2d3adad2181af81072d90f4ff962ac9f7ece044ac9cc7093b1d0a3ea", "1e4b77dab156c9c08940a4798c9cd94e2d779f9dd6c90464c1495d6e01499be9"},
+		"nano":  {"98caf8ab8bbcdd19e726d12f31b8563191f9f88e978131ee2c042a373fc108cb", "14deddcf9fbe310eab56684eb7a8a41809db41cbdabd33cf1bb811a93411d706"},
+		"small": {"e64814de4af0bfd09a230bb61a494361e42619fdf72851ff4bb2bd68af987860", "f0ab8f6a6aaeda02d10702c60e1be7fa7a8055abc8e88bb4d739633a7ea01f05"},
 	} {
 		m, answers := Named(name), sha256.New()
 		for _, batch := range []int{1, 4, 32} {

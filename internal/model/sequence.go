@@ -38,11 +38,12 @@ type Sequence struct {
 	hidden             []float32
 	mixed              []float32 // the input of the output layers
 	context            []float32 // the input from the prompt's last block, which is added to every later input
+	key                uint64    // from the nonce and the prompt, for the positions
 	random             rand.PCG
 	inverseTemperature float32 // 0 for greedy decoding
 	last               Token
 	steps              uint32
-	logits             uint64 // a running hash of every logit so far
+	logits             uint64 // a running hash of the state after each block of the prompt, and of every logit so far
 
 	promptTokens uint32
 	maxTokens    uint32
@@ -93,7 +94,8 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 // read returns m's state after a prompt. Each block of the prompt is embedded
 // by a chained hash, so that the last input depends on every byte. The chain starts from the
 // tap's nonce, or from zeros if the request has none. That last input is added to every later one, so all
-// of the arithmetic depends on the nonce.
+// of the arithmetic depends on the nonce. Every block earns credit, so none may be free: the state starts from the nonce,
+// and each block's result is hashed, since the cell may forget it.
 func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
 	s := &Sequence{model: m, last: endOfText}
 	s.allocate()
@@ -102,6 +104,9 @@ func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
 		input [2 * maxWidth]float32
 	)
 	copy(chain[:], nonce[:])
+	for i := range s.hidden {
+		s.hidden[i] = float32(float32(int8(nonce[i%len(nonce)])) / 256)
+	}
 	for more := true; more; more = len(prompt) > 0 {
 		n := min(len(prompt), promptBlock)
 		*(*[32]byte)(chain[32:]) = sha256.Sum256(prompt[:n])
@@ -111,7 +116,9 @@ func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
 			s.context[i] = float32(float32(int8(chain[i%32])) / 128)
 		}
 		s.advance(input[:copy(input[:], s.context)], classOf(MaxBatch).depth())
+		s.record(s.hidden)
 	}
+	s.key = binary.BigEndian.Uint64(chain[:])
 	return s
 }
 
@@ -168,8 +175,15 @@ func (s *Sequence) next(c depthClass) Token {
 	depth := c.depth()
 	s.consume(depth)
 	u := s.random.Uint64()
-	class := s.choose(0, depth, uint32(u))
-	word := s.choose(1+class, depth, uint32(u>>32))
+	var classes, words [Choices]float32
+	s.project(&classes, 0, depth)
+	class := s.choose(&classes, 0, uint32(u))
+	s.project(&words, 1+class, depth)
+	return s.accept(class, s.choose(&words, 1+class, uint32(u>>32)))
+}
+
+// accept makes a word of a class the answer's last token.
+func (s *Sequence) accept(class, word int) Token {
 	s.last = Token(class*Choices + word)
 	if s.penalties != nil {
 		s.penalties.used[s.last]++
@@ -194,13 +208,20 @@ func (s *Sequence) hash(purpose string) audit.Hash {
 	return sha256.Sum256(appendFloats(b, s.hidden))
 }
 
+// position returns the next step's row of the position embedding. That is a hash of the nonce, the prompt and the
+// step's number. With any periodic position, a greedy answer would fall into an exact cycle, and earn credit for
+// steps that can be looked up.
+func (s *Sequence) position() int {
+	return int(rand.NewPCG(s.key, uint64(s.steps)).Uint64() % positions)
+}
+
 // consume runs the last token through the layers below the heads.
 func (s *Sequence) consume(depth int) {
 	var buffer [2 * maxWidth]float32
 	n := len(s.context)
 	input := buffer[:n]
 	token := s.model.embedding[int(s.last)*n:][:n]
-	position := s.model.position[int(s.steps%positions)*n:][:n]
+	position := s.model.position[s.position()*n:][:n]
 	for i, c := range s.context {
 		input[i] = c + token[i] + position[i]
 	}
@@ -225,29 +246,28 @@ func (s *Sequence) advance(input []float32, depth int) {
 	}
 }
 
-// choose samples an index from one output layer's softmax, using the uniformly random number u.
-func (s *Sequence) choose(head, depth int, u uint32) int {
-	var logits [Choices]float32
+// project adds one output layer's logits to logits.
+func (s *Sequence) project(logits *[Choices]float32, head, depth int) {
 	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)
+}
+
+// choose samples an index from the softmax of one output layer's logits, using the uniformly random number u. It may
+// change the logits.
+func (s *Sequence) choose(logits *[Choices]float32, head int, u uint32) int {
 	// endOfText is the last word of the last class, so it is the last choice of these two heads.
 	if !s.ignoreEOS && (head == 0 || head == Choices) {
 		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
 	}
 	if s.penalties != nil && head > 0 {
-		s.penalties.apply(&logits, head-1)
+		s.penalties.apply(logits, head-1)
 	}
 
 	// The maximum and the searches compare integers, which compiles without branches.
 	// Comparing floats would branch, and the processor could not predict which way.
-	top, hash := int32(math.MinInt32), s.logits
-	for _, l := range &logits {
-		n := ordered(l)
-		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
-	}
-	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
+	top := s.record(logits[:])
 	if s.inverseTemperature == 0 {
 		best := 0
-		for i, l := range &logits {
+		for i, l := range logits {
 			if ordered(l) == top {
 				best = i
 			}
@@ -259,7 +279,7 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 	total, highest := float32(0), unordered(top)
 	if s.topP < 1 {
 		var weights [Choices]float32
-		for i, l := range &logits {
+		for i, l := range logits {
 			weights[i] = exp(float32((l - highest) * s.inverseTemperature))
 		}
 		keepNucleus(&weights, s.topP)
@@ -268,7 +288,7 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 			cumulative[i] = total
 		}
 	} else {
-		for i, l := range &logits {
+		for i, l := range logits {
 			total += exp(float32((l - highest) * s.inverseTemperature))
 			cumulative[i] = total
 		}
@@ -281,6 +301,17 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 		}
 	}
 	return choice
+}
+
+// record adds some values to the running hash, and returns the highest of them, [ordered].
+func (s *Sequence) record(values []float32) (top int32) {
+	top, hash := math.MinInt32, s.logits
+	for _, v := range values {
+		n := ordered(v)
+		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
+	}
+	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
+	return top
 }
 
 // ordered maps floats to integers of the same order.
