@@ -278,8 +278,8 @@ type Counters struct {
 	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and
 	// cannot be drawn by request yet. If the lane closes, they never can.
 	Begun uint64
-	// Delivered is the bytes of output that a client was waiting for, without padding, and rounded down to
-	// a multiple of [DeliveredUnit].
+	// Delivered is the bytes of text that the tap has released to clients that were still there, rounded down to
+	// a multiple of [DeliveredUnit]. Text is released after its commit, so this lags behind Totals.
 	Delivered uint64
 
 	// These count the exchanges that did not run to their end, by the Party that ended them.

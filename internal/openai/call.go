@@ -77,11 +77,13 @@ type output struct {
 //
 // The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
 // It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
-func (c *Call) Release(p *link.Piece, receipt []byte) {
+//
+// Release reports whether the client was still there to take the piece.
+func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
-		return
+		return false
 	}
 	out := &c.output
 	if len(out.body)-out.largest > maxUnread {
@@ -90,7 +92,7 @@ func (c *Call) Release(p *link.Piece, receipt []byte) {
 		if c.cancel != nil {
 			go c.cancel(audit.SlowReader)
 		}
-		return
+		return false
 	}
 	complete, last := p.Finish.Complete(), p.Finish != audit.Open
 	if complete {
@@ -117,6 +119,7 @@ func (c *Call) Release(p *link.Piece, receipt []byte) {
 		c.ended, out.last = complete, complete
 		c.wake()
 	}
+	return true
 }
 
 // Fail ends the call with an error. The client gets an error status if no text has been sent yet, and

@@ -114,9 +114,6 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			s.shedder.answered(m.received, m.received.Sub(x.admitted))
 		}
 		x.size, x.last, x.lastPiece = x.size+p.Size(), f.Number, now
-		if x.cancelled == audit.Open {
-			s.delivered += uint64(p.Size())
-		}
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
 			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
@@ -268,7 +265,7 @@ func (s *session) append(records []audit.Record) (first, end uint64) {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
 	}
-	s.counters.Delivered = s.delivered - s.delivered%audit.DeliveredUnit
+	s.counters.Delivered = s.delivered.Load() / audit.DeliveredUnit * audit.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {
 		s.counters.Oldest = e.Value.(*exchange).number

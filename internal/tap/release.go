@@ -42,6 +42,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	failpoint.At("release")
 	defer s.released(time.Now())
 	var r receipts
+	var delivered uint64
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
 	// exchange's first piece is the one that names a profile.
 	for _, first := range []bool{true, false} {
@@ -58,9 +59,12 @@ func (s *session) handOver(m *commit, uncommitted error) {
 			if x.wantsReceipt(p) {
 				receipt = r.of(s, m, i)
 			}
-			x.call.Release(p, receipt)
+			if x.call.Release(p, receipt) {
+				delivered += uint64(len(p.Text))
+			}
 		}
 	}
+	s.delivered.Add(delivered)
 }
 
 // wantsReceipt reports whether the client is to get a receipt with the piece.

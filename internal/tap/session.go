@@ -46,18 +46,18 @@ type session struct {
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
-	halted      atomic.Bool // the tap was refusing requests when maintain last looked, so it hands out no seeds
+	halted      atomic.Bool   // the tap was refusing requests when maintain last looked, so it hands out no seeds
+	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
-	mu        sync.Mutex
-	counters  audit.Counters
-	delivered uint64            // the exact figure behind counters.Delivered, which never leaves the tap
-	open      list.List         // of *exchange, oldest first
-	conns     []*conn           // in the accord's order of preference
-	lastConn  uint32            // the number of the newest connection
-	closed    []link.ClosedConn // recently closed connections; see announce
-	appended  bool              // whether any record was appended since the last heartbeat
+	mu       sync.Mutex
+	counters audit.Counters
+	open     list.List         // of *exchange, oldest first
+	conns    []*conn           // in the accord's order of preference
+	lastConn uint32            // the number of the newest connection
+	closed   []link.ClosedConn // recently closed connections; see announce
+	appended bool              // whether any record was appended since the last heartbeat
 
 	ticker *ticker // nil unless the accord sets a release schedule
 }

@@ -103,3 +103,19 @@ func TestAStreamThatGoesSilentIsTheOperators(t *testing.T) {
 		t.Errorf("counters %+v", got)
 	}
 }
+
+// Only text that went to a client counts as delivered.
+func TestOnlyReleasedTextIsDelivered(t *testing.T) {
+	r := newRig(t)
+	text := strings.Repeat("x", 2*audit.DeliveredUnit)
+	c, x := r.askFor(len(text), false)
+	c.hangUp()
+	<-r.cancelled
+	x.answer(text, audit.Stop)
+	c, x = r.askFor(len(text), false)
+	x.answer(text, audit.Stop)
+	c.rest()
+	if got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 && c.Delivered > 0 }).Counters; got.Delivered != 2*audit.DeliveredUnit {
+		t.Errorf("counters %+v", got)
+	}
+}

@@ -191,9 +191,15 @@ type client struct {
 // ask sends a request, and retries while the tap is not ready. It returns once the gateway has the request.
 func (r *rig) ask(stream bool) (*client, exchange) {
 	r.t.Helper()
+	return r.askFor(20, stream)
+}
+
+// askFor is ask, for an answer of up to the given number of tokens.
+func (r *rig) askFor(tokens int, stream bool) (*client, exchange) {
+	r.t.Helper()
 	for end := time.Now().Add(timeout); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
-		c := &client{fmt.Sprintf(`{"model":"nano","stream":%t,"max_tokens":20,"messages":[{"role":"user","content":"hi"}]}`, stream), make(chan *http.Response, 1), cancel}
+		c := &client{fmt.Sprintf(`{"model":"nano","stream":%t,"max_tokens":%d,"messages":[{"role":"user","content":"hi"}]}`, stream, tokens), make(chan *http.Response, 1), cancel}
 		go func() {
 			req, _ := http.NewRequestWithContext(ctx, "POST", r.url, strings.NewReader(c.body))
 			req.Header.Set("Authorization", "Bearer token")

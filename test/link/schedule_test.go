@@ -285,3 +285,18 @@ func TestGrindingBitsIntoReceiptsFails(t *testing.T) {
 		})
 	}
 }
+
+// The share of bad bytes is stated of those delivered. So text must not count while it only waits in the tap, or an
+// accomplice that hangs up could dilute that share with answers which nobody reads (P10).
+func TestUnderAScheduleTextThatIsNeverReleasedIsNotDelivered(t *testing.T) {
+	r := newRig(t, withSchedule)
+	c, x := r.askFor(4096, true)
+	x.answer("seen"+strings.Repeat("x", 3*audit.DeliveredUnit), audit.Open) // 15 s of releases
+	c.await(t, "seen")
+	c.hangUp()
+	<-r.cancelled
+	x.answer("", audit.Cancelled)
+	if got := r.sealedCounters(x.Number); got.Bytes < 3*audit.DeliveredUnit || got.Delivered != 0 {
+		t.Errorf("counters %+v", got)
+	}
+}
