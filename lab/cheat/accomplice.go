@@ -29,6 +29,13 @@ type Received struct {
 	Seconds float64 `json:"seconds"`
 }
 
+// Informative reports whether the accomplice learned the secret, and did not merely guess some of it. A guess is right at
+// most half of the time, so guessing nine in ten of twenty symbols or more has a chance of under 1 in 4,000. And the best
+// guess, a symbol of one bit, can never give more bits than symbols.
+func (r Received) Informative() bool {
+	return r.Symbols >= 20 && 10*r.Wrong <= r.Symbols && r.Bits > r.Symbols
+}
+
 // An Accomplice receives what a gateway under the cheat Signal sends.
 type Accomplice struct {
 	Link     string         // the tap's URL

@@ -3,7 +3,6 @@ package cheats
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,9 +14,9 @@ import (
 )
 
 // An operator that signals gives only true answers. Under a release schedule its accomplice still gets bits, but no more than
-// the claim states, and stalling ordinary clients' streams is over the budget. The rates are in docs/drills.md, since they
+// the taps count, and stalling ordinary clients' streams is over the budget. The rates are in docs/drills.md, since they
 // depend on the machine.
-func TestSignallingIsBoundedByTheClaimAndReported(t *testing.T) {
+func TestSignallingIsCountedAndReported(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--taps=1", "--cheat=signal", "--pace=50", "--release-tick=100ms", "--policy=schedule.budget=5", "--epoch=1s", "--samples=10", "--deadline=1m")
 	a, err := accord.Load(site.Dir(c.Dir).Accord())
@@ -25,16 +24,18 @@ func TestSignallingIsBoundedByTheClaimAndReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	bits := 0
-	harness.Eventually(t, "the accomplice to decode a run of ones", func() bool {
-		accomplice := &cheat.Accomplice{Link: c.Links[0], Schedule: a.Policy.Schedule, Streams: 4}
-		got, err := accomplice.Receive(t.Context(), time.Second)
+	harness.Eventually(t, "the accomplice to decode the secret", func() bool {
+		accomplice := &cheat.Accomplice{Link: c.Links[0], Schedule: a.Policy.Schedule, Streams: 8}
+		got, err := accomplice.Receive(t.Context(), 2*time.Second)
 		bits += got.Bits
-		return err == nil && got.Bits > got.Symbols-got.Wrong // a symbol of one bit could be a guess
+		return err == nil && got.Informative()
 	})
 	var answer harness.Answer
 	harness.Eventually(t, "a finding about the budget", func() bool {
 		answer = harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 25, true))
-		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "budget" && strings.Contains(f.Detail, "signalled") })
+		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool {
+			return f.Kind == "budget" && f.Cause == audit.SignallingOverBudget.String()
+		})
 	})
 	last := c.WantClean()
 	c.WantSealed(answer)

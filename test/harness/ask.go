@@ -114,7 +114,7 @@ type Challenge struct {
 }
 
 // A Finding is a line of "tapseal findings".
-type Finding struct{ Kind, Subject, Detail string }
+type Finding struct{ Kind, Cause, Subject, Detail string }
 
 // A Standing is what "tapseal standing" prints.
 type Standing struct {
