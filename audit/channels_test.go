@@ -26,10 +26,16 @@ func TestTheChannelsClaimAddsUpEveryChoice(t *testing.T) {
 	}
 	e.Epochs[9].Drawn, e.From = false, e.Epochs[3].Time // which leaves epochs 5 to 9
 	got := audit.Assess(a, e).Claims.Channels
-	// In each epoch: 1,000 × 0.42257 + 200 + 10,000 × 0.028456 + 60 + 12 = 979.14 for the choices. An opening has one of 45,601
-	// moments, 2 bits for the one tap, and one of 200 challenges, which is 25.121 bits.
-	if got.State != audit.Holds || got.Through != 9 || got.ChoiceBits != 4896 || got.SteeringBits != 2500 || got.OpeningBits != 25121 ||
-		got.OwnBits != 30 || *got.Bits != 4896+2500+25121 || got.Seconds != 5*3600 {
+	// In each epoch: 1,000 × 0.42257 + 200 + 10,000 × 0.028456 + 60 + 12 = 979.14 for the choices.
+	if got.State != audit.Holds || got.Through != 9 || got.ChoiceBits != 4896 || got.SteeringBits != 2500 || got.OwnBits != 30 || got.Seconds != 5*3600 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// An operator has signalled twice as much as taps counted, by loading a tap. So the claim must not read as a bound (P10).
+func TestTheChannelsClaimNamesWhatItDoesNotCount(t *testing.T) {
+	got := audit.Assess(scheduledAccord(t), cleanEvidence()).Claims.Channels
+	if got.State != audit.Holds || !strings.Contains(got.Because, "does not show that nothing was signalled") || !strings.Contains(got.Because, "the load") {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -51,7 +57,7 @@ func TestTheChannelsClaimIsUnconfirmedOverItsBudgets(t *testing.T) {
 		e := cleanEvidence()
 		c.edit(&e)
 		s := audit.Assess(a, e)
-		if got := fmt.Sprint(s.Overall, " ", s.Claims.Channels.State); got != c.want || (s.Claims.Channels.Bits == nil) != (e.Epochs == nil) {
+		if got := fmt.Sprint(s.Overall, " ", s.Claims.Channels.State); got != c.want || (s.Claims.Channels.Through == 0) != (e.Epochs == nil) {
 			t.Errorf("%s: got %s, want %s: %+v", name, got, c.want, s.Claims.Channels)
 		}
 	}

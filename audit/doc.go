@@ -23,7 +23,7 @@
 //
 // An accord may set two further terms. [Compute] declares the operator's accelerators, so that a [ComputeClaim] can
 // bound the time that they had for other work. A [Schedule] has taps release answers on their own clocks, so that a
-// [ChannelsClaim] can bound what correct answers could have signalled.
+// [ChannelsClaim] can say whether the operator's stalls and cuts stayed within their budget.
 //
 // To check an epoch, decode its bundle with [Unmarshal] and call [Bundle.Verify]. Decoding never checks
 // a signature: every [Statement] has a Verify method for that.

@@ -72,7 +72,7 @@ const (
 	// SkippedReplay means that a checker voted for a match without the tag that a replay gives. Votes has
 	// all three votes on the first such challenge of Epoch.
 	SkippedReplay
-	// SignallingOverBudget means that the operator's own stalls and cuts on the link in Epoch could have signalled Count
+	// SignallingOverBudget means that the operator's own stalls and cuts on the link in Epoch were counted as Count
 	// bits, which is over the budget of the accord's [Schedule].
 	SignallingOverBudget
 )
@@ -254,7 +254,7 @@ func (f *Finding) Detail() string {
 	case RestartsOverBudget:
 		return fmt.Sprintf("%d of the link's lanes ended in epoch %d", f.Count, f.Epoch)
 	case SignallingOverBudget:
-		return fmt.Sprintf("the operator's own stalls and cuts in epoch %d could have signalled %d bits", f.Epoch, f.Count)
+		return fmt.Sprintf("the operator's own stalls and cuts in epoch %d were counted as %d bits", f.Epoch, f.Count)
 	case AbortsOverBudget:
 		return fmt.Sprintf("the operator cut short %d answers of %d bytes in epoch %d", f.Count, f.Unanswered[ByOperator], f.Epoch)
 	default:

@@ -21,7 +21,7 @@ type Schedule struct {
 	Lead Duration `toml:"lead"`
 
 	// The prices of the unusual choices. A price of n bits stands for a probability of 2^-n, and the usual choice has the
-	// probability that is left. Any prices give a true bound. It is tightest when they are the real odds.
+	// probability that is left. Any prices cover what those choices can carry, most tightly if they are the real odds.
 	WaitBits  uint8 `toml:"wait_bits"`  // an answer is not ready to begin
 	StallBits uint8 `toml:"stall_bits"` // a stream that has begun is not ready to go on
 	ErrorBits uint8 `toml:"error_bits"` // a request is refused, or an answer is cut short
@@ -33,7 +33,7 @@ type Schedule struct {
 
 	// Budget is how many own bits, which are the price of such stalls and cuts, one link may have in one epoch. More is a finding.
 	Budget uint64 `toml:"budget"`
-	// Limit is how many bits an epoch may have in all, whoever caused them, or 0 for no limit. More accuses nobody, but
+	// Limit is how many bits may be counted in an epoch in all, whoever caused them, or 0 for no limit. More accuses nobody, but
 	// leaves the claim unconfirmed.
 	Limit uint64 `toml:"limit"`
 }

@@ -10,8 +10,8 @@ import (
 
 // This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
 // answers came from the declared models, that all traffic was recorded (coverage.go), that the
-// accelerators had no time for other work (compute.go), and that little could be signalled through
-// correct answers (channels.go). The [Standing] is the overall judgement that
+// accelerators had no time for other work (compute.go), and that the operator kept to the release
+// schedule (channels.go). The [Standing] is the overall judgement that
 // follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
 
 // A ClaimState says how far the evidence supports one claim.

@@ -75,7 +75,7 @@ func TestTheStandingIsThatOfTheWorstClaim(t *testing.T) {
 		if !slices.Equal(s.NotChecked, []string{"compute", "channels"}) || !strings.Contains(s.Because, "compute, channels") {
 			t.Errorf("%s: the standing does not name what it leaves out: %s", name, s.Because)
 		}
-		if s.Claims.Compute.Unexplained != 1 || s.Claims.Channels.Bits != nil {
+		if s.Claims.Compute.Unexplained != 1 || s.Claims.Channels.Through != 0 {
 			t.Errorf("%s: a claim that was not checked has a reassuring figure: %+v", name, s.Claims)
 		}
 	}

@@ -79,3 +79,17 @@ We had expected a schedule to add up to one tick. It adds nearly two to the medi
 
 The claim is about what clients see. The lanes' records still carry kilobits a second to whoever reads them. Closing that would take frames at a fixed rate and of a fixed size. A tap's jitter under load is neither counted nor measured.
 The [threat model](../docs/threat-model.md#what-the-channels-claim-rests-on) has the whole list.
+
+## The bound was withdrawn
+
+The standing used to say "at most N bits could have been signalled". A reviewer then sent 59,511 bits in 110 s while it said at most 27,929. A host of the operator's replayed TLS hellos to the port that the firewall leaves open,
+at one of 16 moments in every 5 ms, and a client timed the tap's 400s. No answer was involved, so no counter moved. Kraft's inequality was right, and the sentence was still false: we had proved a bound on the channels that we knew, and worded it as one on all.
+
+| Option | Why not, or why |
+|---|---|
+| Count this channel too | A tap cannot see how its own jitter looks from outside, and the next channel would make the sentence false again |
+| Serve clients from cores that the operator cannot load | Caches, memory and the network card are still shared. It narrows the channel, and proves nothing |
+| Keep the figure, with more small print | It had small print. Readers remember the figure |
+| **Say only that the counted choices kept to their budget, and name what is left** | It is true under any channel that anybody finds later |
+
+The total `bits` went, and with it the term for the timing of openings, which was arithmetic on the number of samples and never depended on what the operator did. The counts stay, because the budget and the `limit` are set from them.

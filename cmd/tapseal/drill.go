@@ -68,7 +68,7 @@ func (c drillCmd) Run(ctx context.Context) error {
 	for _, r := range results {
 		if err == nil && r.Signals != nil && !c.JSON {
 			fmt.Println()
-			err = printRows(c.outputFlags, r.Signals, "TICK\tSECONDS\tBITS\tBITS A SECOND\tWRONG SYMBOLS\tCLAIMED FOR CHOICES\tCLAIMED IN ALL\tCLAIM", signalCells)
+			err = printRows(c.outputFlags, r.Signals, "TICK\tSECONDS\tBITS\tBITS A SECOND\tWRONG SYMBOLS\tBITS COUNTED\tCLAIM", signalCells)
 		}
 	}
 	if c.Plot != "" {
@@ -139,9 +139,9 @@ func drillCells(r *drill.Result) string {
 
 // signalCells formats what the cheat signal carried under one schedule.
 func signalCells(s drill.Signalled) string {
-	tick, claimed := "none", "-\t-"
-	if s.Claim.Bits != nil {
-		tick, claimed = s.Tick.String(), fmt.Sprintf("%d\t%d", s.Claim.ChoiceBits, *s.Claim.Bits)
+	tick, counted := "none", "-"
+	if s.Tick > 0 {
+		tick, counted = s.Tick.String(), fmt.Sprint(s.Claim.ChoiceBits)
 	}
-	return fmt.Sprintf("%s\t%.1f\t%d\t%.0f\t%d of %d\t%s\t%s", tick, s.Seconds, s.Bits, float64(s.Bits)/s.Seconds, s.Wrong, s.Symbols, claimed, s.Claim.State)
+	return fmt.Sprintf("%s\t%.1f\t%d\t%.0f\t%d of %d\t%s\t%s", tick, s.Seconds, s.Bits, float64(s.Bits)/s.Seconds, s.Wrong, s.Symbols, counted, s.Claim.State)
 }

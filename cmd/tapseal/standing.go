@@ -107,11 +107,11 @@ func claimFigures(c audit.Claims) map[string]string {
 	if c.Compute.State != audit.NotChecked {
 		figures["compute"] = computeFigure(c.Compute)
 	}
-	if n := c.Channels; n.Bits != nil {
-		figures["channels"] = fmt.Sprintf("at most %d bits could have been signalled in %.0f s, up to epoch %d: %d by delays, cuts and refusals (%d of them the operator's own doing), %d by batching, and %d by the timing of openings",
-			*n.Bits, n.Seconds, n.Through, n.ChoiceBits, n.OwnBits, n.SteeringBits, n.OpeningBits)
+	if n := c.Channels; n.Through > 0 {
+		figures["channels"] = fmt.Sprintf("counted in %.0f s, up to epoch %d: %d bits of delays, cuts and refusals (%d of them the operator's own doing), and %d of batching; other channels are not counted",
+			n.Seconds, n.Through, n.ChoiceBits, n.OwnBits, n.SteeringBits)
 	} else if n.State != audit.NotChecked {
-		figures["channels"] = "no bound yet"
+		figures["channels"] = "nothing counted yet"
 	}
 	return figures
 }

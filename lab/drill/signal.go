@@ -22,8 +22,8 @@ type Signalled struct {
 }
 
 // signal plays the accomplice of an operator that signals through true answers: first with no release schedule, and
-// then under each of the drill's. Signalling is bounded and not caught, so to fit a [Result], each schedule counts as one
-// epoch, which is caught if the accomplice got no more bits than the claim states for the operator's choices.
+// then under each of the drill's. Signalling is counted and not caught, so to fit a [Result], each schedule counts as one
+// epoch, which is caught if the accomplice decoded the secret, and got no more bits than the taps counted for the operator's choices.
 func (d Drill) signal(ctx context.Context) (*Result, error) {
 	r := &Result{Kind: cheat.Signal, Share: 1, Epochs: len(d.Ticks), Predicted: float64(len(d.Ticks))}
 	for _, tick := range append([]time.Duration{0}, d.Ticks...) {
@@ -32,7 +32,7 @@ func (d Drill) signal(ctx context.Context) (*Result, error) {
 			return nil, err
 		}
 		r.Signals = append(r.Signals, s)
-		if tick > 0 && uint64(s.Bits) <= s.Claim.ChoiceBits {
+		if tick > 0 && s.Informative() && uint64(s.Bits) <= s.Claim.ChoiceBits {
 			r.Caught++
 		}
 	}

@@ -51,8 +51,8 @@ func standingFigures(c *harness.Cluster, period ...string) map[string]string {
 	if s.Claims.Compute.FirstEpoch > 0 {
 		figures["compute.unexplained"] = fmt.Sprintf("%.6f", s.Claims.Compute.Unexplained)
 	}
-	if bits := s.Claims.Channels.Bits; bits != nil {
-		figures["channels.bits"] = fmt.Sprint(*bits)
+	if c := s.Claims.Channels; c.Through > 0 {
+		figures["channels.own_bits"] = fmt.Sprint(c.OwnBits)
 	}
 	return figures
 }

@@ -123,7 +123,7 @@ func rules(p *audit.Policy) []Rule {
 	schedule := Rule{"Release schedule", "None set", "Signalling through correct answers is not limited."}
 	if s := p.Schedule; s.On() {
 		schedule.Value = count(s.Bytes, "byte") + " every " + exact(s.Tick)
-		schedule.Means = fmt.Sprintf("Taps send each answer at this rate. The operator's own stalls and cuts may signal %s on a link in an epoch.", count(s.Budget, "bit"))
+		schedule.Means = fmt.Sprintf("Taps send each answer at this rate. The operator's own stalls and cuts may come to %s on a link in an epoch.", count(s.Budget, "bit"))
 	}
 	return []Rule{
 		{"Epoch", exact(p.Epoch), "Traffic is sealed this often."},

@@ -221,7 +221,7 @@ func (s State) probePair(tap string, outcome audit.ProbeOutcome, cause audit.Cau
 // the tap turned requests away, for want of a gateway, may be as long as the gaps. What a client or the tap ended is
 // left out, and so is what the operator blames on the input, since any client can cause those at will.
 //
-// A release schedule adds a budget for the bits that the operator's own stalls and cuts could have signalled.
+// A release schedule adds a budget for the operator's own stalls and cuts, which can be signals.
 //
 // A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
 // epochs. It is reported only in the epoch in which it first takes the link over its budget.

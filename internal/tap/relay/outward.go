@@ -24,7 +24,8 @@ import (
 
 const (
 	// postEvery is how often the tap posts what it has taken. Each call costs every replica several fsyncs, whatever its size.
-	postEvery = audit.PostInterval
+	// The tap keeps to its own clock, so that a vault cannot choose the moment more finely than this.
+	postEvery = 250 * time.Millisecond
 	// stuckAfter is how long an opening may go unrecorded before the tap tells the vaults to try other taps.
 	// repostAfter is how long the tap waits for a majority to confirm an opening that one replica has accepted,
 	// before it posts that opening to another.
