@@ -67,7 +67,7 @@ func dialectAt(r *http.Request) dialect {
 // requires the member "input", and the other refuses it.
 func dialectOf(request []byte) dialect {
 	r := newReader(request)
-	defer r.close()
+	defer r.discard()
 	for name := range r.members() {
 		switch string(name) {
 		case "messages":

@@ -94,7 +94,7 @@ func (r *reader) objectType(fallback, advice string, supported ...string) string
 		}
 		ahead.value()
 	}
-	_ = ahead.close() // r will meet any error itself
+	ahead.discard() // r will meet any error itself
 	if slices.Contains(supported, kind) {
 		return kind
 	}

@@ -33,21 +33,25 @@ func newReader(document []byte) *reader {
 	return r
 }
 
-// close checks that nothing follows the document, returns r to the pool, and returns r's error.
+// close checks that nothing follows the document, discards r, and returns r's error.
 func (r *reader) close() error {
-	if r.err == nil && len(bytes.Trim(r.decoder.UnreadBuffer(), " \t\r\n")) > 0 {
+	defer r.discard()
+	if r.err == nil && len(bytes.TrimLeft(r.decoder.UnreadBuffer(), " \t\r\n")) > 0 {
 		r.malformed()
 	}
-	err := r.err
+	if r.err == nil {
+		return nil
+	}
+	return r.err
+}
+
+// discard returns r to the pool. It does not look at the rest of the document, so its cost does not grow with that.
+func (r *reader) discard() {
 	r.document, r.input, r.name = nil, bytes.Buffer{}, nil
 	r.decoder.Reset(&r.input)
 	if cap(r.scratch) <= 1<<20 {
 		readers.Put(r)
 	}
-	if err == nil {
-		return nil
-	}
-	return err
 }
 
 // malformed records a syntax error. It leaves out the decoder's own message, which quotes the input.

@@ -1,0 +1,54 @@
+package lineartest
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+)
+
+const example = `{"a": [1, {"b":"c"}], "d": {"e":""}}`
+
+func TestPumpedJSONIsStillJSONOfAboutTheSizeAskedFor(t *testing.T) {
+	const size = 4096
+	pumps := pumpsOf([]byte(example))
+	for _, p := range pumps {
+		if got := pumped([]byte(example), size, p, pumps[0]); !json.Valid(got) || len(got) < size-100 || len(got) > size+100 {
+			t.Errorf("%v gave %d bytes: %.100s", p, len(got), got)
+		}
+	}
+}
+
+// A recorder is a test that only notes whether it has failed.
+type recorder struct {
+	testing.TB
+	failed bool
+}
+
+func (r *recorder) Error(...any) { r.failed = true }
+
+func TestLinearWorkPassesAndQuadraticWorkFails(t *testing.T) {
+	var sink int
+	for _, c := range []struct {
+		name, example string
+		work          func([]byte)
+		slow          bool
+	}{
+		{"decoding", example, func(input []byte) { _ = json.Unmarshal(input, new(any)) }, false},
+		{"trimming the end once for each object", example, func(input []byte) {
+			for range bytes.Count(input, []byte("{")) {
+				sink += len(bytes.TrimRight(input, " \n"))
+			}
+		}, true},
+		{"searching all lines for each line", "a: b\n", func(input []byte) {
+			for line := range bytes.Lines(input) {
+				sink += bytes.Count(input, line)
+			}
+		}, true},
+	} {
+		r := &recorder{TB: t}
+		Check(r, []byte(c.example), c.work)
+		if r.failed != c.slow {
+			t.Errorf("%s: found too slow: %v", c.name, r.failed)
+		}
+	}
+}
