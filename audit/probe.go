@@ -17,7 +17,7 @@ type ProbeOutcome uint8
 
 const (
 	ProbeDark     ProbeOutcome = iota // no model output: no connection, no answer, or an error
-	ProbeBypass                       // model output without a valid receipt from the link's tap
+	ProbeBypass                       // model output without a valid receipt from any of the accord's taps
 	ProbeUnproven                     // like ProbeBypass, but over plain HTTP, where anybody could have removed the receipt
 )
 

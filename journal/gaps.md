@@ -49,6 +49,24 @@ was running and had committed the answer got `bypassed`: concealment, for ever, 
 The checker decides, since it knows what it dialled, and the accord may have been amended by the time a replica looks. An impostor on an `https` link fails
 the handshake, which [proves nothing either way](coverage.md#probes). A bypass could use a bad certificate to hide from probes, but then it has no ordinary customers.
 
+## Whose receipt?
+
+Probes used to accept only the receipt of the link's own tap. So forwarding a dead tap's address to a live one for ten seconds, as any load balancer would,
+gave an honest operator `bypassed`, although every answer was recorded. So did two amendments that swapped addresses and swapped them back while two checkers were cut off.
+
+| Option | What goes wrong |
+|---|---|
+| Count another tap's receipt as a success | A link could be forwarded for the checkers alone, and pass as probed. |
+| Count it as a failure | A balancer that spreads load would mark every link as failing, and keep gaps unexplained. |
+| **Look it up in its lane, and count nothing** | Chosen. A link that is always forwarded gets too few receipts, and stays unconfirmed. |
+
+Accepting more keys showed a dodge that was already there. Replicas refuse a complaint about a retired key, so that a thief cannot frame the operator with it.
+But then an operator with such a key could sign receipts for a bare server's answers, and its probes counted as successes. Now the checker looks such a receipt up itself,
+and reports a bypass if the record is missing, or is said to be forgotten sooner than any can be. A thief gains nothing by that: it must also answer at the link's address.
+
+A checker also asked only one replica for the amendments before it accused, and that one could hide the tap whose receipt it held. It now asks a majority.
+`TestOutputThatAnyTapRecordedIsNoBypass` has the cases.
+
 ## What it cannot show
 
 - A bypass that recognises probes, by their source or their shape, and stays dark for them. An outage finding counts the probes

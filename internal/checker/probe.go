@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -31,9 +32,11 @@ import (
 )
 
 // This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a
-// link, and it finds one of three things:
+// link, and it finds one of four things:
 //
 //   - Model output with a valid receipt, which is the tap's proof that it recorded the answer.
+//   - Model output with a valid receipt from another of the accord's taps, as after a failover. It was
+//     recorded too, but says nothing about the link that was probed.
 //   - Model output without a valid receipt. That is a bypass, and is reported to the ledger as
 //     evidence.
 //   - No whole answer, for whatever reason the link gives. Such a probe is called dark. During a gap, when the link's tap is not recording,
@@ -169,24 +172,16 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		form = last.form
 	}
 	template := pickTemplate(p.templates, form, a, p.models(a))
+	sent := time.Now()
 	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, template)
-	found, release := x.examine(a, link.Tap)
-	if found == unreceipted {
-		// Before accusing anyone, fetch the amendments. One may have given the tap a new key or
-		// address.
-		if !p.retry(ctx, keptBypasses, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
-			return
-		}
-		a = p.self.Accord()
-		if now, _ := a.Node(link.Tap); now.Public != tap.Public {
-			return
-		}
-		found, release = x.examine(a, link.Tap)
+	found, release, ok := p.classify(ctx, a, link.Tap, x, sent)
+	if !ok {
+		return
 	}
 	p.sent.WithLabelValues(string(found)).Inc()
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	liveThroughout := wasLive && p.links.Load().live(link.Tap)
-	if ctx.Err() == nil && (found == receipted || liveThroughout) {
+	if ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout) {
 		log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
@@ -201,7 +196,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		return err
 	}
 	switch {
-	case found == receipted:
+	case found == receipted || found == rerouted:
 		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
 		// that its record is in the lane.
 		p.retry(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
@@ -214,6 +209,61 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		fact.Outcome = audit.ProbeDark
 		report() // dark probes are only counted, so this one is not worth retrying
 	}
+}
+
+// classify says what a probe of a tap's link found, and returns the release of any valid receipt. a is the accord
+// under which the probe was sent. The last result is false if the probe must be dropped.
+func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x probeResult, sent time.Time) (sighting, *audit.Release, bool) {
+	found, release := x.examine(a, tap)
+	if found == unreceipted {
+		// Before accusing anyone, fetch the amendments. One may have added a tap or a key, or moved the link.
+		if !p.retry(ctx, keptBypasses, func() error { return p.ledger.CatchUp(ctx) }) {
+			return found, nil, false
+		}
+		probed := a
+		a = p.self.Accord()
+		found, release = x.examine(a, tap)
+		if found == unreceipted && movedSince(probed, a, tap) {
+			return found, nil, false
+		}
+	}
+	if release == nil || release.VerifyIn(a, math.MaxUint64) == nil {
+		return found, release, true
+	}
+
+	// The receipt's key has been replaced or retired. Its tap may still be serving, but the key may as well have
+	// been stolen, so the replicas take no complaint about it. The receipt counts only if its record is in the lane.
+	var statuses []ledger.ReleaseStatus
+	lookUp := func() (err error) {
+		statuses, err = p.ledger.Releases(ctx, []audit.Release{*release})
+		return err
+	}
+	if !p.retry(ctx, keptBypasses, lookUp) {
+		return found, nil, false
+	}
+	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && time.Since(sent) < shortestWindow(a) {
+		return unreceipted, nil, true
+	}
+	return found, release, true
+}
+
+// movedSince reports whether any amendment that now has, and old lacks, took a tap's link from the URL that it has in old.
+// A later amendment may have moved it back.
+func movedSince(old, now *audit.Accord, tap string) bool {
+	was, _ := old.Node(tap)
+	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m audit.Amendment) bool {
+		n, _ := now.At(m.From).Node(tap)
+		return n.Public != was.Public
+	})
+}
+
+// shortestWindow returns the shortest receipt window that the accord has had. No record is forgotten sooner than that.
+func shortestWindow(a *audit.Accord) time.Duration {
+	window := a.At(0).Policy.ReceiptWindow.Duration
+	for _, m := range a.Amendments() {
+		window = min(window, m.Terms.Policy.ReceiptWindow.Duration)
+	}
+	return window
 }
 
 // couldSeeBypass reports whether a dark probe is evidence that the link was serving no output. The probe
@@ -307,10 +357,11 @@ type sighting string
 const (
 	dark        sighting = "dark" // no model output, which is all that an honest tap in trouble can show
 	receipted   sighting = "receipt"
+	rerouted    sighting = "rerouted" // a valid receipt from another tap
 	unreceipted sighting = "bypass"
 )
 
-// examine classifies the result. If the answer has a valid receipt from the link's own tap, examine also
+// examine classifies the result. If the answer has a valid receipt from any tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
 	whole, streamed := wholeAnswer(x.response)
@@ -321,8 +372,11 @@ func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Rele
 		return dark, nil // the checker's own fault
 	}
 	receipt, err := openai.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
-	if err != nil || receipt.Release.Lane.Tap != tap {
+	if err != nil {
 		return unreceipted, nil
+	}
+	if receipt.Release.Lane.Tap != tap {
+		return rerouted, &receipt.Release
 	}
 	return receipted, &receipt.Release
 }

@@ -82,7 +82,7 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"output beside an odd choice": {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello"}},1]}`, nil)},
 		"output with a decoy field":   {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello","Content":""}}]}`, nil)},
 		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
-		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
+		"another tap's receipt":       {rerouted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
 		"an old probe's receipt": {unreceipted, answer(200, completion, func([]byte) string {
 			return b.receipt("tap-0", pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"}).Body, "hello")

@@ -52,10 +52,13 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 			}
 			return send(t.Context(), http.DefaultClient, "http://"+listener.Addr().String(), template)
 		}
-		for _, bad := range [][2]string{{}, {"tap-0", "hullo"}, {"tap-1", "hello"}} {
+		for _, bad := range [][2]string{{}, {"tap-0", "hullo"}, {"tap-1", "hullo"}} {
 			if got, _ := ask(bad[0], bad[1]).examine(b.Accord, "tap-0"); got != unreceipted {
 				t.Errorf("%+v: an answer with the receipt %q counts as %q", form, bad, got)
 			}
+		}
+		if got, _ := ask("tap-1", "hello").examine(b.Accord, "tap-0"); got != rerouted {
+			t.Errorf("%+v: an answer with another tap's receipt counts as %q", form, got)
 		}
 		whole := ask("tap-0", "hello")
 		if got, _ := whole.examine(b.Accord, "tap-0"); got != receipted || strings.Contains(string(whole.response), "data: ") != form.stream {

@@ -69,6 +69,12 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 	return err
 }
 
+// CatchUp is like [Client.Amendments], but asks a majority of the replicas, so that one cannot hide an amendment.
+func (c *Client) CatchUp(ctx context.Context) error {
+	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]audit.Amendment, error) { return replica.Amendments(ctx) })
+	return err
+}
+
 // AgreedLinks is like [Client.Links], but asks a majority of the replicas: see [AgreeOnLinks].
 func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 	listings, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]Link, error) { return replica.Links(ctx) })
