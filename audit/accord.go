@@ -255,6 +255,8 @@ type Accord struct {
 	amendment *Amendment // the amendment that introduced these terms; nil for the first terms
 	previous  *Accord    // the accord before that amendment
 	loss      *Loss      // set only on the first terms of an accord that succeeds a lost one; see Loss
+
+	retirements []Retirement
 }
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.
@@ -280,7 +282,7 @@ func (a *Accord) ID() Hash { return a.id }
 // Node returns the node with the given name.
 func (a *Accord) Node(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
 
-// NodeWithKey returns the node that holds the given key.
+// NodeWithKey returns the node that holds the given key, even if that node is retired.
 func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
 
 // Names returns the names of the nodes with the given role, in the accord's order.

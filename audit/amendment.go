@@ -72,6 +72,7 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 		return nil, err
 	}
 	next.id, next.amendment, next.previous = a.id, m, a
+	next.retire()
 	next.version = sha256.Sum256(canon.Append(append([]byte(tagPrefix+"version\n"), a.version[:]...), m.proposal))
 	return next, nil
 }
@@ -119,10 +120,59 @@ func (a *Accord) CheckAmendedInTime(prev, s *Seal) error {
 	return nil
 }
 
-// CheckChange returns an error if no amendment could replace a's terms with t.
+// CheckChange returns an error if no amendment may replace a's terms with t. Both parties check this before they sign, and
+// so does the ledger. It asks more than [Accord.Amend], which checks only what the evidence rests on.
 func (a *Accord) CheckChange(t Terms) error {
-	_, err := a.withTerms(t)
-	return err
+	next, err := a.withTerms(t)
+	if err != nil {
+		return err
+	}
+	if t.Name != a.Name || t.Nonce != a.Nonce {
+		return errors.New("an amendment may not change the accord's name or nonce: start from the file that \"tapseal accord terms\" writes")
+	}
+	if !slices.Equal(a.Names(Office), next.Names(Office)) {
+		return errors.New("an amendment may replace the office's key or host, but not rename it")
+	}
+	if vaults := a.Displaced(t, Vault); len(vaults) > 1 {
+		return fmt.Errorf("an amendment may retire, move or replace the key of only one vault, so that the others can reveal meanwhile: make one each for %s", listNames(vaults))
+	}
+	for _, n := range t.Nodes {
+		if err := a.checkHistory(n); err != nil {
+			return err
+		}
+	}
+	for _, old := range a.Nodes {
+		_, kept := next.Node(old.Name)
+		taken := func(n Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
+		if !kept && old.Role == Tap && slices.ContainsFunc(t.Nodes, taken) {
+			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
+		}
+	}
+	return nil
+}
+
+// checkHistory refuses an entry that would give a name another role, or put a key back in use. Statements are verified by
+// their signer's name, and a key may have been replaced because it was stolen.
+func (a *Accord) checkHistory(n Node) error {
+	last, known := a.LastListed(n.Name)
+	if known && last.Role != n.Role {
+		return fmt.Errorf("%s has been a %s, and cannot become a %s: give the new node a new name", n.Name, last.Role, n.Role)
+	}
+	for terms := a; terms != nil && n.Key != last.Key; terms = terms.previous {
+		if holder, used := terms.NodeWithKey(n.Key); used {
+			return fmt.Errorf("the key given for %s has been used before, by %s: make a new one with \"tapseal keys new\"", n.Name, holder.Name)
+		}
+	}
+	return nil
+}
+
+// Displaced returns the nodes with the given role that the terms t take out of service, at least for a while: those that t
+// retires, moves or gives a new key.
+func (a *Accord) Displaced(t Terms, role Role) []string {
+	return slices.DeleteFunc(a.Names(role), func(name string) bool {
+		was := a.byName[name]
+		return slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Name == name && n.Key == was.Key && n.Addr == was.Addr })
+	})
 }
 
 // withTerms validates t as a replacement for a's terms. The result is not yet linked to a.
@@ -137,19 +187,13 @@ func (a *Accord) withTerms(t Terms) (*Accord, error) {
 		}
 	}
 	if p, q := a.Policy, next.Policy; p.MaxBody != q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
-		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch")
+		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch, so that takes a new accord")
 	}
 	if a.Policy.Schedule.withoutBudgets() != next.Policy.Schedule.withoutBudgets() {
 		return nil, errors.New("an amendment may change a schedule's budget and limit, but not set, remove or otherwise change one: that takes a new accord")
 	}
-	replaced := 0
-	for _, name := range a.Names(Replica) {
-		if was, is := a.byName[name], next.byName[name]; was.Key != is.Key || was.Addr != is.Addr {
-			replaced++
-		}
-	}
-	if replaced > 1 {
-		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it")
+	if len(a.Displaced(t, Replica)) > 1 {
+		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it: make an amendment for each")
 	}
 	if err := checkVaultChange(a.Names(Vault), next.Names(Vault)); err != nil {
 		return nil, err
@@ -165,7 +209,7 @@ const WidestStripe = 9
 // checkVaultChange refuses a change to the list of vaults that could lose stored data. It has three
 // rules:
 //
-//   - At most one vault is retired. Nobody reads from a retired vault, and a confirmed write is only
+//   - At most one vault is retired. It may be switched off at once, and a confirmed write is only
 //     guaranteed to survive the loss of one.
 //   - Enough vaults remain to hold a whole stripe, so that repair has somewhere to rebuild the retired
 //     vault's shards.
@@ -177,11 +221,11 @@ func checkVaultChange(was, is []string) error {
 	}
 	switch kept, least := shared(was, is), min(len(was), WidestStripe); {
 	case len(kept) < max(len(was)-1, 1):
-		return errors.New("an amendment may retire only one vault, and not the only one, so that the others can rebuild its shards")
+		return errors.New("an amendment may retire only one vault, and not the only one, so that the others can rebuild its shards: make an amendment for each")
 	case len(is) < least:
 		return fmt.Errorf("an amendment must leave at least %d vaults, one for each shard of a stripe: add one in the place of the one that is retired", least)
 	case !slices.Equal(kept, shared(is, was)):
-		return errors.New("an amendment may not change the order of the vaults, which decides which of them share stripes")
+		return errors.New("an amendment may not change the order of the vaults, which decides which of them share stripes: put them back in their order")
 	}
 	return nil
 }

@@ -124,3 +124,66 @@ func TestRetiringAModelWaitsOutItsLongestAnswer(t *testing.T) {
 	p.amend(sealed+100, func(t *audit.Terms) { t.Policy.Epoch.Duration *= 10 })
 	enough("with shorter epochs in between")
 }
+
+func TestAnUnsafeAmendmentIsRefusedWithARemedy(t *testing.T) {
+	p := newParties(t)
+	stolen := entryOf(&p.Accord.Terms, "checker-0").Key
+	p.replaceKey("checker-0", 5)
+	second := audit.Node{Name: "tap-9", Role: audit.Tap, Key: audit.Key{9}, Addr: "tap:9", Public: "http://tap:99", Gateways: []string{"gateway-0"}}
+	p.amend(6, func(t *audit.Terms) {
+		t.Nodes = append(t.Nodes, second, audit.Node{Name: "spare", Role: audit.Gateway, Key: audit.Key{8}, Addr: "spare:1"})
+		t.Nodes = append(t.Nodes, audit.Node{Name: "vault-1", Role: audit.Vault, Key: audit.Key{6}, Addr: "vault:1"})
+	})
+	p.amend(7, func(t *audit.Terms) { remove(t, "spare") })
+	add := func(n audit.Node) func(*audit.Terms) { return func(t *audit.Terms) { t.Nodes = append(t.Nodes, n) } }
+	for _, c := range []struct {
+		what, refusal string
+		edit          func(*audit.Terms)
+	}{
+		{"retire a tap", "", func(t *audit.Terms) { remove(t, "tap-9") }},
+		{"list a retired node again", "", add(audit.Node{Name: "spare", Role: audit.Gateway, Key: audit.Key{8}, Addr: "spare:1"})},
+		{"move and rekey one vault", "", func(t *audit.Terms) { entryOf(t, "vault-0").Key, entryOf(t, "vault-0").Addr = audit.Key{1}, "new:1" }},
+		{"displace two vaults", "one each for vault-0 and vault-1", func(t *audit.Terms) {
+			entryOf(t, "vault-0").Key, entryOf(t, "vault-1").Addr = audit.Key{1}, "new:1"
+		}},
+		{"put a replaced key back", "used before, by checker-0", func(t *audit.Terms) { entryOf(t, "checker-0").Key = stolen }},
+		{"hand on a retired node's key", "used before, by spare", add(audit.Node{Name: "other", Role: audit.Gateway, Key: audit.Key{8}, Addr: "other:1"})},
+		{"give a name another role", "a new name", add(audit.Node{Name: "spare", Role: audit.Vault, Key: audit.Key{7}, Addr: "spare:1"})},
+		{"rename the office", "not rename it", func(t *audit.Terms) { entryOf(t, "office-0").Name = "office-1" }},
+		{"change the nonce", "name or nonce", func(t *audit.Terms) { t.Nonce[0]++ }},
+		{"take a retiring link's address", "keep its name", func(t *audit.Terms) {
+			remove(t, "tap-9")
+			entryOf(t, "tap-0").Public = second.Public
+		}},
+		{"remove a link's gateway", "is not a gateway", func(t *audit.Terms) { remove(t, "gateway-0") }},
+		{"leave a link with no gateway", "needs a public URL and a gateway", func(t *audit.Terms) { entryOf(t, "tap-9").Gateways = nil }},
+	} {
+		err := p.Accord.CheckChange(p.amendment(8, c.edit).Terms)
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("to %s: got %v, want %q", c.what, err, c.refusal)
+		}
+	}
+}
+
+func remove(t *audit.Terms, name string) {
+	t.Nodes = slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })
+}
+
+func TestARetiredVaultStaysUntilItsLongestAnswerIsSettled(t *testing.T) {
+	p := newParties(t)
+	const from = 10
+	p.amend(from-1, func(t *audit.Terms) {
+		t.Nodes = append(t.Nodes, audit.Node{Name: "vault-1", Role: audit.Vault, Key: audit.Key{2}, Addr: "vault:1"})
+	})
+	p.amend(from, func(t *audit.Terms) {
+		*entryOf(t, "vault-0") = audit.Node{Name: "vault-new", Role: audit.Vault, Key: audit.Key{1}, Addr: "new:1"}
+	})
+	r, _ := p.Accord.Retirement("vault-0")
+	last := from + uint64((p.Accord.Policy.MaxAge.Duration+audit.CancelTime)/p.Accord.Policy.Epoch.Duration)
+	if unsettled := (audit.Progress{Sealed: 10 * last, Settled: last - 1}); r.Done(unsettled) || !r.Admitted(unsettled) {
+		t.Error("the vault leaves while a draw may need its shards")
+	}
+	if settled := (audit.Progress{Sealed: 2 * last, Settled: 2 * last}); !r.Done(settled) || r.Admitted(settled) {
+		t.Error("the vault never leaves")
+	}
+}

@@ -75,6 +75,9 @@ const (
 	// SignallingOverBudget means that the operator's own stalls and cuts on the link in Epoch were counted as Count
 	// bits, which is over the budget of the accord's [Schedule].
 	SignallingOverBudget
+	// TapRetired is an outage that lasted until an amendment retired the link: Lane ended at Head, no lane followed, and
+	// no probe found a bypass.
+	TapRetired
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -101,6 +104,7 @@ var causes = [...]struct{ name, kind string }{
 	{"aborts-over-budget", "budget"},
 	{"skipped-replay", "lazy"},
 	{"signalling-over-budget", "budget"},
+	{"tap-retired", "outage"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -150,7 +154,7 @@ func (f *Finding) Key() string {
 // Number distinguishes findings that have the same cause and subject. It is the lane's number for gaps
 // and concealment, and otherwise the epoch's.
 func (f *Finding) Number() uint64 {
-	if f.Cause <= LaneForked || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven {
+	if f.Cause <= LaneForked || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven || f.Cause == TapRetired {
 		return f.Lane
 	}
 	return f.Epoch
@@ -212,6 +216,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("lane %d ended and lane %d took over after %v, not counting any time for which the inspection itself was down; %s", f.Lane, f.Next.Lane.Number, length, probes)
 	case TapSilent:
 		return fmt.Sprintf("lane %d ended after %d records, and nothing yet shows whether traffic went around the tap", f.Lane, f.Head.Size)
+	case TapRetired:
+		return fmt.Sprintf("lane %d ended after %d records, and the tap was still away when its link was retired; no probe found a bypass", f.Lane, f.Head.Size)
 	case Bypassed:
 		return fmt.Sprintf("%s and %s each got model output from the link without a valid receipt", f.Probes[0].Signer, f.Probes[1].Signer)
 	case BypassUnproven:
@@ -299,7 +305,10 @@ func (f *Finding) checkEvidence(a *Accord) error {
 			return err
 		}
 		fallthrough
-	case TapSilent:
+	case TapSilent, TapRetired:
+		if f.Cause == TapRetired && !a.RetiredBy(f.Subject, f.Epoch) {
+			return errors.New("no amendment had retired the link")
+		}
 		if f.Head == nil || f.Head.Lane != lane {
 			return errors.New("a gap needs the last head of its lane")
 		}

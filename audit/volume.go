@@ -83,7 +83,11 @@ func scale(samples uint32, amount, per uint64) uint64 {
 // Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
-	p, taps := &a.Policy, a.Names(Tap)
+	var sealed uint64
+	if last != nil {
+		sealed = last.Epoch
+	}
+	p, taps := &a.Policy, a.NamesSince(Tap, sealed+1)
 	covered := float64(by.population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
 	var own, all float64
 	if last != nil {

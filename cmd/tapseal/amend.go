@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/site"
@@ -69,6 +70,7 @@ type accordProposeCmd struct {
 	Terms string `arg:"" type:"existingfile" help:"A file with all of the new terms: see \"tapseal accord terms\"."`
 	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
 	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
+	Force bool   `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
 }
 
 func (c accordProposeCmd) Run(ctx context.Context) error {
@@ -98,8 +100,26 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if err := review(a, m, status); err != nil {
 		return err
 	}
+	if !c.Force {
+		if err := c.checkVaults(ctx, a, m.Terms); err != nil {
+			return err
+		}
+	}
 	m.Agree(a, operator.SigningKey())
 	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
+}
+
+// checkVaults asks the vaults whether they can spare the one that the terms t take out of service, if there is one.
+func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t audit.Terms) error {
+	if len(a.Displaced(t, audit.Vault)) == 0 {
+		return nil
+	}
+	_, inside, _ := clientFlags{Dir: c.Dir}.selves()
+	if inside == nil {
+		return errors.New("only the vaults can say whether one of them can be spared: run this inside the operator's site, with the key of a gateway or a vault in keys/")
+	}
+	inside.SetAccord(a)
+	return health.CheckVaultsToSpare(ctx, inside, t)
 }
 
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
@@ -122,6 +142,7 @@ type accordEnactCmd struct {
 	clientFlags
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
+	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen."`
 }
 
 func (c accordEnactCmd) Run(ctx context.Context) error {
@@ -146,8 +167,16 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if amended != a { // if they are the same, an earlier run has already put m in the ledger
+		if err := a.CheckChange(m.Terms); err != nil {
+			return err
+		}
 		if err := review(a, m, status); err != nil {
 			return err
+		}
+		if !c.Force {
+			if err := health.CheckReplicasToSpare(ctx, self, m.Terms); err != nil {
+				return err
+			}
 		}
 		if !c.Sign {
 			fmt.Println("Nothing was signed. To agree, run this again with --sign.")

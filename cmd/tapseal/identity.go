@@ -72,6 +72,8 @@ func (f clientFlags) selves() (outside, inside *node.Self, _ error) {
 		case err != nil:
 		case self.Node().Role == audit.Replayer:
 			err = fmt.Errorf("%s is a replayer's key, which only its checker answers", dir.Key(name))
+		case !self.Admits(self.Name):
+			err = fmt.Errorf("%s is the key of a retired node", dir.Key(name))
 		case self.Node().Role.Inside():
 			inside = cmp.Or(inside, self)
 		default:

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 type commands struct {
@@ -111,6 +112,8 @@ func exitStatus(err error) int {
 		return 0
 	case errors.As(err, new(verificationError)):
 		return 1
+	case errors.Is(err, node.ErrRetired):
+		return daemon.ExitRetired
 	default:
 		return 2
 	}

@@ -122,8 +122,8 @@ func (p *prober) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		// Pick links at the fast rate that applies during a gap. Then skip most picks of healthy links,
 		// which leaves those at the policy's rate.
-		a := p.self.Accord()
-		mean := float64(a.Policy.Probe.Duration) / audit.ProbeSpeedup / float64(len(a.Names(audit.Tap)))
+		a, epoch := p.self.Accord(), p.self.Epoch()
+		mean := float64(a.At(epoch).Policy.Probe.Duration) / audit.ProbeSpeedup / float64(len(a.NamesSince(audit.Tap, epoch)))
 		sleep.For(ctx, time.Duration(rand.ExpFloat64()*mean))
 		if links := p.links.Load().links; len(links) > 0 {
 			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeSpeedup) == 0 {
@@ -156,10 +156,23 @@ func (p *prober) watch(ctx context.Context) {
 	}
 }
 
+// retired reports whether a link may have been retired by now, after which anything may answer at its address.
+func (p *prober) retired(ctx context.Context, tap string) bool {
+	if _, retiring := p.self.Accord().Retirement(tap); !retiring {
+		return false
+	}
+	var links []ledger.Link
+	p.retry(ctx, keptBypasses, func() (err error) {
+		links, err = p.ledger.AgreedLinks(ctx)
+		return err
+	})
+	return !slices.ContainsFunc(links, func(l ledger.Link) bool { return l.Tap == tap })
+}
+
 // probe sends one request to a link, counts the result, and gives the ledger any evidence.
 func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	a := p.self.Accord()
-	tap, ok := a.Node(link.Tap)
+	tap, ok := a.LastListed(link.Tap)
 	if !ok {
 		return
 	}
@@ -223,7 +236,7 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 		probed := a
 		a = p.self.Accord()
 		found, release = x.examine(a, tap)
-		if found == unreceipted && movedSince(probed, a, tap) {
+		if found == unreceipted && (movedSince(probed, a, tap) || p.retired(ctx, tap)) {
 			return found, nil, false
 		}
 	}
@@ -242,7 +255,7 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 		return found, nil, false
 	}
 	if state := statuses[0].State; state == ledger.Missing || state == ledger.Expired && time.Since(sent) < shortestWindow(a) {
-		return unreceipted, nil, true
+		return unreceipted, nil, !p.retired(ctx, tap)
 	}
 	return found, release, true
 }
@@ -250,9 +263,9 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 // movedSince reports whether any amendment that now has, and old lacks, took a tap's link from the URL that it has in old.
 // A later amendment may have moved it back.
 func movedSince(old, now *audit.Accord, tap string) bool {
-	was, _ := old.Node(tap)
+	was, _ := old.LastListed(tap)
 	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m audit.Amendment) bool {
-		n, _ := now.At(m.From).Node(tap)
+		n, _ := now.At(m.From).LastListed(tap)
 		return n.Public != was.Public
 	})
 }

@@ -45,7 +45,8 @@ type Flags struct {
 type Role func(ctx context.Context, self *node.Self) error
 
 // Run runs a role as the node that the flags name. It returns nil once ctx has ended, and an error
-// if the role fails or an amendment gives the node another key or address.
+// if the role fails or an amendment gives the node another key or address. If an amendment retires the node, Run
+// returns [node.ErrRetired] once the role has finished its work.
 func (f Flags) Run(ctx context.Context, role Role) error {
 	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
 		running, stop := context.WithCancelCause(ctx)

@@ -31,7 +31,10 @@ type vaultAnswer struct {
 }
 
 // surveyData asks every vault about the stored data.
-func surveyData(ctx context.Context, self *node.Self) Line {
+func surveyData(ctx context.Context, self *node.Self) Line { return judgeData(askVaults(ctx, self)) }
+
+// askVaults returns the accord's vaults, and the report of each.
+func askVaults(ctx context.Context, self *node.Self) (*shard.Rings, map[string]vaultAnswer) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	rings := shard.RingsOf(self.Accord())
@@ -47,7 +50,7 @@ func surveyData(ctx context.Context, self *node.Self) Line {
 		})
 	}
 	asking.Wait()
-	return judgeData(rings, answers)
+	return rings, answers
 }
 
 // askVault collects one vault's report. Each question is sent as the service name of a gRPC health check, and
@@ -69,23 +72,31 @@ func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int
 	return a
 }
 
-// judgeData reports the margin of the worst stripe: how many more vaults can be lost before some data is
+// dataMargin returns the margin of the worst stripe: how many more vaults can be lost before some data is
 // unreadable.
 //
 // It takes the lower of two figures, because each has a blind spot. The first is the margin that the vaults
 // report. It covers all their stripes, but a vault notices a moment late that a peer is down. The second is
 // computed here, from which vaults have just answered that they are caught up. It is up to date, but covers
 // only stripes that are placed according to the accord's current list of vaults, and not an earlier list.
-func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
+func dataMargin(rings *shard.Rings, answers map[string]vaultAnswer) int {
 	shape := shard.ShapeFor(len(rings.Vaults()))
 	margin := shape.Parity
-	var lost []string
 	for first, name := range rings.Vaults() {
 		homes := rings.Homes(shard.Placement{Ring: rings.Current(), First: uint32(first)}, shape)
 		margin = min(margin, shape.Margin(homes, func(name string) bool { return answers[name].caughtUp }))
 		if answers[name].caughtUp {
 			margin = min(margin, answers[name].margin)
 		}
+	}
+	return margin
+}
+
+// judgeData reports the margin of the worst stripe, and any data that is lost.
+func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
+	shape, margin := shard.ShapeFor(len(rings.Vaults())), dataMargin(rings, answers)
+	var lost []string
+	for _, name := range rings.Vaults() {
 		if answers[name].lost {
 			lost = append(lost, name)
 		}

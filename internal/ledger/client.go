@@ -108,7 +108,7 @@ func NewWary(self *node.Self) *Client {
 // servers returns the nodes that the client asks: the replicas, or else the taps, of which an amendment may add more.
 func (c *Client) servers() []string {
 	if c.replicas == nil {
-		return c.self.Accord().Names(audit.Tap)
+		return c.self.Admitted(audit.Tap)
 	}
 	return c.replicas
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,15 +108,43 @@ func Follow(ctx context.Context, self *node.Self) error {
 			save()
 		}
 	})
-	_, err := New(self).Await(ctx, func(status Status) bool {
+	client := New(self)
+	_, err := client.Await(ctx, func(status Status) bool {
 		answered.Store(new(time.Now()))
 		self.SetSealed(status.Sealed)
 		save()
+		client.followRetirements(ctx, status)
 		return false
 	})
 	stop()
 	gossip.Wait()
 	return cmp.Or(context.Cause(self.Current()), err)
+}
+
+// followRetirements passes the audit's progress to [node.Self.Advance], if that may end a retirement. One replica's word
+// is not enough to make a tap exit, so it takes what two of a majority say. A tap's answer is already a majority's. After
+// a failure, the next status brings another attempt.
+func (c *Client) followRetirements(ctx context.Context, status Status) {
+	progress := audit.Progress{Sealed: status.Sealed, Settled: status.Settled}
+	if !c.self.Awaits(progress) {
+		return
+	}
+	if c.replicas != nil {
+		ctx, cancel := context.WithTimeout(ctx, PollHold)
+		defer cancel()
+		answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) (Status, error) { return replica.Status(ctx) })
+		if err != nil {
+			return
+		}
+		var sealed, settled []uint64
+		for _, s := range answers {
+			sealed, settled = append(sealed, s.Sealed), append(settled, s.Settled)
+		}
+		slices.Sort(sealed)
+		slices.Sort(settled)
+		progress = audit.Progress{Sealed: sealed[len(answers)-2], Settled: settled[len(answers)-2]}
+	}
+	c.self.Advance(progress)
 }
 
 func saveAmended(a *audit.Accord, data string) error {

@@ -86,17 +86,22 @@ func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
 
 // AgreeOnLinks merges one or more replicas' listings into one link for each of the accord's taps. Each field has the
 // highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
+// A retired tap has a link for as long as two of the listings have it.
 func AgreeOnLinks(a *audit.Accord, listings [][]Link) (links []Link) {
 	second := max(0, len(listings)-2)
-	for _, tap := range a.Names(audit.Tap) {
-		lanes, silences, gaps := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0
+	for _, tap := range a.NamesSince(audit.Tap, 0) {
+		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
 		for i, listed := range listings {
 			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
 				lanes[i], silences[i] = listed[at].Lane, listed[at].Silence
+				declared++
 				if listed[at].Gap {
 					gaps++
 				}
 			}
+		}
+		if _, retired := a.Retirement(tap); retired && declared < min(2, len(listings)) {
+			continue
 		}
 		slices.Sort(lanes)
 		slices.Sort(silences)

@@ -25,15 +25,15 @@ func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 	return a, err
 }
 
-// retiredGrace is how long a connection stays open after an amendment has removed its peer's key from the
-// accord. When the office submits an amendment that replaces its own key, this lets the reply reach it.
+// retiredGrace is how long a connection stays open after an amendment has replaced its peer's
+// key. When the office submits an amendment that replaces its own key, this lets the reply reach it.
 const retiredGrace = time.Second
 
-// SetAccord replaces the accord with an amended one. New calls from keys that the amendment retires are
+// SetAccord replaces the accord with an amended one. New calls from keys that the amendment replaces are
 // refused at once, and their open connections are closed after retiredGrace.
 func (s *Self) SetAccord(a *audit.Accord) {
 	before := s.Node()
-	after, _ := a.Node(s.Name)
+	after, _ := a.LastListed(s.Name)
 	if after.Key != before.Key || after.Addr != before.Addr || after.Public != before.Public {
 		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
 	}
@@ -45,4 +45,5 @@ func (s *Self) SetAccord(a *audit.Accord) {
 // Current returns a context that ends when an amendment gives this node another key or address.
 // [context.Cause] then returns an error that says so. The process should exit: only a new process can use
 // the new key or address, and what this one signs from then on may not verify.
+// It also ends, with [ErrRetired], once a retired node's work is done.
 func (s *Self) Current() context.Context { return s.current }

@@ -33,20 +33,21 @@ type Self struct {
 	RPC     *rpc.Endpoint // its connections to other nodes
 	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
 
-	accord  atomic.Pointer[audit.Accord]
-	sealed  atomic.Uint64 // the last sealed epoch that the node has heard of
-	ready   atomic.Pointer[func() error]
-	details atomic.Pointer[Details]
+	accord   atomic.Pointer[audit.Accord]
+	sealed   atomic.Uint64                  // the last sealed epoch that the node has heard of
+	progress atomic.Pointer[audit.Progress] // nil until it is known; see Advance
+	ready    atomic.Pointer[func() error]
+	details  atomic.Pointer[Details]
 
-	adopting sync.Mutex // serialises Adopt, so that a slow caller cannot replace the accord with an older one
+	adopting sync.Mutex // serialises Adopt and Advance, so that a slow caller cannot put back an older value
 
-	current   context.Context         // ends when an amendment changes this node's key or address; see Current
+	current   context.Context         // ends when an amendment changes or retires this node; see Current
 	supersede context.CancelCauseFunc // ends current
 }
 
 // New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
 func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
-	if n, ok := a.Node(name); !ok {
+	if n, ok := a.LastListed(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
@@ -59,7 +60,7 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 	s.current, s.supersede = context.WithCancelCause(context.Background())
 	config := rpc.Config{
 		Name: name, Key: s.Key, Log: log, IsReplayer: secrets.IsReplayer(),
-		Accord: s.Accord, Adopt: s.Adopt, Ready: s.Ready, Answer: s.answer,
+		Accord: s.Accord, Adopt: s.Adopt, Admits: s.Admits, Ready: s.Ready, Answer: s.answer,
 	}
 	if s.Node().Role == audit.Checker {
 		config.ReplayerKey = secrets.Replayer().Public()
@@ -94,7 +95,7 @@ func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
 // Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [audit.Replayer].
 func (s *Self) Node() audit.Node {
-	n, _ := s.Accord().Node(s.Name)
+	n, _ := s.Accord().LastListed(s.Name)
 	if s.Secrets.IsReplayer() {
 		n.Role = audit.Replayer
 	}

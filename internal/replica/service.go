@@ -23,11 +23,14 @@ import (
 // outside lists the roles that may read hashes and counts. The operator's nodes cannot even connect (see rpc.MayTalk).
 var outside = []audit.Role{audit.Tap, audit.Replica, audit.Office, audit.Checker}
 
+// orRetired adds retired taps, so that one which was away can find out that it should exit.
+var orRetired = append([]audit.Role{audit.Retired}, outside...)
+
 // access says which roles may make each call. Only checkers may read openings.
 var access = rpc.Access{
-	pb.Replica_Status_FullMethodName:     outside,
+	pb.Replica_Status_FullMethodName:     orRetired,
 	pb.Replica_Links_FullMethodName:      outside,
-	pb.Replica_Amendments_FullMethodName: outside,
+	pb.Replica_Amendments_FullMethodName: orRetired,
 	pb.Replica_Seal_FullMethodName:       outside,
 	pb.Replica_Proofs_FullMethodName:     outside,
 	pb.Replica_StandBy_FullMethodName:    {audit.Tap},

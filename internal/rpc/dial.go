@@ -69,8 +69,8 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 
 // dialTCP looks the address up at each attempt, since an amendment may move a node.
 func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
-	n, ok := e.config.Accord().Node(name)
-	if !ok {
+	n, ok := e.config.Accord().LastListed(name)
+	if !ok || !e.config.Admits(name) {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	}
 	if !MayTalk(e.node().Role, n.Role) {

@@ -34,7 +34,7 @@ import (
 //   - A node asks for amendments only while it cannot reach the ledger, unless it is a checker. When it is
 //     the one that is dialled, it takes them only while it is not ready.
 //
-// A node sends amendments only to a key that is in its accord.
+// A node sends amendments only to a key that is in its accord, or that was until its node was retired.
 //
 // The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". For a
 // replayer, read "its checker".
@@ -198,7 +198,7 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err != nil {
 		return nil, false, err
 	}
-	if peer, err := e.peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) {
+	if peer, err := e.peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) || !e.config.Admits(peer.Name) {
 		return a, false, nil
 	}
 	_, err = e.config.Adopt(a.Amendments())

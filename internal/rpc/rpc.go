@@ -43,6 +43,9 @@ type Config struct {
 	Accord func() *audit.Accord
 	// Adopt verifies and applies amendments that were learned from a replica (gossip.go).
 	Adopt func([]audit.Amendment) (*audit.Accord, error)
+	// Admits returns false for a node whose retirement is complete. Such a node is not dialled, and calls with the role
+	// audit.Retired.
+	Admits func(name string) bool
 
 	// Ready returns nil if the node can do its work, and Answer answers a yes-or-no question about its
 	// health. Other nodes reach both through gRPC health checks (health.go).
@@ -77,7 +80,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 
 // node returns this node's own entry in the accord.
 func (e *Endpoint) node() audit.Node {
-	n, _ := e.config.Accord().Node(e.config.Name)
+	n, _ := e.config.Accord().LastListed(e.config.Name)
 	if e.config.IsReplayer {
 		n.Role = audit.Replayer
 	}
@@ -87,12 +90,12 @@ func (e *Endpoint) node() audit.Node {
 // Throttled returns how many times a caller has been held to its quota.
 func (e *Endpoint) Throttled() int64 { return e.throttled.Load() }
 
-// CloseRetired closes every connection whose peer's key is no longer in the accord. Call it after an
-// amendment, because a stream's caller is checked only when the stream opens, and a stream can last for days.
+// CloseRetired closes every connection whose peer's key is replaced, or whose peer is no longer admitted. Call it
+// when either may have changed, because a stream's caller is checked only when the stream opens, and a stream can last for days.
 func (e *Endpoint) CloseRetired() {
 	for key := range e.peers.Range {
 		conn := key.(*peerConn)
-		if _, err := e.Peer(conn.state); err != nil {
+		if n, err := e.Peer(conn.state); err != nil || !e.config.Admits(n.Name) {
 			conn.Close()
 		}
 	}

@@ -95,6 +95,9 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 	if err != nil {
 		return ctx, status.Error(codes.Unauthenticated, err.Error())
 	}
+	if !srv.endpoint.config.Admits(n.Name) {
+		n.Role = audit.Retired
+	}
 	if !slices.ContainsFunc(srv.tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
 		return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
 	}

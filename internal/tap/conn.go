@@ -33,7 +33,7 @@ const (
 type conn struct {
 	session    *session
 	number     uint32 // among the lane's connections, counting from 1
-	rank       int    // the gateway's position in the accord's order of preference
+	gateway    string
 	stream     *rpc.Stream
 	drop       context.CancelCauseFunc // closes the connection
 	pending    chan struct{}           // signalled when batch has something to send
@@ -59,7 +59,7 @@ type conn struct {
 
 // connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
 // connection has ended, and each of its exchanges has been either released or failed.
-func (s *session) connect(ctx context.Context, gateway string, rank int, limiter *rate.Limiter, refusals *rate.Sometimes) {
+func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Limiter, refusals *rate.Sometimes) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
@@ -68,7 +68,7 @@ func (s *session) connect(ctx context.Context, gateway string, rank int, limiter
 		return
 	}
 	c := &conn{
-		session: s, rank: rank, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
+		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
 		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
 	}
 	s.mu.Lock()

@@ -54,7 +54,8 @@ type session struct {
 	mu       sync.Mutex
 	counters audit.Counters
 	open     list.List         // of *exchange, oldest first
-	conns    []*conn           // in the accord's order of preference
+	gateways []string          // every gateway that the session has dialled, preferred first
+	conns    []*conn           // in the order of gateways
 	lastConn uint32            // the number of the newest connection
 	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
@@ -101,16 +102,44 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: ledger.New(t.self).LaneMask(id)}
 		s.connections.Go(func() { s.runTicks(ctx) })
 	}
-	for rank, gateway := range t.self.Node().Gateways {
+	s.followGateways(ctx)
+	return s
+}
+
+// followGateways connects to each gateway that the accord has put behind the tap since the last call, and orders the
+// connections as the accord now does. A gateway that is retiring, or that has left the tap's list, stays as a last resort,
+// so that the link is served until its successors are running.
+func (s *session) followGateways(ctx context.Context) {
+	a, gateways := s.self.Accord(), slices.Clone(s.self.Node().Gateways)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dialled := s.gateways
+	inForce, _ := a.At(s.self.Epoch()).Node(s.self.Name)
+	for _, gateway := range slices.Concat(dialled, inForce.Gateways) {
+		_, retiring := a.Retirement(gateway)
+		if (retiring || slices.Contains(dialled, gateway)) && !slices.Contains(gateways, gateway) {
+			gateways = append(gateways, gateway)
+		}
+	}
+	s.gateways = gateways
+	s.sortConns()
+	for _, gateway := range gateways {
+		if slices.Contains(dialled, gateway) {
+			continue
+		}
 		s.connections.Go(func() {
 			frames := rate.NewLimiter(link.FrameRate, link.FrameBurst) // so that a new connection brings no new burst
 			refusals := &rate.Sometimes{Interval: time.Minute}
 			for ctx.Err() == nil {
-				s.connect(ctx, gateway, rank, frames, refusals)
+				s.connect(ctx, gateway, frames, refusals)
 			}
 		})
 	}
-	return s
+}
+
+// sortConns puts the connections in the order of s.gateways. The caller holds s.mu.
+func (s *session) sortConns() {
+	slices.SortFunc(s.conns, func(x, y *conn) int { return slices.Index(s.gateways, x.gateway) - slices.Index(s.gateways, y.gateway) })
 }
 
 // admit begins a client's exchange on a gateway that has room for it.
@@ -223,6 +252,7 @@ func (s *session) maintain(ctx context.Context) error {
 		if errors.Is(err, lanewriter.ErrFenced) {
 			return err
 		}
+		s.followGateways(ctx)
 		if now := s.ready(); now != refusing {
 			refusing = now
 			if refusing != nil {
@@ -295,7 +325,7 @@ func (s *session) add(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conns = append(s.conns, c)
-	slices.SortFunc(s.conns, func(x, y *conn) int { return x.rank - y.rank })
+	s.sortConns()
 	c.tell(s.closed...)
 }
 

@@ -52,6 +52,8 @@ type Node struct {
 	// BypassPID is the pid of the bare server that took a dead tap's address, under the bypass cheat.
 	// Killing that process lets the tap start again.
 	BypassPID int `json:"bypass_pid,omitempty"`
+
+	retired bool // it was retired before the cluster started, so it may exit without ever being ready
 }
 
 // ReadManifest reads cluster.json.

@@ -83,14 +83,20 @@ func listedAs(name string) string {
 	return name
 }
 
-// followAmendments returns the nodes to run from a folder under its current accord. It leaves out those that an
-// amendment has retired, and includes those that one has added, if the folder has their keys.
+// followAmendments returns the nodes to run from a folder under its current accord. It includes those that an
+// amendment has added, if the folder has their keys. A retired node may have work left, and otherwise exits by itself, so it
+// is left out only if another has taken its address.
 func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]site.Assignment, error) {
+	nodes := slices.Clone(a.Nodes)
+	for _, r := range slices.Backward(a.Retirements()) {
+		if !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Addr == r.Addr }) {
+			nodes = append(nodes, r.Node)
+		}
+	}
 	placed = slices.DeleteFunc(placed, func(at site.Assignment) bool {
-		_, declared := a.Node(listedAs(at.Name))
-		return !declared
+		return !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Name == listedAs(at.Name) })
 	})
-	for _, n := range a.Nodes {
+	for _, n := range nodes {
 		_, original := a.At(0).Node(n.Name)
 		if _, err := os.Stat(d.Key(n.Name)); original || err != nil {
 			continue

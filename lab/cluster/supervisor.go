@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -75,6 +76,10 @@ func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 		began := time.Now()
 		state := s.runProcess(ctx, node.Argv, node.Log, &entry.PID)
 		if state == nil {
+			return
+		}
+		if state.ExitCode() == daemon.ExitRetired {
+			s.opts.Log.Info("node retired", "node", node.Name)
 			return
 		}
 		s.opts.Log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
@@ -144,12 +149,12 @@ func (s *supervisor) isServing() bool {
 	return s.serving
 }
 
-// awaitReady waits until each node has been ready, and returns false if ctx ends first. It has no timeout,
+// awaitReady waits until each node that is not retired has been ready, and returns false if ctx ends first. It has no timeout,
 // because this host may be waiting for other hosts to start.
 func (s *supervisor) awaitReady(ctx context.Context, nodes []Node) bool {
 	remind := time.Tick(10 * time.Second)
 	for _, node := range nodes {
-		for err := Ready(ctx, node.Monitor); err != nil; err = Ready(ctx, node.Monitor) {
+		for err := Ready(ctx, node.Monitor); err != nil && !node.retired; err = Ready(ctx, node.Monitor) {
 			select {
 			case <-ctx.Done():
 				return false

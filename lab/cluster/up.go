@@ -113,6 +113,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	for _, at := range placed.Nodes {
 		role, _ := site.SplitName(at.Name)
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
+		_, n.retired = a.Retirement(n.Name)
 		// The prefix, if there is one, is a wrapper command such as taskset.
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},

@@ -30,10 +30,12 @@ type amendable struct {
 	*harness.Cluster
 	t    *testing.T
 	desk site.Dir
+
+	enactFlags []string
 }
 
 func startAmendable(t *testing.T, flags ...string) *amendable {
-	c := &amendable{harness.Start(t, flags...), t, site.Dir(t.TempDir())}
+	c := &amendable{Cluster: harness.Start(t, flags...), t: t, desk: site.Dir(t.TempDir())}
 	copyFile(site.Dir(c.Dir).Accord(), c.desk.Accord())
 	check(os.CopyFS(c.keys(), os.DirFS(filepath.Join(c.Dir, "keys"))))
 	return c
@@ -66,7 +68,7 @@ func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 		from = int(a.Earliest(terms, uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
-			result = c.accord("enact", proposal, "--sign")
+			result = c.accord(append([]string{"enact", proposal, "--sign"}, c.enactFlags...)...)
 		}
 		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
 			c.t.Fatalf("%+v", result)

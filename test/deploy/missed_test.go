@@ -39,6 +39,7 @@ func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 	c := startAmendable(t, "--replicas=3")
 	answers := c.Chat(10)
 	c.Kill("replica-0")
+	c.enactFlags = []string{"--force"}
 	c.replace("replica-1", false)()
 
 	if fetched := c.accord("fetch"); fetched.Exit != 0 || !strings.Contains(fetched.Stderr, "no quorum") {

@@ -31,14 +31,14 @@ type Search struct {
 // wait for it even after the vaults that were down had come back.
 const retryDelay = 500 * time.Millisecond
 
-// Gather asks every vault, so that nobody needs to remember where a segment went. It returns as soon as it has
+// Gather asks every vault, even one that is retiring, so that nobody needs to remember where a segment went. It returns as soon as it has
 // enough shards, without waiting for slow vaults. Otherwise it returns what it has once every vault has answered or
 // failed at least once, or when ctx ends.
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
-	names := self.Accord().Names(audit.Vault)
+	names := self.Admitted(audit.Vault)
 	type answer struct {
 		shards []shard.Shard
 		first  bool // this is the vault's first answer, and not that of a retry

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -171,7 +173,8 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 }
 
 // fetch gets a batch's shards from the peers. It asks only as many peers as a stripe needs, and asks the rest if
-// those are slow or have too little.
+// those are slow or have too little. The rest include any vault that is retiring. Such a vault may have been switched off
+// for good, so its shards are used, but nothing is concluded from its answer.
 func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -181,10 +184,16 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		err    error
 	}
 	answers, request := make(chan answer, len(b.Sources)), b.Request()
+	sources := slices.Clone(b.Sources)
+	for _, name := range r.self.Admitted(audit.Vault) {
+		if _, retired := r.self.Accord().Retirement(name); retired && !slices.Contains(sources, name) {
+			sources = append(sources, name)
+		}
+	}
 	var asked int
 	askUpTo := func(n int) {
-		for ; asked < min(n, len(b.Sources)); asked++ {
-			source := b.Sources[asked]
+		for ; asked < min(n, len(sources)); asked++ {
+			source := sources[asked]
 			go func() {
 				shards, err := readShards(ctx, vaultpb.NewVaultClient(r.self.RPC.Dial(source)), request)
 				answers <- answer{source, shards, err}
@@ -192,17 +201,17 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		}
 	}
 	hedge := time.After(hedgeAfter)
-	for heard := 0; heard < len(b.Sources) && !b.Enough(); {
+	for heard := 0; heard < len(sources) && !b.Enough(); {
 		askUpTo(b.Needed)
 		if heard == asked {
-			askUpTo(len(b.Sources))
+			askUpTo(len(sources))
 		}
 		select {
 		case a := <-answers:
-			b.Add(a.source, a.shards, a.err == nil)
+			b.Add(a.source, a.shards, a.err == nil && slices.Contains(b.Sources, a.source))
 			heard++
 		case <-hedge:
-			askUpTo(len(b.Sources))
+			askUpTo(len(sources))
 		}
 	}
 }

@@ -147,6 +147,9 @@ func (v *Vault) Serve(ctx context.Context) error {
 	background.Go(func() { v.reread(ctx) })
 
 	v.self.SetReady(func() error {
+		if _, retired := v.self.Accord().Retirement(v.self.Name); retired {
+			return errors.New("retiring: it takes no writes, and will exit once no draw can need its shards")
+		}
 		if spaceState(v.space.Load()) == full {
 			return errors.New("out of space, or the disk refuses writes")
 		}

@@ -115,6 +115,9 @@ func ConflictError(f audit.Fact, held kv.Entry) error {
 // admitLane gives a tap its next lane. The claim's key can be created only once, so two processes never share a lane.
 func (s State) admitLane(claim *audit.LaneClaim) (*kv.Txn, error) {
 	tap := claim.Lane.Tap
+	if s.isRetired(tap) {
+		return nil, fmt.Errorf("an amendment has retired %s", tap)
+	}
 	if next := s.LatestLane(tap) + 1; claim.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", tap, next)
 	}
@@ -188,6 +191,9 @@ func (s State) admitProbe(p *audit.Probe, heard LastHeard) (*kv.Txn, error) {
 func (s State) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
 	if next := s.AmendmentCount() + 1; m.Number != next {
 		return nil, fmt.Errorf("the next amendment is number %d", next)
+	}
+	if err := s.Accord.CheckChange(m.Terms); err != nil {
+		return nil, err
 	}
 	earliest := s.Accord.Earliest(&m.Terms, s.LastSealed())
 	if m.From < earliest {

@@ -55,7 +55,9 @@ func (o *Observer) Version(s State, f *audit.Finding) *audit.Finding {
 	return own
 }
 
-func isGap(cause audit.Cause) bool { return cause == audit.TapReturned || cause == audit.TapSilent }
+func isGap(cause audit.Cause) bool {
+	return cause == audit.TapReturned || cause == audit.TapSilent || cause == audit.TapRetired
+}
 
 // isDatedByOpenEpoch reports whether a cause's findings are about a lane, so that their epoch is only a date.
 func isDatedByOpenEpoch(cause audit.Cause) bool {
@@ -91,7 +93,7 @@ func (o *Observer) lastSealTime(s State) (time.Time, bool) {
 func (o *Observer) version(s State, f *audit.Finding, slack time.Duration) *audit.Finding {
 	own := *f
 	own.Signed = audit.Signed{}
-	if f.Kind() == "concealment" || f.Kind() == "unexplained-gap" {
+	if f.Kind() == "concealment" || f.Kind() == "unexplained-gap" || f.Cause == audit.TapRetired {
 		own.Length = 0 // They have none, but the console would draw a gap with it.
 	}
 	var seen bool
@@ -108,10 +110,14 @@ func (o *Observer) version(s State, f *audit.Finding, slack time.Duration) *audi
 		return o.provenBySeal(s, f)
 	case audit.TapSilent, audit.TapReturned:
 		seen = o.sawGap(s, &own, slack)
+	case audit.TapRetired:
+		id := audit.LaneID{Tap: f.Subject, Number: f.Lane}
+		seen = s.Accord.RetiredBy(id.Tap, o.published+1) && s.HasSavedFinding(id, audit.TapSilent) && !o.sawClaim(s, successor(id)) &&
+			!s.isDoubted(id) && !s.isConcealed(id)
 	case audit.GapsOverBudget:
 		gaps, budget := o.gapsIn(f.Epoch, f.Subject, slack), s.policy(f.Epoch).GapBudget.Duration
 		own.Length = min(f.Length, gaps.total)
-		seen = own.Length > budget && gaps.counted <= budget+slack
+		seen = own.Length > budget && gaps.counted <= budget+slack && !s.Accord.RetiredBy(f.Subject, f.Epoch)
 	case audit.SealOverdue:
 		lasted, limit := o.lasted(s, f.Epoch), ServiceLimit(s.policy(f.Epoch))
 		own.Length, seen = min(f.Length, lasted+slack), f.Subject == "replicas" && reached(lasted, limit, slack)
@@ -167,6 +173,9 @@ func (o *Observer) sawGap(s State, f *audit.Finding, slack time.Duration) bool {
 		f.Head = l.head
 	}
 	if f.Cause == audit.TapSilent {
+		if l != nil && l.next == nil && s.Accord.RetiredBy(id.Tap, o.published+1) {
+			return false
+		}
 		return l != nil && l.head != nil && (reached(l.silent, s.OpenPolicy().Silence.Duration, slack) || l.next != nil && s.isDoubted(id))
 	}
 	if l == nil {
@@ -175,8 +184,12 @@ func (o *Observer) sawGap(s State, f *audit.Finding, slack time.Duration) bool {
 		return false
 	}
 	f.Length, f.Count = min(f.Length, l.silent+slack), min(f.Count, l.dark)
-	concealed := s.HasSavedFinding(id, audit.Bypassed, audit.ReceiptMissing, audit.LaneForked) || complaints.at(id).exists(s.saved())
-	return reached(o.now-l.endedAt, probeWait, slack) && !s.isDoubted(id) && !concealed
+	return reached(o.now-l.endedAt, probeWait, slack) && !s.isDoubted(id) && !s.isConcealed(id)
+}
+
+// isConcealed reports whether the saved evidence has a finding of concealment on a lane, or a complaint that will become one.
+func (s State) isConcealed(id audit.LaneID) bool {
+	return s.HasSavedFinding(id, audit.Bypassed, audit.ReceiptMissing, audit.LaneForked) || complaints.at(id).exists(s.saved())
 }
 
 // observedGaps sums up a link's gaps that overlap one epoch, as [State.overBudget] does.

@@ -20,6 +20,8 @@ import (
 //  3. The next seal closes the lane, and counts the gap against the link's budget.
 //  4. [State.ExplainGaps] makes the finding that the checkers' probes support, and finally deletes the gap.
 //
+// A link that an amendment has retired has no gaps from the stated epoch on. Its last lane is still fenced and closed in this way.
+//
 // To fence a lane is to have a majority refuse any more of its records. The budget is the policy's GapBudget, which
 // limits a link's total gaps in an epoch.
 //
@@ -65,6 +67,9 @@ func (s State) gapEnd(g gap) (end time.Duration, ended bool) {
 	}
 	return max(end, g.start), ended
 }
+
+// isRetired reports whether an amendment has retired a tap, from the open epoch or an earlier one.
+func (s State) isRetired(tap string) bool { return s.Accord.RetiredBy(tap, s.LastSealed()+1) }
 
 // LiveLanes returns the open lanes that have no gap yet.
 func (s State) LiveLanes() []audit.LaneID { return slices.DeleteFunc(s.OpenLanes(), s.HasGap) }
@@ -142,6 +147,9 @@ func (s State) ExplainGaps(heard LastHeard) (txns []kv.Txn) {
 // the tap is back, the gap is reported as a mere outage (TapReturned), provided that no probe got output meanwhile and
 // that the probes are working. When no better finding can come, and a seal has counted the whole gap, explainGap
 // deletes it.
+//
+// A link's retirement ends its gap too. If the gap had been reported by then, it is likewise reported as an outage
+// (TapRetired). Otherwise it is only the tap's exit, and needs no finding.
 func (s State) explainGap(g gap) []kv.Txn {
 	id := g.head.Lane
 	end, ended := s.gapEnd(g)
@@ -150,14 +158,17 @@ func (s State) explainGap(g gap) []kv.Txn {
 	// nothing. One checker's word is no proof, since that checker may be the one that lies.
 	doubted := probes(audit.ProbeBypass).below(id).count(s)+probes(audit.ProbeUnproven).below(id).count(s) > 0
 	hasFinalFinding := concealed || s.HasFinding(id, audit.TapReturned) || doubted && s.HasFinding(id, audit.TapSilent)
+	retired := !ended && s.isRetired(id.Tap)
 	switch {
-	case hasFinalFinding:
-		countedBySeal := ended && end <= s.SealedAt(s.LastSealed()) && closedLanes.at(id).exists(s)
+	case hasFinalFinding, retired && (s.HasFinding(id, audit.TapRetired) || !s.HasFinding(id, audit.TapSilent)):
+		countedBySeal := (retired || ended && end <= s.SealedAt(s.LastSealed())) && closedLanes.at(id).exists(s)
 		if countedBySeal {
 			return []kv.Txn{{DeletePrefix: []string{gaps.at(id).name}}}
 		}
 	case complaints.at(id).exists(s):
 		// Wait: the complaint is about to become a finding of concealment.
+	case retired:
+		return s.Report(g.finding(audit.TapRetired))
 	case !ended || doubted || s.probesFail(id.Tap):
 		return s.Report(g.finding(audit.TapSilent))
 	case s.Now()-end >= probeWait:
@@ -190,7 +201,7 @@ func (s State) ReportBypasses() (txns []kv.Txn) {
 
 // bypasses returns the unsigned findings that the probes call for.
 func (s State) bypasses() (found []*audit.Finding) {
-	for _, tap := range s.Accord.Names(audit.Tap) {
+	for _, tap := range s.Accord.NamesSince(audit.Tap, s.LastSealed()) {
 		found = append(found, s.probePair(tap, audit.ProbeBypass, audit.Bypassed), s.probePair(tap, audit.ProbeUnproven, audit.BypassUnproven))
 	}
 	return slices.DeleteFunc(found, func(f *audit.Finding) bool { return f == nil })
@@ -263,6 +274,9 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 	policy, signalled := s.policy(seal.Epoch), seal.OwnBits(previous)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
+		if s.Accord.RetiredBy(tap, seal.Epoch) {
+			u.gaps, u.restarts = 0, 0 // The tap was meant to stop.
+		}
 		if limit := policy.GapBudget.Duration; u.gaps > limit && u.gapsCounted <= limit {
 			found = append(found, &audit.Finding{Cause: audit.GapsOverBudget, Subject: tap, Length: u.gaps})
 		}
@@ -291,9 +305,9 @@ type Link struct {
 	Silence time.Duration // for how long, in ledger time
 }
 
-// Links returns the state of every tap, in the accord's order.
+// Links returns the state of every tap that should be recording, now or later.
 func (s State) Links(heard LastHeard) (links []Link) {
-	for _, tap := range s.Accord.Names(audit.Tap) {
+	for _, tap := range s.Accord.NamesSince(audit.Tap, s.LastSealed()+1) {
 		id := audit.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
 		if g, ok := gaps.at(id).lookup(s); ok {

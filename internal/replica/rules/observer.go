@@ -187,8 +187,9 @@ func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCoun
 	maps.DeleteFunc(o.epochs, func(epoch uint64, e *observedEpoch) bool {
 		return epoch < min(archived, o.published-1) && o.now-e.lastSeenAt > observedFor
 	})
-	maps.DeleteFunc(o.lanes, func(_ audit.LaneID, l *observedLane) bool {
-		return l.next != nil && o.now-l.endedAt > observedFor+2*s.OpenPolicy().Epoch.Duration
+	maps.DeleteFunc(o.lanes, func(id audit.LaneID, l *observedLane) bool {
+		gone := o.published > 0 && s.Accord.RetiredBy(id.Tap, o.published-1)
+		return gone || l.next != nil && o.now-l.endedAt > observedFor+2*s.OpenPolicy().Epoch.Duration
 	})
 	return o.strongHunches(s, hunches)
 }

@@ -19,8 +19,8 @@ import (
 // signal by what they asked for, and when. They verify the seals, draws and amendments for themselves.
 
 var access = rpc.Access{
-	pb.Replica_Status_FullMethodName:     {audit.Gateway, audit.Vault},
-	pb.Replica_Amendments_FullMethodName: {audit.Gateway, audit.Vault},
+	pb.Replica_Status_FullMethodName:     {audit.Gateway, audit.Vault, audit.Retired},
+	pb.Replica_Amendments_FullMethodName: {audit.Gateway, audit.Vault, audit.Retired},
 	pb.Replica_Seal_FullMethodName:       {audit.Vault},
 	pb.Replica_Proofs_FullMethodName:     {audit.Vault},
 	pb.Relay_Prunable_FullMethodName:     {audit.Vault},

@@ -14,6 +14,7 @@ const (
 	historyLost            = 15
 	skippedReplay          = 20
 	signalling             = 21
+	tapRetired             = 22
 )
 
 // Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
@@ -23,7 +24,7 @@ func (a *Accord) Finding(data []byte) error {
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= historyLost || cause == skippedReplay || cause == signalling, "the cause is unknown, or is an unproven receipt or a lying replica")
+	r.require(cause <= historyLost || cause == skippedReplay || cause == signalling || cause == tapRetired, "the cause is unknown, or is an unproven receipt or a lying replica")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(7 * 8) // the time, length, count and unanswered bytes, which are two replicas' word
 
@@ -54,6 +55,8 @@ func (a *Accord) Finding(data []byte) error {
 		fallthrough
 	case tapSilent:
 		r.require(head == lane, "the head is not of the lane")
+	case tapRetired:
+		r.require(head == lane && a.at(epoch).keys[node{lane.Tap, "tap"}] == nil, "the head is not of the lane, or the link is not retired")
 	case dissented:
 		r.require(outvoted(lane.Tap, epoch, votes), "the votes show no dissent")
 	case skippedReplay:

@@ -1,0 +1,57 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// An amendment may take only one vault and one replica out of service, but a series of amendments could take them all. Whether
+// the next can be spared depends on which nodes are running, and the ledger does not know that. So each party asks its own
+// side before it signs: the operator the vaults, and the office the replicas.
+
+// CheckVaultsToSpare returns an error if the terms t take a vault out of service that the stored data needs now. self must
+// have one of the operator's keys.
+func CheckVaultsToSpare(ctx context.Context, self *node.Self, t audit.Terms) error {
+	displaced := self.Accord().Displaced(t, audit.Vault)
+	if len(displaced) == 0 {
+		return nil
+	}
+	rings, answers := askVaults(ctx, self)
+	// A vault that is down, or still catching up, already counts as holding nothing. The loss of any other must leave room
+	// for one fault more, if the erasure code has that much.
+	needed := 0
+	if answers[displaced[0]].caughtUp {
+		needed = min(2, shard.ShapeFor(len(rings.Vaults())).Parity)
+	}
+	if dataMargin(rings, answers) >= needed {
+		return nil
+	}
+	behind := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool { return answers[name].caughtUp })
+	return fmt.Errorf(`the stored data cannot spare %s while other vaults are down or catching up (%s): start them, and wait until "tapseal status" says that stored-data is ok`,
+		displaced[0], strings.Join(behind, ", "))
+}
+
+// CheckReplicasToSpare returns an error if the terms t take a replica out of service that the ledger needs for a majority. The
+// ledger could then take no further amendment, even to replace a replica whose host is gone.
+func CheckReplicasToSpare(ctx context.Context, self *node.Self, t audit.Terms) error {
+	a := self.Accord()
+	displaced := a.Displaced(t, audit.Replica)
+	if len(displaced) == 0 {
+		return nil
+	}
+	unready := slices.DeleteFunc(a.Names(audit.Replica), func(name string) bool {
+		n, _ := a.Node(name)
+		return name == displaced[0] || checkNode(ctx, self, nil, n) == OK
+	})
+	if len(a.Names(audit.Replica))-1-len(unready) >= a.Majority() {
+		return nil
+	}
+	return fmt.Errorf("the ledger cannot spare %s while other replicas are down or catching up (%s): start or replace those first, and wait until they are ready",
+		displaced[0], strings.Join(unready, ", "))
+}

@@ -1,0 +1,107 @@
+package rules_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// retiring returns a world in which epoch 1 is open, and an amendment puts another link in the place of tap-0's from epoch 2.
+func retiring(t *testing.T) (*rulestest.World, audit.LaneID) {
+	w := rulestest.New(t, 1, func(terms *audit.Terms) { terms.Policy.RestartBudget = 0 })
+	id := w.Open("tap-0")
+	w.Lanes[id].Add(2)
+	w.Pass(time.Second)
+	retireTap(w)
+	return w, id
+}
+
+func retireTap(w *rulestest.World) {
+	m := &audit.Amendment{Number: 1, From: 2, Terms: w.Accord.Terms}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	tap := &m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == "tap-0" })]
+	tap.Name, tap.Key, tap.Addr, tap.Public = "tap-new", audit.Key{1}, "new:1", "http://new:2"
+	m.Agree(w.Accord, w.Keys[accord.OperatorName])
+	w.SignAs(m, "office-0")
+	must(w.T, w.Offer(m, "office-0", nil))
+	amended, err := w.Accord.Amend(m)
+	must(w.T, err)
+	w.Accord = amended
+}
+
+func wantNothingLeft(t *testing.T, w *rulestest.World, id audit.LaneID) {
+	t.Helper()
+	state := w.State()
+	if state.IsOpen(id) || state.HasGap(id) || len(state.Links(w.LastHeard)) != 1 {
+		t.Errorf("the retired link still has its lane or its gap, or is among %v", state.Links(w.LastHeard))
+	}
+}
+
+func TestATapThatStopsAtItsRetirementLeavesNoFinding(t *testing.T) {
+	w, id := retiring(t)
+	w.Publish()
+	w.Kill(id)
+	for range 3 {
+		w.Pass(2 * w.Accord.Policy.GapBudget.Duration)
+		w.Publish()
+	}
+	w.WantFindings()
+	wantNothingLeft(t, w, id)
+
+	claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}
+	w.SignAs(claim, "tap-0")
+	if w.Offer(claim, "tap-0", nil) == nil {
+		t.Error("a retired tap opened a lane")
+	}
+}
+
+func TestARetiringLinkIsHeldToItsTermsUntilItsEpoch(t *testing.T) {
+	w, id := retiring(t)
+	if links := w.State().Links(w.LastHeard); len(links) != 2 {
+		t.Errorf("the checkers are told to probe %v", links)
+	}
+	w.Probe(0, id, audit.ProbeBypass)
+	w.Probe(1, id, audit.ProbeBypass)
+	w.Pass(time.Second)
+	w.WantFindings(audit.Bypassed)
+}
+
+func TestRetirementExplainsTheGapOfADeadTapUnlessAProbeGotAround(t *testing.T) {
+	for _, doubted := range []bool{false, true} {
+		w, id := retiring(t)
+		w.Kill(id)
+		w.Pass(10 * time.Second)
+		want := []audit.Cause{audit.TapSilent, audit.RestartsOverBudget, audit.TapRetired}
+		if doubted {
+			w.Probe(0, id, audit.ProbeBypass)
+			want = want[:2]
+		}
+		for range 3 {
+			w.Publish()
+			w.Pass(2 * w.Accord.Policy.GapBudget.Duration)
+		}
+		w.WantFindings(want...)
+		wantNothingLeft(t, w, id)
+	}
+}
+
+func TestALiarCannotCallARetiredTapSilentOrALiveLinkRetired(t *testing.T) {
+	p, id := newPanel(t)
+	retireTap(p.World)
+	p.lie(audit.Finding{Cause: audit.TapRetired, Subject: id.Tap, Lane: id.Number, Epoch: 2, Head: new(p.Head(id))})
+	p.pass(12 * time.Second)
+	p.RevealAll(p.DrawnEpoch())
+	p.Kill(id)
+	p.Commit(p.State().OpenGap(p.Head(id), 0))
+	p.pass(20 * time.Second)
+	p.Publish()
+	for _, cause := range []audit.Cause{audit.TapSilent, audit.GapsOverBudget, audit.TapRetired} {
+		p.lie(audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number, Epoch: 2, Length: 18 * time.Second, Head: new(p.Head(id))})
+	}
+	p.pass(8 * time.Second)
+	p.wantMade()
+}
