@@ -83,6 +83,14 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 // that a published seal names the version.
 func (a *Accord) Version() Hash { return a.version }
 
+// Includes reports whether a is the given version of the accord, or a later one.
+func (a *Accord) Includes(version Hash) bool {
+	for a != nil && a.version != version {
+		a = a.previous
+	}
+	return a != nil
+}
+
 // CheckVersion checks that a seal names this version of the accord. It may also name an earlier one, provided that none of
 // the amendments since then applies to the seal's epoch or to the next. So whoever verifies a seal has the true terms of
 // both those epochs.

@@ -37,7 +37,7 @@ const (
 	NotChecked State = "not-checked"    // it is on the other side of the taps from the keys at hand
 	Down       State = "down"           // it does not answer
 	NotReady   State = "not-ready"      // it answers that it cannot do its work
-	Behind     State = "behind"         // it works, but its stage of the audit lags
+	Behind     State = "behind"         // it lacks an amendment, or its stage of the audit lags
 	Failing    State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
 	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Lost       State = "lost"           // some confirmed data is gone
@@ -63,7 +63,7 @@ var advice = map[audit.Role]map[State]string{
 	audit.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
 		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, or short of space; stop no other vault meanwhile",
-		Behind:   "check that the vaults reach each other and the taps, or reveals will be missed",
+		Behind:   "check that the vaults reach each other and the taps, or the links will stop",
 	},
 	audit.Gateway: {
 		Down:     "start it; meanwhile its links use their other gateways",
@@ -81,9 +81,11 @@ var advice = map[audit.Role]map[State]string{
 	},
 	audit.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
-		NotReady: "check its network to the replicas and its gateways; it refuses requests meanwhile",
+		NotReady: "its /readyz says why: check its network to the replicas and its gateways, and that the vaults reach it; it refuses requests meanwhile",
 	},
 }
+
+const amendmentAdvice = "check its network, over which it gets amendments within seconds; or restart it with the current accord.toml"
 
 const versionAdvice = "upgrade the older of the two, by way of a release that speaks both versions; nodes with no version in common refuse each other"
 
@@ -113,6 +115,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 				line.State, line.Detail = state, detail
 			}
 			line.Advice = advice[n.Role][line.State]
+			if line.State != Down && lacksAmendments(ctx, outside, inside, n) {
+				line = Line{n.Name, Behind, fmt.Sprintf("it lacks amendment %d", len(self.Accord().Amendments())), amendmentAdvice}
+			}
 			if err != nil && n.Role == audit.Checker && line.State == NotReady {
 				line.Advice = "it waits for the replicas"
 			}
@@ -181,10 +186,23 @@ func checkNode(ctx context.Context, outside, inside *node.Self, n audit.Node) St
 		return NotChecked
 	case n.Role != audit.Tap && n.Role != audit.Office:
 		return askReady(ctx, outside, n)
-	case n.Role == audit.Tap && inside != nil && askReady(ctx, inside, n) == Down:
-		return Down
+	case n.Role == audit.Tap && inside != nil:
+		if state := askReady(ctx, inside, n); state != OK {
+			return state
+		}
 	}
 	return checkPublic(ctx, n)
+}
+
+// lacksAmendments reports whether a node says that its accord is older than that of the identity which can ask it.
+func lacksAmendments(ctx context.Context, outside, inside *node.Self, n audit.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	self := outside
+	if n.Role.Inside() || n.Role == audit.Tap {
+		self = inside
+	}
+	return self != nil && n.Addr != "" && ask(ctx, self, n, rpc.AskVersion(self.Accord())) == NotReady
 }
 
 // checkPublic checks that a tap's or the office's public address accepts a connection.
@@ -202,8 +220,11 @@ func checkPublic(ctx context.Context, n audit.Node) State {
 }
 
 // askReady asks a node whether it is ready.
-func askReady(ctx context.Context, self *node.Self, n audit.Node) State {
-	reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+func askReady(ctx context.Context, self *node.Self, n audit.Node) State { return ask(ctx, self, n, "") }
+
+// ask asks a node a question. It returns OK for yes, and NotReady for no.
+func ask(ctx context.Context, self *node.Self, n audit.Node, question string) State {
+	reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: question})
 	switch {
 	case err != nil:
 		return Down

@@ -133,6 +133,9 @@ func (s *Self) answer(question string) (yes, known bool) {
 
 // Ready returns nil if the node is serving its role.
 func (s *Self) Ready() error {
+	if err := s.RPC.Behind(); err != nil {
+		return err
+	}
 	if ready := s.ready.Load(); ready != nil {
 		return (*ready)()
 	}

@@ -36,8 +36,8 @@ import (
 //
 // A node sends amendments only to a key that is in its accord, or that was until its node was retired.
 //
-// The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". For a
-// replayer, read "its checker".
+// The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". They also
+// adopt what another of the operator's nodes sends, ready or not (current.go). For a replayer, read "its checker".
 
 const (
 	gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
@@ -165,14 +165,15 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 			conn = metered
 		}
 	}
-	learn := srv.endpoint.config.Ready() != nil  // a node that is ready gets its amendments from the ledger
+	// Outside the operator's site, a node that is ready gets its amendments from the ledger.
+	learn := srv.endpoint.node().Role.Inside() || srv.endpoint.config.Ready() != nil
 	srv.endpoint.gossip(ctx, conn, state, learn) // after an error, the caller tries again
 }
 
 // gossip runs either end of the comparison of amendments, and closes conn. It reads the peer's extra
 // amendments only if learn is set. It returns a copy of this node's accord with those applied, and whether
-// the peer is a replica in that copy. If the peer is, this node has also adopted the amendments. Otherwise
-// its own accord is unchanged, and the copy is only a hint.
+// the peer is a replica in that copy. If this node takes that peer's word, it has also adopted the amendments.
+// Otherwise its own accord is unchanged, and the copy is only a hint.
 func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
@@ -198,11 +199,12 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err != nil {
 		return nil, false, err
 	}
-	if peer, err := e.peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) || !e.config.Admits(peer.Name) {
+	peer, err := e.peerIn(a, state)
+	if err != nil || !e.takesWordOf(peer) {
 		return a, false, nil
 	}
 	_, err = e.config.Adopt(a.Amendments())
-	return a, true, err
+	return a, peer.Role == Upstream(e.node().Role), err
 }
 
 // writeAmendments sends each amendment as a 4-byte length and its canonical encoding.
@@ -216,8 +218,8 @@ func writeAmendments(w io.Writer, amendments []audit.Amendment) error {
 	return nil
 }
 
-// readAmendments reads n amendments and returns a with them applied. It verifies each before it reads
-// the next, so a stranger can make this node buffer at most one.
+// readAmendments reads n amendments and returns a with those applied that it lacks. It verifies each before it
+// reads the next, so a stranger can make this node buffer at most one.
 func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, error) {
 	for range n {
 		var size uint32
@@ -231,11 +233,11 @@ func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, erro
 		if err != nil {
 			return nil, err
 		}
-		m := new(audit.Amendment)
-		if err := audit.Unmarshal(data, m); err != nil {
+		var m audit.Amendment
+		if err := audit.Unmarshal(data, &m); err != nil {
 			return nil, err
 		}
-		if a, err = a.Amend(m); err != nil {
+		if a, err = a.Merge([]audit.Amendment{m}); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -11,19 +12,27 @@ import (
 )
 
 // healthService is gRPC's standard health check, and any node of the accord may call it. With an empty
-// service name, it says whether this node is ready. Any other name is a yes-or-no question for the node's
-// role, and SERVING means yes. It gives no reasons, because a reason is free text that only the party
+// service name, it says whether this node is ready. Any other name is a yes-or-no question, either
+// [AskVersion] or one for the node's role, and SERVING means yes. It gives no reasons, because a reason is free text that only the party
 // which runs the node should read.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
 	config Config
 }
 
+const askVersion = "version-"
+
+// AskVersion returns the question whether a node has all the amendments of the accord a.
+func AskVersion(a *audit.Accord) string { return askVersion + a.Version().String() }
+
 var healthAccess = Access{grpc_health_v1.Health_Check_FullMethodName: audit.Roles}
 
 func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	yes, known := h.config.Ready() == nil, true
-	if request.Service != "" {
+	if version, ok := strings.CutPrefix(request.Service, askVersion); ok {
+		var asked audit.Hash
+		yes = asked.UnmarshalText([]byte(version)) == nil && h.config.Accord().Includes(asked)
+	} else if request.Service != "" {
 		yes, known = h.config.Answer(request.Service)
 	}
 	if !known {

@@ -41,7 +41,7 @@ type Config struct {
 
 	// Accord returns the accord with every amendment known so far.
 	Accord func() *audit.Accord
-	// Adopt verifies and applies amendments that were learned from a replica (gossip.go).
+	// Adopt verifies and applies amendments that were learned from a peer (gossip.go, current.go).
 	Adopt func([]audit.Amendment) (*audit.Accord, error)
 	// Admits returns false for a node whose retirement is complete. Such a node is not dialled, and calls with the role
 	// audit.Retired.
@@ -64,6 +64,7 @@ type Endpoint struct {
 	accounts  sync.Map     // from a caller's name to its *account
 	throttled atomic.Int64 // how often a caller has been held to its quota
 	versions  versionChecks
+	ahead     sync.Map // from a peer's name to an accordVersion that it stated, and this node lacked; see Behind
 
 	mu     sync.Mutex
 	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name

@@ -144,7 +144,7 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	}
 	_ = conn.SetDeadline(time.Time{}) // clear the handshake's deadline
 	ctx, err := srv.admit(srv.running, info.State, method)
-	stream := newStream(ctx, conn, under)
+	stream := srv.endpoint.newStream(ctx, Caller(ctx), conn, under)
 	switch handle := srv.streams[method]; {
 	case err != nil:
 		stream.end(err)
@@ -153,7 +153,7 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	case handle == nil:
 		stream.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))
 	default:
-		stream.end(handle(stream))
+		stream.end(stream.serve(handle))
 	}
 }
 

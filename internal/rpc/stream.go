@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -27,9 +28,11 @@ const streamProtocol = "tapseal-pipe-1"
 
 // A packet on a framed stream is one byte for its kind, four for the length of its body, and the body.
 const (
-	messagePacket   = iota // a protobuf
-	heartbeatPacket        // nothing: the sender is alive
-	endPacket              // the handler's status: a byte of code, and text
+	messagePacket    = iota // a protobuf
+	heartbeatPacket         // nothing: the sender is alive
+	endPacket               // the handler's status: a byte of code, and text
+	versionPacket           // the sender's accordVersion; each end's first packet (current.go)
+	amendmentsPacket        // four bytes of count, and amendments that the receiver may lack (current.go)
 
 	packetHeader = 5
 )
@@ -47,9 +50,15 @@ const (
 // and a reading goroutine at the other, and waking those two costs more than handling the message. Here
 // the sending goroutine writes to the socket, and the receiving one reads from it.
 //
+// Neither end works under an older accord than the other: see current.go.
+//
 // Any number of goroutines may send, but only one may receive.
 type Stream struct {
 	grpc.ServerStream // always nil; embedded so that a gRPC handler accepts a Stream
+
+	endpoint *Endpoint
+	peer     audit.Node
+	refused  error // why the stream could not begin, if it could not
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -58,8 +67,10 @@ type Stream struct {
 	waiting atomic.Int32 // callers blocked on the peer; silence counts only while there are some
 	in      []byte       // the receiver's reusable buffer
 
-	mu  sync.Mutex
-	out []byte // the senders' reusable buffer
+	mu      sync.Mutex
+	out     []byte        // the senders' reusable buffer
+	shared  *audit.Accord // the last accord that the peer was brought up to; nil until both have stated their versions
+	peerHas uint32        // how many amendments the peer has, or has been sent
 }
 
 // Stream calls a two-way streaming method of the named node. It keeps trying to connect until ctx ends.
@@ -87,17 +98,24 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 	secure := tls.Client(under, config)
 	if err := secure.HandshakeContext(attempt); err != nil {
 		raw.Close()
+		e.introduce(attempt, name)
 		return nil, err
 	}
-	conn, _, err := e.track(secure, secure.ConnectionState())
+	conn, peer, err := e.track(secure, secure.ConnectionState())
 	if err != nil {
 		return nil, err
 	}
-	return newStream(ctx, conn, under), nil
+	s := e.newStream(ctx, peer, conn, under)
+	s.refused = s.compareVersions(attempt)
+	if s.refused != nil {
+		conn.Close()
+		e.introduce(attempt, name)
+	}
+	return s, nil
 }
 
-func newStream(ctx context.Context, conn io.ReadWriteCloser, under *socket) *Stream {
-	s := &Stream{conn: conn, socket: under}
+func (e *Endpoint) newStream(ctx context.Context, peer audit.Node, conn io.ReadWriteCloser, under *socket) *Stream {
+	s := &Stream{endpoint: e, peer: peer, conn: conn, socket: under}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	s.check(under.takeOver())
 	go func() {
@@ -163,11 +181,16 @@ func (s *Stream) SendMsg(m any) error {
 	return context.Cause(s.ctx)
 }
 
-// write sends one packet without blocking. appendBody appends the packet's body to a buffer. An error
-// ends the stream.
+// write sends one packet without blocking, after any amendments that the peer lacks. appendBody appends the packet's
+// body to a buffer. An error ends the stream.
 func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.shareAmendments()
+	s.writeLocked(kind, appendBody)
+}
+
+func (s *Stream) writeLocked(kind byte, appendBody func([]byte) ([]byte, error)) {
 	packet, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
 	if err == nil {
 		binary.BigEndian.PutUint32(packet[1:], uint32(len(packet)-packetHeader))
@@ -182,44 +205,69 @@ func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
 
 // RecvMsg waits for the next message. After an error, which may be the handler's status, the stream has ended.
 func (s *Stream) RecvMsg(m any) error {
+	if s.refused != nil {
+		return s.refused
+	}
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
-	body, err := readMessage(s.conn, s.in)
-	if err == nil {
-		err = bounded.Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, m)
+	for {
+		kind, body, err := readPacket(s.conn, s.in)
+		s.in = emptied(body)
+		switch {
+		case err != nil:
+			return s.check(err)
+		case kind == messagePacket:
+			return s.check(bounded.Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, m))
+		case kind != amendmentsPacket:
+			return s.check(errMalformed)
+		}
+		if err := s.adopt(body); err != nil {
+			return s.check(err)
+		}
 	}
-	s.in = emptied(body)
-	return s.check(err)
 }
 
-// readMessage skips heartbeats and returns the body of the next message, in buffer if it fits. It grows
+var errMalformed = errors.New("a packet is malformed")
+
+// readPacket skips heartbeats and returns the next packet, whose body is in buffer if it fits. It grows
 // the buffer only as bytes arrive, so a peer cannot make it allocate by announcing a large message.
-func readMessage(r io.Reader, buffer []byte) ([]byte, error) {
+// It returns the handler's status as an error.
+func readPacket(r io.Reader, buffer []byte) (kind byte, body []byte, _ error) {
 	for {
 		header := slices.Grow(buffer[:0], packetHeader)[:packetHeader]
 		if _, err := io.ReadFull(r, header); err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		kind, size := header[0], binary.BigEndian.Uint32(header[1:])
 		if size > MaxMessage {
-			return nil, errors.New("a message is too large")
+			return 0, nil, errors.New("a message is too large")
 		}
 		for buffer = header[:0]; len(buffer) < int(size); {
 			n := min(int(size)-len(buffer), max(len(buffer), 64<<10))
 			buffer = slices.Grow(buffer, n)[:len(buffer)+n]
 			if _, err := io.ReadFull(r, buffer[len(buffer)-n:]); err != nil {
-				return nil, err
+				return 0, nil, err
 			}
 		}
 		switch {
-		case kind == messagePacket:
-			return buffer, nil
+		case kind == messagePacket, kind == versionPacket, kind == amendmentsPacket:
+			return kind, buffer, nil
 		case kind == endPacket && size > 0 && codes.Code(buffer[0]) != codes.OK:
-			return nil, status.Error(codes.Code(buffer[0]), string(buffer[1:min(size, 1<<10)]))
+			return 0, nil, status.Error(codes.Code(buffer[0]), string(buffer[1:min(size, 1<<10)]))
 		case kind != heartbeatPacket || size > 0:
-			return nil, errors.New("a packet is malformed")
+			return 0, nil, errMalformed
 		}
 	}
+}
+
+// serve runs a handler, once the two ends have compared their versions of the accord.
+func (s *Stream) serve(handle func(*Stream) error) error {
+	opening, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	if err := s.compareVersions(opening); err != nil {
+		return err
+	}
+	return handle(s)
 }
 
 // end closes the server's side of the stream. It sends the handler's error first, if the socket takes it without waiting.

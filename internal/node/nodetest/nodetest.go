@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,24 @@ func (c *Cluster) start(name string, secrets accord.Secrets) *node.Self {
 // Sign signs a statement in place, as the named node.
 func (c *Cluster) Sign(s audit.Statement, name string) {
 	audit.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
+}
+
+// Amend makes the accord's next amendment, and returns the amended accord. Nodes that start from now on have it, and
+// those that have started are not told.
+func (c *Cluster) Amend(edit func(*audit.Terms)) *audit.Accord {
+	c.t.Helper()
+	number := uint64(len(c.Accord.Amendments())) + 1
+	m := &audit.Amendment{Number: number, From: number + 1, Terms: c.Accord.Terms}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	edit(&m.Terms)
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	amended, err := c.Accord.Amend(m)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.Accord = amended
+	return amended
 }
 
 // Eventually waits until done returns true, and fails the test if that takes a minute.

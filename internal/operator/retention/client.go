@@ -48,7 +48,8 @@ type Client struct {
 	shapeFor func(vaults int) shard.Shape
 	seed     uint64 // makes this gateway choose other placements than other gateways do
 
-	ring      atomic.Pointer[ring]
+	ring      atomic.Pointer[ring]  // see currentRing
+	ringMu    sync.Mutex            // held while ring is replaced
 	refusal   atomic.Pointer[error] // what Err returns
 	refusalMu sync.Mutex            // held while refusal is recomputed, so that an older result cannot overwrite a newer one
 	now       atomic.Int64          // the number of ticks so far
@@ -76,7 +77,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64()}
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
-	c.followAccord()
+	c.currentRing()
 	go c.run()
 
 	gauge := func(name, help string, v *atomic.Int64) {
@@ -117,7 +118,6 @@ func (c *Client) run() {
 			v.expire(now)
 		}
 		c.flush() // Some shards, such as end marks, are queued with no frame to flush them.
-		c.followAccord()
 		c.updateRefusal()
 	}
 }
@@ -131,31 +131,40 @@ type ring struct {
 	vaults []*vaultQueue
 }
 
-// followAccord connects to the vaults that an amendment has added, and stops the queues of those that it has
-// retired.
-func (c *Client) followAccord() {
+// currentRing returns the ring of the accord as the node now has it. After an amendment, it first connects to the vaults
+// that were added, and retires the queues of those that were removed. A vault with a new key or address counts as both,
+// since the process that had the old ones may still be running, on a disk that nobody will read.
+func (c *Client) currentRing() *ring {
+	if r := c.ring.Load(); r.accord == c.self.Accord() {
+		return r
+	}
+	c.ringMu.Lock()
+	defer c.ringMu.Unlock()
 	old, accord := c.ring.Load(), c.self.Accord()
 	if old.accord == accord {
-		return
+		return old
 	}
-	unlisted := map[string]*vaultQueue{}
+	unlisted := map[vaultID]*vaultQueue{}
 	for _, v := range old.vaults {
-		unlisted[v.name] = v
+		unlisted[v.vaultID] = v
 	}
 	r := &ring{accord: accord, number: shard.RingsOf(accord).Current()}
 	for _, name := range accord.Names(audit.Vault) {
-		v := unlisted[name]
-		delete(unlisted, name)
+		n, _ := accord.Node(name)
+		id := vaultID{n.Name, n.Addr, n.Key}
+		v := unlisted[id]
+		delete(unlisted, id)
 		if v == nil {
-			v = c.connect(name)
+			v = c.connect(id)
 		}
 		r.vaults = append(r.vaults, v)
 	}
 	r.shape = c.shapeFor(len(r.vaults))
-	c.ring.Store(r)
 	for _, v := range unlisted {
-		v.stop()
+		v.retire()
 	}
+	c.ring.Store(r) // last, so that whoever sees the new ring also sees which queues are retired
+	return r
 }
 
 // A placement says where a segment's stripes go: shard i of each goes to vaults[i].
@@ -193,7 +202,7 @@ func (r *ring) chooseFunc(first, enough int, good func(*vaultQueue) bool) (best 
 // choosePlacement chooses where a new segment goes, and avoids late and nearly full vaults if it can. Segments that
 // begin at about the same time go to the same vaults, so that a frame and its requests share their messages.
 func (c *Client) choosePlacement() placement {
-	r := c.ring.Load()
+	r := c.currentRing()
 	var seed rand.PCG
 	seed.Seed(c.seed, uint64(c.now.Load()/rotateTicks))
 	first := int(seed.Uint64() >> 34)
@@ -214,7 +223,7 @@ func (c *Client) choosePlacement() placement {
 func (c *Client) updateRefusal() {
 	c.refusalMu.Lock()
 	defer c.refusalMu.Unlock()
-	r := c.ring.Load()
+	r := c.currentRing()
 	var refusal error
 	if _, storing := r.choose(0, nearlyFull); storing < r.shape.Quorum() {
 		refusal = ErrTooFewVaults
@@ -255,31 +264,59 @@ type resolver interface{ resolve(error) }
 // queue queues a stripe's shards for the next flush. It resolves conf, which may be nil, once the stripe has a
 // quorum or has timed out.
 func (c *Client) queue(p placement, shards [][]byte, conf resolver) {
-	s := &stripe{client: c, conf: conf, queuedAt: c.now.Load()}
-	s.needed.Store(int32(p.shape.Quorum()))
-	s.spare.Store(int32(len(p.vaults) - p.shape.Quorum()))
+	s := &stripe{client: c, placement: p, conf: conf, queuedAt: c.now.Load(), synced: make([]bool, len(p.vaults))}
 	c.unconfirmed.Add(1)
 	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
 	for i, v := range p.vaults {
-		v.enqueue(queuedShard{shard: shards[i], stripe: s})
+		v.enqueue(queuedShard{shard: shards[i], index: i, stripe: s})
 	}
 }
 
-// A stripe tracks the write of one block. It counts the vaults that have acknowledged their shards.
+// A stripe tracks the write of one block.
 type stripe struct {
-	client   *Client
-	conf     resolver     // nil for end marks, which nobody waits for
-	queuedAt int64        // in ticks
-	needed   atomic.Int32 // how many more acknowledgements make a quorum
-	spare    atomic.Int32 // how many more of its vaults can be retired before a quorum is impossible
-	resolved atomic.Bool
+	client    *Client
+	placement placement
+	conf      resolver // nil for end marks, which nobody waits for
+	queuedAt  int64    // in ticks
+	resolved  atomic.Bool
+
+	mu     sync.Mutex
+	synced []bool // for each of the placement's vaults, whether it has acknowledged its shard
 }
 
-// synced counts one vault's acknowledgement.
-func (s *stripe) synced() {
-	if s.needed.Add(-1) == 0 {
-		s.resolve(nil)
+// tally takes the outcome of one shard. It resolves the write if a quorum has synced it, or if too few of its vaults are
+// left for one.
+//
+// Nobody reads from a retired vault, so what it has acknowledged does not count, even if it did so before this gateway
+// heard of the amendment. A vault's stream brings its amendments before its acknowledgement. So a write is confirmed only
+// by vaults that are in the latest accord that any of them knows.
+func (s *stripe) tally(index int, hasSynced bool) {
+	if s.resolved.Load() {
+		return
 	}
+	if confirmed, possible := s.note(index, hasSynced); confirmed {
+		s.resolve(nil)
+	} else if !possible {
+		s.resolve(ErrTooFewVaults)
+	}
+}
+
+func (s *stripe) note(index int, hasSynced bool) (confirmed, possible bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.synced[index] = hasSynced
+	var left, synced int
+	for i, v := range s.placement.vaults {
+		if v.retired() {
+			continue
+		}
+		left++
+		if s.synced[i] {
+			synced++
+		}
+	}
+	quorum := s.placement.shape.Quorum()
+	return synced >= quorum, left >= quorum
 }
 
 // resolve fixes the outcome of the write. Only the first call has any effect.

@@ -13,7 +13,7 @@ import (
 // a [shard.AfterAll] end mark with the exact limit. The mark goes to every vault, because this gateway does not know
 // which vaults hold those segments.
 func (w *Writer) ConnClosed(e link.ClosedConn) {
-	r := w.client.ring.Load()
+	r := w.client.currentRing()
 	var streams []shard.Stream
 	// Bulk and Copies segments need no mark, because their limits are exact from the start.
 	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} {

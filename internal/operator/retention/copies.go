@@ -114,7 +114,7 @@ func (c *answerCopy) noteOutcome() {
 // nextCopyBlock moves an exchange's pending pieces into a new block. The block continues the copy's current segment
 // if it can, and otherwise begins a new segment, whose [origin] points back at the earlier part of the answer.
 func (w *Writer) nextCopyBlock(x *exchange) *copyBlock {
-	c, ring := x.copy, w.client.ring.Load()
+	c, ring := x.copy, w.client.currentRing()
 	b := &copyBlock{copyRef: copyRef{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(sequence).add()}
 	b.piece.Exchange = x.number
 	segmentFull := b.Block%shard.CopyBlocks == 0

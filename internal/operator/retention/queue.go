@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -46,7 +47,7 @@ const (
 // count returns how many vaults have at least the given health.
 func count(vaults []*vaultQueue, least health) int { return countFunc(vaults, least.reachedBy) }
 
-func (h health) reachedBy(v *vaultQueue) bool { return health(v.health.Load()) >= h }
+func (h health) reachedBy(v *vaultQueue) bool { return health(v.health.Load()) >= h && !v.retired() }
 
 func countFunc(vaults []*vaultQueue, good func(*vaultQueue) bool) (n int) {
 	for _, v := range vaults {
@@ -61,16 +62,23 @@ func countFunc(vaults []*vaultQueue, good func(*vaultQueue) bool) (n int) {
 type queuedShard struct {
 	shard  []byte
 	stripe *stripe
+	index  int       // in the stripe
 	sentAt time.Time // zero until it is sent
+}
+
+// A vaultID is what the accord says of one vault.
+type vaultID struct {
+	name, addr string
+	key        audit.Key
 }
 
 // A vaultQueue sends shards to one vault, and sends them again if the stream breaks before they are acknowledged.
 // None of its methods blocks on the network except run, on its own goroutine, so a slow vault delays no other.
 type vaultQueue struct {
+	vaultID
 	client *Client
-	name   string
 	ctx    context.Context
-	stop   context.CancelFunc // called when the vault is retired
+	retire context.CancelFunc // stops the queue
 	health atomic.Int32
 
 	mu          sync.Mutex
@@ -83,19 +91,22 @@ type vaultQueue struct {
 	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 }
 
-// connect starts the queue to the named vault.
-func (c *Client) connect(name string) *vaultQueue {
-	v := &vaultQueue{client: c, name: name}
-	v.ctx, v.stop = context.WithCancel(c.ctx)
+// connect starts the queue to a vault.
+func (c *Client) connect(id vaultID) *vaultQueue {
+	v := &vaultQueue{vaultID: id, client: c}
+	v.ctx, v.retire = context.WithCancel(c.ctx)
 	go v.run()
 	return v
 }
+
+// retired reports whether the vault has left the accord, or the whole client has stopped.
+func (v *vaultQueue) retired() bool { return v.ctx.Err() != nil }
 
 // enqueue queues a shard for the next flush. It never drops a shard whose write is still waiting for a quorum.
 func (v *vaultQueue) enqueue(p queuedShard) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.ctx.Err() != nil {
+	if v.retired() {
 		v.abandon(p)
 		return
 	}
@@ -123,8 +134,8 @@ func (v *vaultQueue) flush() {
 func (v *vaultQueue) abandon(p queuedShard) {
 	if err := v.client.ctx.Err(); err != nil {
 		p.stripe.resolve(err)
-	} else if p.stripe.spare.Add(-1) < 0 {
-		p.stripe.resolve(ErrTooFewVaults)
+	} else {
+		p.stripe.tally(p.index, false)
 	}
 }
 
@@ -194,13 +205,14 @@ func (v *vaultQueue) runStream() error {
 
 // acknowledged handles an Ack, which covers the n oldest shards in sent.
 func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, lowOnSpace bool) error {
+	v.client.currentRing() // The Ack may have come with amendments that retire other vaults.
 	v.mu.Lock()
 	if n > uint64(len(v.sent)) {
 		v.mu.Unlock()
 		return errors.New("it acknowledged more than was sent")
 	}
 	for _, p := range v.sent[:n] {
-		p.stripe.synced()
+		p.stripe.tally(p.index, true)
 		v.sentBytes -= len(p.shard)
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))

@@ -60,6 +60,7 @@ type segmentState struct {
 func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
 	writtenTwice := e.hedge != nil && e.hedge.hasTwin.Load()
+	c.currentRing() // A placement stops being usable as soon as the gateway knows that too many of its vaults are retired.
 	if e.blocks >= segmentBlocks || !e.placement.usable() || writtenTwice {
 		return true
 	}

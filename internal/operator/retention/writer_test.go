@@ -14,7 +14,7 @@ import (
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
-	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
+	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }

@@ -132,6 +132,13 @@ func (r *Ring) retire(number int) {
 	}
 }
 
+// Tell gives some vaults the accord as [nodetest.Cluster.Amend] has left it.
+func (r *Ring) Tell(numbers ...int) {
+	for _, i := range numbers {
+		r.nodes[i].self.SetAccord(r.Accord)
+	}
+}
+
 // Folder returns where a vault keeps its shards.
 func (r *Ring) Folder(i int) string { return vault.Folder(r.nodes[i].self.Dir) }
 
