@@ -9,9 +9,9 @@ import (
 )
 
 // This file has the statements behind a missed deadline. The operator can hand in an opening only through a tap, so
-// its time runs only while some tap signs that it would take one: a [Standby]. Each replica times the operator's
-// silence between those statements on its own clock, and signs a [Lapse] after a whole deadline of it. A [Reveal] that
-// says "missed" carries the lapses of a majority.
+// its time runs only while some tap signs that a vault has fetched the draw and is in touch, and that the tap would
+// take an opening: a [Standby]. Each replica times the operator's silence between those statements on its own clock, and
+// signs a [Lapse] after a whole deadline of it. A [Reveal] that says "missed" carries the lapses of a majority.
 
 // Window returns how long the operator may be silent about an epoch with the given number of samples. That is the
 // policy's Deadline, or more in proportion if the epoch has more samples than usual.
@@ -27,6 +27,11 @@ const (
 	StandbyWithin = 2 * time.Second
 )
 
+// LongestUnfetched is how long the taps may offer a draw that no vault fetches, before its deadline runs all the same.
+// The operator serves nothing for nearly all of that time, so it gains nothing by it, and a person has time to find the
+// fault. The limit is there so that every challenge ends (P3).
+const LongestUnfetched = 24 * time.Hour
+
 // A Standby is a tap's statement to one replica, that it is offering some epochs' draws to the vaults, and that it
 // reaches a majority of the replicas.
 type Standby struct {
@@ -34,6 +39,8 @@ type Standby struct {
 	Settled uint64 // the tap offers the draws of the epochs after Settled,
 	Offered uint64 // up to and including Offered
 	Waiting uint64 // the oldest epoch of which the tap holds an opening that a majority has yet to record, or 0
+	// Unfetched says that no vault asked this tap about the draw of epoch Settled+1, in the tap's last whole second.
+	Unfetched bool
 	Signed
 }
 
@@ -45,6 +52,7 @@ func (s *Standby) body(c *canon.Coder) {
 	c.U64(&s.Settled)
 	c.U64(&s.Offered)
 	c.U64(&s.Waiting)
+	c.Bool(&s.Unfetched)
 }
 
 // Offers reports whether the tap offers the given epoch's draw.

@@ -182,7 +182,7 @@ groups:
         expr: tapseal_ledger_silence_seconds > 30 and tapseal_vault_bytes
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} hears of no draw, because no tap answers it; if a tap is running, the deadline is too"
+          summary: "{{ $labels.instance }} hears of no draw, because no tap answers it; the links stop if no vault reaches one"
           runbook: docs/runbook.md#reveals-are-failing
       - alert: TapsealEngineOutOfService
         expr: tapseal_gateway_engines_out_of_service > 0

@@ -44,6 +44,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [release](release.md) | How do parties get the same bytes, and what must a Helm chart not do? | A version in the source and an empty environment; no automatic genesis, and no automatic restart of a replica |
 | [file-layer](file-layer.md) | How do we stop taking a failed read for lost data? | One classifier, and proof of the loss before anything is discarded |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
+| [old-terms](old-terms.md) | What keeps a node from working under an old accord, and an unreachable vault from being accused? | Amendments travel ahead of every message on a request's path; a deadline runs only while a vault is in touch |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |

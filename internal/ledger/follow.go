@@ -94,7 +94,9 @@ func Follow(ctx context.Context, self *node.Self) error {
 		for sleep.For(ctx, PollHold) {
 			if time.Since(*answered.Load()) >= gossipAfter {
 				if self.Node().Role == audit.Vault {
-					warning.Do(func() { self.Log.Warn("no tap answers; if one is running, reveals will be missed") })
+					warning.Do(func() {
+						self.Log.Warn("no tap answers; if one is running, it will stop serving until a vault reaches it")
+					})
 				}
 				reached := self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 				if !reached && self.RPC.KeyReplaced(ctx) {

@@ -258,12 +258,20 @@ func (c *cluster) reveal(epoch uint64, withheld int) int {
 	return len(ch.Samples)
 }
 
-// standBy runs the real relay of tap-0, which offers each draw, until stop is called.
+// standBy runs the real relay of tap-0, which offers each draw, and a vault that asks about the oldest and opens nothing,
+// until stop is called.
 func (c *cluster) standBy() (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	r := relay.New(c.Self("tap-0"))
 	running.Go(func() { r.Run(ctx) })
+	vault := ledger.New(c.Self("vault-0"))
+	running.Go(func() {
+		for sleep.For(ctx, audit.StandbyEvery) {
+			status, _ := vault.Status(ctx)
+			vault.Revealed(ctx, status.Settled+1)
+		}
+	})
 	stop = func() { cancel(); running.Wait() }
 	c.t.Cleanup(stop)
 	return stop

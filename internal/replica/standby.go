@@ -28,7 +28,9 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	var nonce audit.Hash
 	rand.Read(nonce[:])
 	reply := &pb.StandByReply{Progress: s.progress(state).Message(), Nonce: nonce[:]}
-	reply.Prompt = s.stopwatch.StandBy(time.Since(s.started), tap, standby, nonce)
+	now := time.Since(s.started)
+	reply.Prompt = s.stopwatch.StandBy(now, tap, standby, nonce)
+	reply.Unfetched = s.stopwatch.Unfetched(now)
 	revealed := s.revealed.Load()
 	reply.Progress.Settled, reply.Revealed = revealed.Settled, revealed.Later
 	return reply, nil

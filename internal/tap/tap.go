@@ -171,6 +171,9 @@ func (t *tap) gauge(name, help string, read func(*session) int) {
 }
 
 func (t *tap) ready() error {
+	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) {
+		return err // It comes first, because the replicas soon stop the lane for the same cause.
+	}
 	s := t.session.Load()
 	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")

@@ -305,6 +305,7 @@ type StandByReply struct {
 	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                                                                  // for the tap's next audit.Standby
 	Prompt        bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
 	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an audit.ChallengeSet of those that have a reveal
+	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +366,13 @@ func (x *StandByReply) GetRevealed() map[uint64][]byte {
 		return x.Revealed
 	}
 	return nil
+}
+
+func (x *StandByReply) GetUnfetched() bool {
+	if x != nil {
+		return x.Unfetched
+	}
+	return false
 }
 
 // A RevealsReply is an audit.Revealed.
@@ -1248,12 +1256,13 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"#\n" +
 	"\tEpochList\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\xf9\x01\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\x97\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
 	"\x06prompt\x18\x03 \x01(\bR\x06prompt\x12G\n" +
-	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x1a;\n" +
+	"\brevealed\x18\x04 \x03(\v2+.tapseal.replica.StandByReply.RevealedEntryR\brevealed\x12\x1c\n" +
+	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbc\x02\n" +

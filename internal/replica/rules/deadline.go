@@ -36,9 +36,9 @@ import (
 //     if that is so but for the time in which taps held openings that were not yet recorded, as a lying leader can arrange.
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
 //  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
-//     by its own clock, and only for time in which a tap was standing by (lapse.go). Until then openings are still
-//     taken. An operator could hold that up by cutting off its taps, so service stops once half a further window
-//     has gone by, and the epoch is overdue.
+//     by its own clock, and only for time in which a tap was standing by, with a vault in touch (lapse.go). Until
+//     then openings are still taken. An operator could hold that up by cutting off its taps or its vaults, so service
+//     stops once half a further window has gone by, and the epoch is overdue.
 //  6. While the replicas have no room for an epoch's openings, all three times keep moving. See full.go.
 //
 // For example, take a window of 100 s and an Overdue of 180 s. An epoch with four challenges is drawn

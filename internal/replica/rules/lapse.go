@@ -21,9 +21,14 @@ import (
 // to an epoch's silence if:
 //
 //   - both statements offer the epoch's draw;
+//   - the second says that a vault has fetched the draw from that tap, and is still asking about it;
 //   - the second came promptly, and repeats the nonce of the reply to the first;
 //   - no tap at all has lately said that it holds an opening, of this epoch or an earlier one, which the replicas have
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
+//
+// Vaults that reach no tap may be honest ones behind a broken network, also if they have had the draw. A cheat can pose as
+// such, but what it must open was fixed before the draw, and the taps stop serving ([Stopwatch.Unfetched]). So the second
+// condition is waived only once the draw has gone unfetched for audit.LongestUnfetched in all.
 //
 // A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
 // starts afresh, the count goes back by the time that the vaults need to hand that opening in again. A tap takes no
@@ -100,6 +105,11 @@ func (w *Stopwatch) Revealed() audit.Revealed {
 type silence struct {
 	length       time.Duration // since the last opening of this epoch or an earlier one
 	countedUntil time.Duration
+
+	unfetched      time.Duration // the time that would have counted, had a vault been asking about the draw
+	unfetchedUntil time.Duration
+	everOffered    bool
+	fetchedAt      time.Duration // when a tap last said that a vault was asking, or else when the draw was first offered
 
 	offered bool          // a tap has offered the draw since the last call of Follow
 	absence time.Duration // the ledger time since one last did
@@ -266,12 +276,42 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 		if last.standby.Offers(epoch) && afresh {
 			silence.length = max(0, silence.length-handInAgain)
 		}
-		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !silence.waiting {
-			silence.length += max(0, min(now-max(last.at, silence.countedUntil), longestStep))
-			silence.countedUntil = max(now, silence.countedUntil)
+		if st.Offers(epoch) && !silence.everOffered {
+			silence.everOffered, silence.fetchedAt = true, now
+		}
+		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) {
+			silence.count(last.at, now, st.Unfetched)
 		}
 	}
 	return prompt
+}
+
+// count takes the time between two of a tap's calls, in which the tap offered the epoch's draw.
+func (s *silence) count(from, to time.Duration, unfetched bool) {
+	if !unfetched {
+		s.fetchedAt = to
+	}
+	// add adds to a total the part of the time that no other tap's call has added.
+	add := func(total, until *time.Duration) {
+		*total += max(0, min(to-max(from, *until), longestStep))
+		*until = max(to, *until)
+	}
+	switch {
+	case s.waiting:
+	case !unfetched || s.unfetched >= audit.LongestUnfetched:
+		add(&s.length, &s.countedUntil)
+	case to-s.fetchedAt > audit.StandbyWithin: // Otherwise the vaults are using another tap.
+		add(&s.unfetched, &s.unfetchedUntil)
+	}
+}
+
+// Unfetched reports whether the oldest unsettled draw has been offered, and no vault has lately asked any tap about it.
+// A tap cannot tell that by itself, since the vaults need only one tap.
+func (w *Stopwatch) Unfetched(now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := w.epochs[w.settled+1]
+	return s != nil && s.everOffered && now-s.fetchedAt > audit.StandbyWithin
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.

@@ -35,7 +35,7 @@ func newTimed(t *testing.T) *timed {
 // agreeing are the other replicas, if none has seen more reveals than replica-1.
 var agreeing = maps.All(map[string]audit.Revealed{"replica-0": {}, "replica-2": {}})
 
-var offering = audit.Standby{Offered: 1}
+var offering, unfetched = audit.Standby{Offered: 1}, audit.Standby{Offered: 1, Unfetched: true}
 
 // call is one call by a tap, which repeats the nonce that it was given unless the statement has one.
 func (w *timed) call(tap string, st audit.Standby) {
@@ -95,6 +95,9 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 		"the tap offers only a later draw": func(w *timed) {
 			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Settled: 1, Offered: 2}) })
 		},
+		"the vaults are cut off from every tap, having fetched the draw": func(w *timed) {
+			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", unfetched); w.call("tap-1", unfetched) })
+		},
 		"a statement is replayed": func(w *timed) {
 			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Nonce: audit.Hash{1}, Offered: 1}) })
 		},
@@ -138,6 +141,42 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 				t.Error("the replica never signs")
 			}
 		})
+	}
+}
+
+// A cheat cannot put off its miss by using only some taps. Nor do the taps that honest vaults leave alone stop serving.
+func TestADrawThatIsFetchedFromOneTapIsFetched(t *testing.T) {
+	w := newTimed(t)
+	w.pass(window, audit.StandbyEvery, func() {
+		w.call("tap-1", unfetched)
+		w.call("tap-0", offering)
+		if w.watch.Unfetched(w.now) {
+			t.Fatal("the taps are told that nobody fetches the draw")
+		}
+	})
+	if w.lapses() == 0 {
+		t.Error("the replica did not sign")
+	}
+}
+
+// The taps are told at once, so that they stop serving. The challenges end all the same (P3), however often a tap restarts.
+func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
+	w := newTimed(t)
+	stayAway := func(d time.Duration) { w.pass(d, 2*audit.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
+	stayAway(audit.StandbyWithin)
+	if w.watch.Unfetched(w.now) {
+		t.Error("the vaults were given no time to fetch the draw")
+	}
+	for range 24 {
+		stayAway(audit.LongestUnfetched / 24)
+		if !w.watch.Unfetched(w.now) || w.lapses() > 0 {
+			t.Fatalf("after %v, the taps are told %v, and the replica signs %d lapses", w.now, w.watch.Unfetched(w.now), w.lapses())
+		}
+		w.call("tap-0", audit.Standby{})
+	}
+	stayAway(window + time.Minute)
+	if w.lapses() == 0 {
+		t.Error("the replica never signs")
 	}
 }
 

@@ -126,6 +126,8 @@ func (s service) Prunable(ctx context.Context, req *pb.Epoch) (*pb.SettledSeal, 
 	return reply, nil
 }
 
+// Revealed is what a vault asks several times a second, from when it has fetched and verified a draw until the epoch is
+// settled. So it is also how the tap knows that the vaults could deliver.
 func (s service) Revealed(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
 	d, err := s.draw(ctx, req.Epoch)
 	if err != nil {
@@ -133,5 +135,8 @@ func (s service) Revealed(ctx context.Context, req *pb.Epoch) (*pb.Data, error) 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if req.Epoch == s.status.Settled+1 {
+		s.asked = req.Epoch
+	}
 	return &pb.Data{Data: slices.Clone(d.revealed)}, nil
 }

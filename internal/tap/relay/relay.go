@@ -7,9 +7,9 @@
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go).
 //
-// Only rebuild.go and outward.go let the operator affect what the tap sends, so start a review there. All other calls
-// from the operator's nodes are answered from memory. None is logged or counted, because a tap's log and metrics may be
-// read outside the site.
+// Only rebuild.go, outward.go and one bit a second in watchVaults let the operator affect what the tap sends, so start a
+// review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
+// because a tap's log and metrics may be read outside the site.
 package relay
 
 import (
@@ -32,8 +32,8 @@ import (
 type Relay struct {
 	self     *node.Self
 	ledger   *ledger.Client
-	checking chan struct{} // a semaphore: one call's openings are checked at a time
-	failing  atomic.Bool   // see Err
+	checking chan struct{}         // a semaphore: one call's openings are checked at a time
+	failure  atomic.Pointer[error] // see Err
 
 	mu       sync.Mutex
 	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
@@ -41,6 +41,8 @@ type Relay struct {
 	status   ledger.Status    // what a majority has reported; no field ever decreases
 	draws    map[uint64]*draw // of the epochs after status.Settled, as far as they have been fetched
 	prunable *pb.SettledSeal  // nil until an epoch is settled
+	asked    uint64           // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
+	fetched  uint64           // what watchVaults then found
 }
 
 // A reply is a replica's answer to a standby, and when the call began.
@@ -56,6 +58,7 @@ func New(self *node.Self) *Relay {
 		self: self, ledger: ledger.New(self), checking: make(chan struct{}, 1),
 		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
 	}
+	r.failure.Store(new(error))
 	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
 		return float64(r.statement().Offered)
 	})
@@ -74,7 +77,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(audit.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())
@@ -117,7 +120,7 @@ func (r *Relay) statement() audit.Standby {
 		return audit.Standby{}
 	}
 	waiting, _ := r.waiting(0)
-	return audit.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting}
+	return audit.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
 }
 
 // offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
@@ -204,23 +207,32 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 	}
 }
 
-var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
-
-// Err returns an error if the tap must not serve, because it has long failed to stand by. Deadlines run only while
-// a tap stands by. So if the tap went on serving, the operator could put them off at no cost by hindering it.
-func (r *Relay) Err() error {
-	if r.failing.Load() {
-		return errFailing
+// watchVaults notes, once a second, whether a vault has asked about the oldest unsettled draw. The standbys say so, and
+// that is the operator's choice, so it must not change more often.
+func (r *Relay) watchVaults(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		r.mu.Lock()
+		r.fetched, r.asked = r.asked, 0
+		r.mu.Unlock()
 	}
-	return nil
 }
 
-// watch keeps Err up to date. Time in which the tap fails to stand by adds to a debt, and time in which it succeeds
-// pays that off. The debt is cleared whenever no epoch is waiting for openings. The tap serves while the debt is within
-// the policy's Overdue. So a moment's success now and then does not keep it serving: in the long run, deadlines run for
-// at least half of the time that it serves.
+var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
+
+// ErrUnfetched is the reason for which a tap stops serving when it is the vaults that keep a deadline from running.
+var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach the taps' addresses; after a day the reveals count as missed")
+
+// Err returns an error if the tap must not serve, because it has long failed to stand by, or the vaults have long stayed
+// away. Deadlines do not run in either case. So if the tap went on serving, the operator could put them off at no cost.
+func (r *Relay) Err() error { return *r.failure.Load() }
+
+// watch keeps Err up to date. Time in which the tap fails to stand by, or a majority says that the draw goes unfetched,
+// adds to a debt, and other time pays that off. The debt is cleared whenever no epoch is waiting for openings. The tap
+// serves while the debt is within the policy's Overdue. So a moment's success now and then does not keep it serving: in
+// the long run, deadlines run for a fixed share of the time that it serves.
 func (r *Relay) watch(ctx context.Context) {
 	var debt time.Duration
+	var reason error // for which the debt last grew
 	for last := time.Now(); sleep.For(ctx, audit.StandbyEvery); last = time.Now() {
 		step := min(time.Since(last), audit.StandbyWithin) // A tap that was paused was not serving.
 		limit := r.self.Accord().At(r.self.Epoch()).Policy.Overdue.Duration
@@ -229,14 +241,20 @@ func (r *Relay) watch(ctx context.Context) {
 		_, stuck := r.waiting(stuckAfter)
 		switch {
 		case !prompt || stuck || r.offered() < r.status.Drawn:
-			debt = min(debt+step, limit+audit.StandbyEvery)
+			debt, reason = min(debt+step, limit+audit.StandbyEvery), errFailing
+		case r.majority(func(a reply) bool { return a.Unfetched }):
+			debt, reason = min(debt+step, limit+audit.StandbyEvery), ErrUnfetched
 		case r.status.Settled >= r.status.Drawn:
 			debt = 0
 		default:
 			debt = max(debt-step, 0)
 		}
 		r.mu.Unlock()
-		r.failing.Store(debt > limit)
+		var failure error
+		if debt > limit {
+			failure = reason
+		}
+		r.failure.Store(&failure)
 	}
 }
 

@@ -34,6 +34,7 @@ type rig struct {
 	submitted [][]byte      // the blobs
 	revealed  map[string]audit.ChallengeSet
 	settled   map[string]uint64
+	unfetched map[string]bool
 }
 
 func (r *rig) Write(p []byte) (int, error) { r.logs.Add(int64(len(p))); return len(p), nil }
@@ -50,7 +51,7 @@ func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply,
 	f.calls++
 	_ = audit.Unmarshal(req.Data, &f.standby)
 	progress := &pb.Progress{Drawn: 1, Settled: f.settled[f.name]}
-	return &pb.StandByReply{Progress: progress, Prompt: true, Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
+	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
 }
 
 func (f fakeReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results, error) {
@@ -161,6 +162,39 @@ func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
 	if blobs := len(slices.CompactFunc(r.submitted, bytes.Equal)); blobs != 1 {
 		t.Errorf("the tap posted %d different blobs", blobs)
 	}
+}
+
+func TestATapSaysThatItsDrawIsFetchedOnlyWhileAVaultAsksAboutIt(t *testing.T) {
+	r := newRig(t)
+	r.after(func() {})
+	r.mu.Lock()
+	if !r.standby.Unfetched {
+		t.Error("the deadline runs before any vault has called")
+	}
+	r.mu.Unlock()
+	nodetest.Eventually(t, "the tap to say that the draw is fetched", func() bool {
+		r.vault.Revealed(t.Context(), 1)
+		return !r.relay.statement().Unfetched
+	})
+	r.eventually("the tap to notice that the vault has gone", func() bool { return r.relay.statement().Unfetched })
+	if r.logs.Load() > 0 {
+		t.Error("the vault's comings and goings are in the tap's log")
+	}
+}
+
+func TestATapStopsServingWhileAMajoritySaysThatNobodyFetchesTheDraw(t *testing.T) {
+	r := newRig(t)
+	r.after(func() { r.unfetched = map[string]bool{"replica-0": true} })
+	for range 3 { // for longer than Overdue
+		r.after(func() {})
+	}
+	if err := r.relay.Err(); errors.Is(err, ErrUnfetched) {
+		t.Error("one replica stopped the link")
+	}
+	r.after(func() { r.unfetched["replica-1"] = true })
+	r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrUnfetched) })
+	r.after(func() { clear(r.unfetched) })
+	r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
 }
 
 // Vaults prune what is settled.
