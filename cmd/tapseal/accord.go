@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // This file has the commands that set up a new accord: "accord assemble", "accord check" and "genesis". The
@@ -30,11 +31,11 @@ type accordCmd struct {
 type accordAssembleCmd struct {
 	Keys string `required:"" type:"existingdir" placeholder:"DIR" help:"The folder of every party's .pub files."`
 	Out  string `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
-	deploymentFlags
+	site.DeploymentFlags
 }
 
 func (c accordAssembleCmd) Run() error {
-	plan, err := c.plan()
+	plan, err := c.Plan()
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
@@ -43,13 +44,13 @@ func (c demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	d := &demo{up: upCmd{Dir: filepath.Join(dir, "serving"), Restart: true, engineFlags: c.engineFlags, New: shapeFlags{
+	d := &demo{up: upCmd{Dir: filepath.Join(dir, "serving"), Restart: true, engineFlags: c.engineFlags, Flags: cluster.Flags{New: cluster.ShapeFlags{
 		Taps: 2, Replicas: 4, Vaults: 9, Replayers: 1,
-		planFlags: planFlags{
+		PlanFlags: site.PlanFlags{
 			Name: "demo", Models: []string{"nano", "small"},
 			Epoch: 3 * time.Second, Samples: 100, Deadline: 10 * time.Second, ReceiptWindow: time.Hour,
 		},
-	}}}
+	}}}}
 
 	fmt.Println("1. The operator is honest: it serves the model that it declared.")
 	err = d.act(ctx, d.passHonest, nil)

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // This file has the demo's third act: an operator whose every answer matches is caught training.
@@ -21,13 +23,14 @@ const demoTraining = 0.3
 // It draws 200 samples by credit, so that sampling alone leaves only 1.5% unexplained. Its deadline is long, so that
 // a slow machine cannot make the operator miss a reveal.
 func newTrainingDemo(dir string) *demo {
-	return &demo{up: upCmd{Dir: dir, Restart: true, Cheat: []string{fmt.Sprint(cheat.CovertTraining, "=", demoTraining)}, New: shapeFlags{
+	training := []string{fmt.Sprint(cheat.CovertTraining, "=", demoTraining)}
+	return &demo{up: upCmd{Dir: dir, Restart: true, Flags: cluster.Flags{Cheat: training, New: cluster.ShapeFlags{
 		Taps: 1, Replicas: 4, Vaults: 3, Replayers: 1,
-		planFlags: planFlags{
+		PlanFlags: site.PlanFlags{
 			Name: "demo", Models: []string{"nano"}, Accelerators: 2,
 			Epoch: 3 * time.Second, Samples: 200, Deadline: time.Minute, ReceiptWindow: time.Hour,
 		},
-	}}}
+	}}}}
 }
 
 // catchTraining shows that every sample matches, and that the accelerators' time does not add up all the same.

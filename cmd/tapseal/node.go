@@ -5,14 +5,10 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/operator/gateway"
-	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -35,19 +31,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	if c.Bare {
 		return c.Node.RunAlone(ctx, c.runBare)
 	}
-	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
-		go cheats.Leak(ctx, self)
-		go cheats.Fill(ctx, self)
-		return c.Role.Run(ctx, self, roles.Hooks{
-			WrapEngines: func(honest gateway.Engines, pool *hardware.Pool) gateway.Engines {
-				return cheats.Gateway(ctx, self, honest, pool, c.Role.Pace)
-			},
-			Tap:     cheats.Tap(ctx, self, c.Role.Pace),
-			Vault:   vault.Options{Reveal: cheats.Reveal(self)},
-			Checker: checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
-			Replica: cheats.Replica(),
-		})
-	})
+	return c.Node.Run(ctx, cheats.Role(c.Role))
 }
 
 // runBare serves the declared models at a tap's address, with no audit.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -10,11 +11,11 @@ import (
 // whoever runs it could forge anything, and the result must never be used for a real inspection.
 type rehearseCmd struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"Where to make a folder for each host."`
-	deploymentFlags
+	site.DeploymentFlags
 }
 
 func (c rehearseCmd) Run() error {
-	plan, err := c.plan()
+	plan, err := c.Plan()
 	if err != nil {
 		return err
 	}

@@ -59,8 +59,7 @@ type judgement struct {
 	reading  *evidence.Reading
 }
 
-// judge reads the ledger and judges the period. If the ledger cannot be read, that is an error, unless what the replicas have
-// saved outside it proves a violation.
+// judge reads the ledger and judges the period.
 func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 	if c.Last < 0 {
 		return nil, errors.New("--last must not be negative")
@@ -76,16 +75,8 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := c.reader(self)
-	reading, err := reader.Next(ctx, new(evidence.Reading))
+	s, reading, err := c.reader(self).Judge(ctx, from, to)
 	if err != nil {
-		reading = new(evidence.Reading)
-	}
-	if err != nil || reading.Trouble != nil {
-		reading = reader.Salvage(ctx, reading)
-	}
-	s := reading.StandingBetween(self.Accord(), from, to, reading.Doubt(time.Now()))
-	if err != nil && s.Overall != audit.NotCompliant {
 		return nil, err
 	}
 	return &judgement{s, from, to, self.Accord(), reading}, nil

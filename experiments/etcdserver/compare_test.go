@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
@@ -154,7 +155,7 @@ func libraries(t *testing.T, prepare func(dir string)) *trio {
 	for i := range 3 {
 		c.dirs[i] = t.TempDir()
 		prepare(c.dirs[i])
-		must(raftkv.Create(c.dirs[i], nodes.Accord.ID()))
+		must(raftkv.Create(disk.Folder(c.dirs[i]), nodes.Accord.ID()))
 		start(i)
 	}
 	c.rejoin = func(i int) {

@@ -186,7 +186,7 @@ type epochState struct {
 // A judgment is the result of judging one blob. All the challenges whose reveals name the blob share
 // it, and whichever needs it first does the work.
 type judgment struct {
-	mu      sync.Mutex // held while the blob is being judged, so that the other challenges wait for the result
+	mu      sleep.Mutex // held while the blob is being judged, so that the other challenges wait for the result
 	done    bool
 	rulings rulings
 	failure *replayError // set in place of rulings if the replay failed

@@ -28,6 +28,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -89,8 +90,10 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
 		// Use a new connection for each probe. An old one would still reach the tap after something
 		// else had taken over its address.
-		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment}},
-		sent:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
+		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{
+			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
+		}},
+		sent: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
 	}
 	self.Metrics.MustRegister(p.sent)
 	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.counters.failingLinks)

@@ -158,8 +158,8 @@ type trustedEngine struct {
 	link.Replayer
 	check func() error // asks it again, and withdraws its slots if it fails
 
-	mu        sync.Mutex // held during a check
-	lastBegan time.Time  // of the last check that passed
+	mu        sleep.Mutex // held during a check
+	lastBegan time.Time   // of the last check that passed
 }
 
 // recheck returns nil if the engine has passed a check that began after this call did. Callers that wait at the same

@@ -47,15 +47,18 @@ type Role func(ctx context.Context, self *node.Self) error
 // Run runs a role as the node that the flags name. It returns nil once ctx has ended, and an error
 // if the role fails or an amendment gives the node another key or address. If an amendment retires the node, Run
 // returns [node.ErrRetired] once the role has finished its work.
-func (f Flags) Run(ctx context.Context, role Role) error {
-	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
+func (f Flags) Run(ctx context.Context, role Role) error { return f.RunAlone(ctx, Following(role)) }
+
+// Following returns a role that also follows amendments, and ends if one changes or retires the node.
+func Following(role Role) Role {
+	return func(ctx context.Context, self *node.Self) error {
 		running, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		reportStopping(running, self)
 		go func() { stop(ledger.Follow(running, self)) }()
 		err := role(running, self)
 		return cmp.Or(context.Cause(running), err)
-	})
+	}
 }
 
 // RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and

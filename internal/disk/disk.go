@@ -31,6 +31,8 @@ type Disk interface {
 	List() ([]string, error)
 	// Space returns the free and total bytes of the file system.
 	Space() (free, total uint64, err error)
+	// SetAside takes space from the file system until the result is closed. See [Folder.SetAside].
+	SetAside(size int64) (io.Closer, error)
 
 	// Rename moves a file, and replaces any that has the new name.
 	Rename(from, to string) error
@@ -80,6 +82,14 @@ type File interface {
 	Sync() error
 	// SyncData is fdatasync. It skips the file's times, which makes overwriting in place much cheaper.
 	SyncData() error
+}
+
+// Make durably creates the folder if it is missing.
+func Make(d Disk) error {
+	if err := d.Mkdir(); err != nil {
+		return err
+	}
+	return d.SyncParent()
 }
 
 // Draft is the suffix of the temporary file that Replace writes before it renames it.

@@ -15,14 +15,6 @@ type Folder string
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 
-// Make durably creates the folder if it is missing.
-func (f Folder) Make() error {
-	if err := f.Mkdir(); err != nil {
-		return err
-	}
-	return f.SyncParent()
-}
-
 // withDescriptor opens a file, runs op on it and closes it. It starts again if a signal interrupts it. It avoids os.File,
 // which tries to register even a regular file with Go's poller. That would triple the system calls of a write and its sync.
 func (f Folder) withDescriptor(name, verb string, flags int, op func(fd int) error) error {

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -191,7 +190,7 @@ func checkNode(ctx context.Context, outside, inside *node.Self, n audit.Node) St
 			return state
 		}
 	}
-	return checkPublic(ctx, n)
+	return checkPublic(ctx, outside, n)
 }
 
 // lacksAmendments reports whether a node says that its accord is older than that of the identity which can ask it.
@@ -206,12 +205,12 @@ func lacksAmendments(ctx context.Context, outside, inside *node.Self, n audit.No
 }
 
 // checkPublic checks that a tap's or the office's public address accepts a connection.
-func checkPublic(ctx context.Context, n audit.Node) State {
+func checkPublic(ctx context.Context, self *node.Self, n audit.Node) State {
 	public, err := url.Parse(n.Public)
 	if err != nil {
 		return Down
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", public.Host)
+	conn, err := self.Machine.Dial(ctx, public.Host)
 	if err != nil {
 		return Down
 	}

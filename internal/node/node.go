@@ -26,6 +26,7 @@ import (
 type Self struct {
 	Name    string // a replayer has its checker's
 	Dir     string // the data folder, with all of the node's state; at a start it may be missing or out of date
+	Machine Machine
 	Secrets accord.Secrets
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
@@ -47,19 +48,24 @@ type Self struct {
 
 // New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
 func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+	return NewOn(system{}, a, name, secrets, dir, log)
+}
+
+// NewOn is like [New], for a node that runs on the given machine.
+func NewOn(m Machine, a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	if n, ok := a.LastListed(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
 	}
 	s := &Self{
-		Name: name, Dir: dir, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
+		Name: name, Dir: dir, Machine: m, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
 		Metrics: prometheus.NewRegistry(),
 	}
 	s.accord.Store(a)
 	s.current, s.supersede = context.WithCancelCause(context.Background())
 	config := rpc.Config{
-		Name: name, Key: s.Key, Log: log, IsReplayer: secrets.IsReplayer(),
+		Name: name, Key: s.Key, Log: log, Network: m, IsReplayer: secrets.IsReplayer(),
 		Accord: s.Accord, Adopt: s.Adopt, Admits: s.Admits, Ready: s.Ready, Answer: s.answer,
 	}
 	if s.Node().Role == audit.Checker {
@@ -172,5 +178,5 @@ func (s *Self) ListenPublic() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.Listen(u.Host)
+	return s.Machine.Listen(u.Host)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 )
 
 // acceptedFile holds the last seal that the office accepted. The office accepts a seal once it has
@@ -24,7 +25,7 @@ func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accep
 // LastAccepted renames the file and returns nil. The office then checks the chain of roots from the first
 // epoch, as it does with an empty disk.
 func LastAccepted(self *node.Self) (*audit.Seal, error) {
-	folder := disk.Folder(self.Dir)
+	folder := nodedisk.Of(self)
 	content, err := disk.Load(folder, acceptedFile)
 	if disk.Classify(err) == disk.Absent {
 		return nil, nil
@@ -47,8 +48,8 @@ func LastAccepted(self *node.Self) (*audit.Seal, error) {
 func saveAccepted(self *node.Self, seal *audit.Seal) error {
 	data := append(acceptedHeader(self), audit.Marshal(seal)...)
 	sum := sha256.Sum256(data)
-	if err := disk.Folder(self.Dir).Mkdir(); err != nil {
+	if err := nodedisk.Of(self).Mkdir(); err != nil {
 		return err
 	}
-	return disk.Replace(disk.Folder(self.Dir), acceptedFile, append(data, sum[:]...))
+	return disk.Replace(nodedisk.Of(self), acceptedFile, append(data, sum[:]...))
 }

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 )
@@ -40,6 +41,13 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 
 // route serves a connection on the short path for as long as it can, and then hands it to net/http.
 func (d *demuxListener) route(accepted net.Conn) {
+	if _, ok := accepted.(*net.TCPConn); !ok { // the short path makes its own system calls
+		if d.server.TLS != nil {
+			accepted = tls.Server(accepted, d.server.TLS)
+		}
+		d.handOver(accepted)
+		return
+	}
 	socket, err := newSocket(accepted, d.server.ClientTimeout)
 	if err != nil {
 		accepted.Close()

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -110,14 +111,14 @@ func encodeCosigned(a *audit.Accord, c rules.Cosigned) []byte {
 }
 
 func saveCosigned(self *node.Self, c rules.Cosigned) error {
-	return disk.Replace(disk.Folder(self.Dir), cosignedFile, encodeCosigned(self.Accord(), c))
+	return disk.Replace(nodedisk.Of(self), cosignedFile, encodeCosigned(self.Accord(), c))
 }
 
 // loadCosigned returns what saveCosigned last saved. If the file is missing or damaged, it returns the zero value, and the
 // replica then knows what it has cosigned only from its ledger. Like a lost disk, that is safe unless another replica lies
 // at the same time.
 func loadCosigned(self *node.Self) (c rules.Cosigned, _ error) {
-	content, err := disk.Load(disk.Folder(self.Dir), cosignedFile)
+	content, err := disk.Load(nodedisk.Of(self), cosignedFile)
 	if disk.Classify(err) == disk.Absent {
 		return c, nil
 	} else if err != nil {

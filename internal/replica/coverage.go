@@ -170,7 +170,7 @@ func (r *replica) recordCoverage() task {
 		}
 		now, epoch := time.Now(), state.LastSealed()+1
 		s := snapshot{
-			ledger: state.Now(), uptime: now.Sub(started), wall: now.Round(0),
+			ledger: state.Now(), uptime: now.Sub(started), wall: r.self.Machine.Now().Round(0),
 			epoch: epoch, terms: state.Accord.At(epoch), lanes: map[string]laneSize{},
 		}
 		for _, tap := range s.terms.Names(audit.Tap) {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -26,7 +28,7 @@ const failureFile = "failed-%010d.bundle"
 
 // savedFailures is the state of the files of bundles.
 type savedFailures struct {
-	writing sync.Mutex
+	writing sleep.Mutex
 
 	// due has the epochs whose files may lack a saved vote that is not for a match. Each value is a new pointer, which
 	// only serves to tell whether the epoch was marked again while its file was being written.
@@ -93,7 +95,7 @@ func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint
 	if !state.HasSavedFailure(epoch) {
 		return nil
 	}
-	folder, name, bundle := disk.Folder(r.self.Dir), fmt.Sprintf(failureFile, epoch), new(audit.Bundle)
+	folder, name, bundle := nodedisk.Of(r.self), fmt.Sprintf(failureFile, epoch), new(audit.Bundle)
 	data, err := disk.ReadFile(folder, name)
 	if err != nil && !disk.Classify(err).NeedsRepair() {
 		return err
@@ -134,7 +136,7 @@ func (r *replica) bundleWithoutVotes(ctx context.Context, state rules.State, epo
 }
 
 func (s service) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
-	names, err := disk.Folder(s.self.Dir).List()
+	names, err := nodedisk.Of(s.self).List()
 	reply := new(pb.EpochList)
 	for _, name := range names {
 		var epoch uint64
@@ -147,7 +149,7 @@ func (s service) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
 
 func (s service) Failure(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	data, err := inQueue(out.Context(), &s.queue, rules.State{}, func(rules.State) (*[]byte, error) {
-		data, err := disk.ReadFile(disk.Folder(s.self.Dir), fmt.Sprintf(failureFile, req.Epoch))
+		data, err := disk.ReadFile(nodedisk.Of(s.self), fmt.Sprintf(failureFile, req.Epoch))
 		if err != nil && disk.Classify(err) == disk.Absent {
 			err = fmt.Errorf("%w: no failed verdict of epoch %d is saved", rules.ErrNotYet, req.Epoch)
 		}

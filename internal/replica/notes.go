@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -15,8 +14,10 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/saved"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -34,12 +35,12 @@ var errTooManyNotes = rejected(fmt.Errorf("this replica holds %d notes, which is
 type savedNotes struct {
 	self *node.Self
 
-	opening sync.Mutex
+	opening sleep.Mutex
 	store   *saved.Store // from the hash of a note's ciphertext to the note; nil until its file has been read
 	run     uint32       // tells this process's cursors from others'; set with store
 }
 
-func (n *savedNotes) folder() disk.Folder { return disk.Folder(filepath.Join(n.self.Dir, notesFolder)) }
+func (n *savedNotes) folder() disk.Disk { return nodedisk.Of(n.self, notesFolder) }
 
 // open returns the store, and reads its file if that has not been done.
 func (n *savedNotes) open() (*saved.Store, error) {
@@ -79,7 +80,7 @@ func (n *savedNotes) add(notes []audit.Note) error {
 			draft.Apply(kv.Txn{Put: []kv.Entry{{Key: string(hash[:]), Value: audit.Marshal(&notes[i])}}})
 		}
 	})
-	if err := n.folder().Make(); err != nil {
+	if err := disk.Make(n.folder()); err != nil {
 		return err
 	}
 	if err := store.Sync(); err != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -42,7 +43,7 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 
 	// Only replica-0 is left with any notes.
 	c.stops["replica-1"]()
-	must(t, os.RemoveAll(string(c.replicas["replica-1"].notes.folder())))
+	must(t, os.RemoveAll(filepath.Join(c.replicas["replica-1"].self.Dir, notesFolder)))
 	c.stops["replica-0"]()
 	for _, name := range c.Accord.Names(audit.Replica) {
 		c.start(name)

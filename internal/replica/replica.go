@@ -31,6 +31,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -44,7 +45,7 @@ import (
 // replica, when the cluster is made. [Run] never creates state, so replicas that have all lost their disks cannot
 // start the accord's history again.
 func Create(self *node.Self) error {
-	if err := raftkv.Create(self.Dir, self.Accord().ID(), rules.Genesis()); err != nil {
+	if err := raftkv.Create(nodedisk.Of(self), self.Accord().ID(), rules.Genesis()); err != nil {
 		return err
 	}
 	return lanes.Create(self)
@@ -178,7 +179,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 // the view that this node lacks, so that no rule runs under terms older than its facts.
 func (r *replica) stateOf(v *kv.View) (state rules.State) {
 	defer r.haltOnPanic(nil)
-	state = rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
+	state = rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: r.self.Machine.Now()}
 	if state.AmendmentCount() > uint64(len(state.Accord.Amendments())) {
 		amended, err := ledger.Adopt(r.self, state.Amendments())
 		if err != nil {

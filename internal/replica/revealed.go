@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 )
 
 const revealedName = "revealed"
@@ -26,7 +27,7 @@ type revealedFile struct {
 }
 
 func (f *revealedFile) load() audit.Revealed {
-	content, err := disk.Load(disk.Folder(f.self.Dir), revealedName)
+	content, err := disk.Load(nodedisk.Of(f.self), revealedName)
 	var data []byte
 	if err == nil {
 		data = content.Bytes
@@ -45,7 +46,7 @@ func (f *revealedFile) save(revealed audit.Revealed) {
 	if bytes.Equal(data, f.saved) {
 		return
 	}
-	err := disk.Replace(disk.Folder(f.self.Dir), revealedName, data)
+	err := disk.Replace(nodedisk.Of(f.self), revealedName, data)
 	if err == nil {
 		f.saved = data
 	} else if !f.failing {

@@ -14,11 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/saved"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -35,13 +36,13 @@ import (
 type savedEvidence struct {
 	run uint32 // random; the high half of each cursor, since the store's revisions start again with the process
 
-	opening sync.Mutex // held while the file is read
+	opening sleep.Mutex // held while the file is read
 	store   atomic.Pointer[saved.Store]
 
-	copying  sync.Mutex // held while the ledger is copied from; guards revision
-	revision uint64     // of the ledger
+	copying  sleep.Mutex // held while the ledger is copied from; guards revision
+	revision uint64      // of the ledger
 
-	observing sync.Mutex // likewise for observations; guards observed
+	observing sleep.Mutex // likewise for observations; guards observed
 	observed  uint64
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
@@ -88,7 +89,7 @@ func (r *replica) openEvidence() (*saved.Store, error) {
 	if store := r.evidence.store.Load(); store != nil {
 		return store, nil
 	}
-	store, damaged, err := saved.Open(disk.Folder(r.self.Dir), r.self.Accord().Domain(saved.FileName))
+	store, damaged, err := saved.Open(nodedisk.Of(r.self), r.self.Accord().Domain(saved.FileName))
 	if err != nil {
 		return nil, err
 	}

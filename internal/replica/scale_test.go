@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
@@ -52,7 +53,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	c := uncreated(t, w.Cluster)
 	for _, name := range c.Accord.Names(audit.Replica) {
 		self := c.Self(name)
-		must(t, raftkv.Create(self.Dir, c.Accord.ID(), entries...))
+		must(t, raftkv.Create(nodedisk.Of(self), c.Accord.ID(), entries...))
 		must(t, lanes.Create(self))
 		c.start(name)
 	}

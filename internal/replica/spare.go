@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -20,7 +20,7 @@ const (
 // holdSpare sets space aside as soon as the disk has room, and gives it back when ctx ends. That is before
 // handOver runs. A replica works without the space, so failures are only retried.
 func (r *replica) holdSpare(ctx context.Context) {
-	folder := disk.Folder(r.self.Dir)
+	folder := nodedisk.Of(r.self)
 	for ctx.Err() == nil {
 		// A start on a full disk needs the space that the last stop gave back, so take it only if plenty is left.
 		free, total, err := folder.Space()

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // This file writes the facts that other nodes submit. rules/admit.go decides which to accept. Most facts need only
@@ -28,7 +29,7 @@ var errRival = errors.New("another opening of the challenge is being stored: off
 
 // uploads are the openings that a replica is storing for taps.
 type uploads struct {
-	claiming sync.Mutex          // held while one call adds to claims
+	claiming sleep.Mutex         // held while one call adds to claims
 	claims   sync.Map            // from a reveal's key to the hash of the blob that is being stored for it
 	room     *semaphore.Weighted // uploadBytes in all
 }

@@ -76,5 +76,5 @@ func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
 	if !MayTalk(e.node().Role, n.Role) {
 		return nil, ErrOtherSide
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+	return e.config.Network.Dial(ctx, n.Addr)
 }

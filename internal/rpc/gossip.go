@@ -132,11 +132,16 @@ func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *
 		}
 		return nil
 	}
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
+	raw, err := e.config.Network.Dial(ctx, addr)
 	if err != nil {
 		return nil, false, err
 	}
-	return e.gossip(ctx, conn, conn.(*tls.Conn).ConnectionState(), learn)
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, false, err
+	}
+	return e.gossip(ctx, conn, conn.ConnectionState(), learn)
 }
 
 // admitGossip makes a server's configuration accept any key on a connection that is only for gossip.

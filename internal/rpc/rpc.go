@@ -34,6 +34,8 @@ type Config struct {
 	Key  ed25519.PrivateKey
 	Log  *slog.Logger
 
+	Network Network
+
 	// The accord lists no replayers. A replayer sets IsReplayer, and gives its checker's name as its own. A checker
 	// sets ReplayerKey, and admits that key with the role audit.Replayer.
 	IsReplayer  bool

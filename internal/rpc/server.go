@@ -168,7 +168,7 @@ func (srv *Server) Stop() {
 
 // Serve runs srv on the node's address until ctx ends.
 func (e *Endpoint) Serve(ctx context.Context, srv *Server) error {
-	l, err := Listen(cmp.Or(e.Bind, e.node().Addr))
+	l, err := e.config.Network.Listen(cmp.Or(e.Bind, e.node().Addr))
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,9 @@ const keptBuffer = 1 << 20
 // itself. If the kernel will not take everything, a background goroutine drains the rest.
 type socket struct {
 	net.Conn
-	in    *bufio.Reader // nil until takeOver
-	raw   syscall.RawConn
-	heard atomic.Bool // set by each read, and cleared by the stream's heartbeat
+	in    *bufio.Reader   // nil until takeOver
+	raw   syscall.RawConn // nil if the connection is not the kernel's; drain then sends everything
+	heard atomic.Bool     // set by each read, and cleared by the stream's heartbeat
 
 	mu       sync.Mutex
 	queue    []byte
@@ -35,7 +35,9 @@ func (s *socket) takeOver() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.in, s.drained.L = bufio.NewReaderSize(s.Conn, 64<<10), &s.mu
-	s.raw, err = s.Conn.(syscall.Conn).SyscallConn()
+	if c, ok := s.Conn.(syscall.Conn); ok {
+		s.raw, err = c.SyscallConn()
+	}
 	return err
 }
 
@@ -73,10 +75,12 @@ func (s *socket) push() error {
 		return s.err
 	}
 	var n int
-	s.err = s.raw.Write(func(fd uintptr) bool {
-		n, _ = syscall.Write(int(fd), s.queue) // if the error persists, drain will meet it again and report it
-		return true
-	})
+	if s.raw != nil {
+		s.err = s.raw.Write(func(fd uintptr) bool {
+			n, _ = syscall.Write(int(fd), s.queue) // if the error persists, drain will meet it again and report it
+			return true
+		})
+	}
 	if s.err == nil && n < len(s.queue) {
 		s.queue, s.draining = s.queue[max(n, 0):], true
 		go s.drain()

@@ -1,5 +1,5 @@
 // Package sleep has two kinds of sleep that package time lacks: one that a context can interrupt,
-// and one that is accurate to well under a millisecond.
+// and one that is accurate to well under a millisecond. It also has a lock that may be held while asleep.
 package sleep
 
 import (
@@ -23,7 +23,14 @@ func For(ctx context.Context, d time.Duration) bool {
 // tap, the gateway and the vaults each gather a batch. With time.Sleep, the errors would add several
 // milliseconds to every request.
 func Precisely(d time.Duration) {
-	if d > 0 && !withKernelTimer(d) {
+	if d > 0 && (clockIsFake() || !withKernelTimer(d)) {
 		time.Sleep(d)
 	}
+}
+
+// clockIsFake reports whether the caller runs under testing/synctest, where the kernel's timers do not follow
+// the clock. Only there does the time have no monotonic reading, which Round(0) would remove.
+func clockIsFake() bool {
+	now := time.Now()
+	return now == now.Round(0)
 }

@@ -217,7 +217,7 @@ func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReas
 	if model == nil {
 		return nil, t.turnAway(audit.ByTap, errUnattested)
 	}
-	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(now), Authorization: call.Authorization}
+	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.MetaSalt[:])
 	_, profile := a.Model(model.Name)

@@ -6,11 +6,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -129,7 +129,7 @@ func trained(m *model.Model, text []byte, rate float32) *model.Model {
 func training(m *model.Model) answerer {
 	var (
 		served   atomic.Pointer[model.Model]
-		stepping sync.Mutex
+		stepping sleep.Mutex
 	)
 	served.Store(trained(m, []byte(lesson), 1e-3))
 	return func(x *link.Exchange) []link.Piece {

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -58,6 +59,7 @@ func sendToSelf(ctx context.Context, self *node.Self, authorization string, paus
 	a := self.Accord()
 	taps := a.Names(audit.Tap)
 	client := &http.Client{Transport: &http.Transport{
+		DialContext:         rpc.DialFunc(self.Machine),
 		MaxIdleConnsPerHost: fillerClients,
 		TLSClientConfig:     &tls.Config{InsecureSkipVerify: true}, // the operator need not prove its own links to itself
 	}}

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/tap"
 	"github.com/tapseal/tapseal/lab/bare"
 )
@@ -43,11 +44,11 @@ func (s Set) startRouter(ctx context.Context, self *node.Self, publicTLS *tls.Co
 	if publicTLS != nil {
 		public = tls.NewListener(public, publicTLS)
 	}
-	recorded, toTap, err := listenBehindProxy()
+	recorded, toTap, err := listenBehindProxy(self.Machine)
 	if err != nil {
 		return nil, err
 	}
-	unrecorded, toBare, err := listenBehindProxy()
+	unrecorded, toBare, err := listenBehindProxy(self.Machine)
 	if err != nil {
 		return nil, err
 	}
@@ -76,12 +77,13 @@ func (s Set) startRouter(ctx context.Context, self *node.Self, publicTLS *tls.Co
 }
 
 // listenBehindProxy listens on a free loopback port, and returns a proxy that forwards to it.
-func listenBehindProxy() (net.Listener, http.Handler, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+func listenBehindProxy(network rpc.Network) (net.Listener, http.Handler, error) {
+	l, err := network.Listen("127.0.0.1:0")
 	if err != nil {
 		return nil, nil, err
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.Addr().String()})
+	proxy.Transport = &http.Transport{DialContext: rpc.DialFunc(network)}
 	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	return l, proxy, nil
 }

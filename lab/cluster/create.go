@@ -53,8 +53,8 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		return err
 	}
 	for _, at := range share {
-		own := secrets[listedAs(at.Name)]
-		if listedAs(at.Name) != at.Name {
+		own := secrets[ListedAs(at.Name)]
+		if ListedAs(at.Name) != at.Name {
 			own = own.Replayer()
 		}
 		if err := own.Save(d.Key(at.Name)); err != nil {
@@ -74,9 +74,9 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 	return writeJSON(layoutFile(d), layout{layoutVersion, share})
 }
 
-// listedAs returns the name of the accord's entry for the named node. That is its own name, unless it is a replayer,
+// ListedAs returns the name of the accord's entry for the named node. That is its own name, unless it is a replayer,
 // which depends on its checker's entry. Replayers are assigned to the checkers round-robin.
-func listedAs(name string) string {
+func ListedAs(name string) string {
 	if role, number := site.SplitName(name); role == site.Replayer {
 		return fmt.Sprint("checker-", number%audit.Checkers)
 	}
@@ -94,7 +94,7 @@ func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]
 		}
 	}
 	placed = slices.DeleteFunc(placed, func(at site.Assignment) bool {
-		return !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Name == listedAs(at.Name) })
+		return !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Name == ListedAs(at.Name) })
 	})
 	for _, n := range nodes {
 		_, original := a.At(0).Node(n.Name)

@@ -29,21 +29,10 @@ type write struct {
 	truncate bool
 }
 
-func (w write) onto(content []byte) []byte {
-	if short := int(w.offset) + len(w.data) - len(content); short > 0 {
-		content = append(content, make([]byte, short)...)
-	}
-	if w.truncate {
-		return content[:w.offset]
-	}
-	copy(content[w.offset:], w.data)
-	return content
-}
-
 // A file has the content that reads see, and the content that would survive a power loss.
 type file struct {
-	cached, durable []byte
-	unsynced        []write
+	cached, durable content
+	unsynced        [][]write // each change, page by page
 }
 
 // A Disk implements disk.Disk.
@@ -97,7 +86,7 @@ func (d *Disk) SetFree(n uint64) {
 
 func (d *Disk) used() (n uint64) {
 	for _, f := range d.cached {
-		n += uint64(len(f.cached))
+		n += uint64(f.cached.size)
 	}
 	return n
 }
@@ -118,21 +107,23 @@ func (d *Disk) LosePower(r *rand.Rand) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.durable)) {
 		f := d.durable[name]
-		content := slices.Clone(f.durable)
-		for _, w := range f.unsynced {
-			keep := r.IntN(4) // each sector of this write survives with a chance of keep in 3
-			if w.truncate && keep > 1 {
-				content = w.onto(content)
-			}
-			for len(w.data) > 0 {
-				n := min(len(w.data), sector-int(w.offset%sector))
-				if r.IntN(3) < keep {
-					content = write{offset: w.offset, data: w.data[:n]}.onto(content)
+		kept := f.durable.clone()
+		for _, change := range f.unsynced {
+			keep := r.IntN(4) // each sector of this change survives with a chance of keep in 3
+			for _, w := range change {
+				if w.truncate && keep > 1 {
+					kept.apply(w)
 				}
-				w = write{offset: w.offset + int64(n), data: w.data[n:]}
+				for len(w.data) > 0 {
+					n := min(len(w.data), sector-int(w.offset%sector))
+					if r.IntN(3) < keep {
+						kept.apply(write{offset: w.offset, data: w.data[:n]})
+					}
+					w = write{offset: w.offset + int64(n), data: w.data[n:]}
+				}
 			}
 		}
-		d.durable[name] = &file{cached: slices.Clone(content), durable: content}
+		d.durable[name] = &file{cached: kept.clone(), durable: kept}
 	}
 	d.cached = maps.Clone(d.durable)
 }
@@ -143,7 +134,7 @@ func (d *Disk) Copy() *Disk {
 	defer d.mu.Unlock()
 	backup := New()
 	for name, f := range d.cached {
-		backup.cached[name] = &file{cached: slices.Clone(f.cached), durable: slices.Clone(f.cached)}
+		backup.cached[name] = &file{cached: f.cached.clone(), durable: f.cached.clone()}
 	}
 	backup.durable = maps.Clone(backup.cached)
 	return backup
@@ -155,7 +146,7 @@ func (d *Disk) Durable() *Disk {
 	defer d.mu.Unlock()
 	rest := New()
 	for name, f := range d.durable {
-		rest.cached[name] = &file{cached: slices.Clone(f.durable), durable: slices.Clone(f.durable)}
+		rest.cached[name] = &file{cached: f.durable.clone(), durable: f.durable.clone()}
 	}
 	rest.durable = maps.Clone(rest.cached)
 	return rest
@@ -174,12 +165,10 @@ func (d *Disk) Restore(backup *Disk) {
 func (d *Disk) Flip(name string, bit int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if f := d.cached[name]; f != nil && len(f.cached) > 0 {
-		i := bit / 8 % len(f.cached)
-		f.cached[i] ^= 1 << (bit % 8)
-		if i < len(f.durable) {
-			f.durable[i] ^= 1 << (bit % 8)
-		}
+	if f := d.cached[name]; f != nil && f.cached.size > 0 {
+		at := int64(bit) / 8 % f.cached.size
+		f.cached.flip(at, 1<<(bit%8))
+		f.durable.flip(at, 1<<(bit%8))
 	}
 }
 
@@ -221,7 +210,7 @@ func (d *Disk) readAt(name string, f *file, buf []byte, offset int64) (int, erro
 	if err := d.countRead(); err != nil {
 		return 0, err
 	}
-	n := copy(buf, f.cached[min(offset, int64(len(f.cached))):])
+	n := f.cached.read(buf, offset)
 	if n < len(buf) {
 		return n, io.EOF
 	}
@@ -247,16 +236,23 @@ func (d *Disk) Write(name string, offset int64, data []byte) error {
 		if d.cached[name] == nil {
 			d.cached[name] = new(file)
 		}
-		return d.apply(d.cached[name], write{offset: offset, data: slices.Clone(data)})
+		return d.apply(d.cached[name], pagesOf(offset, data)...)
 	})
 }
 
 // apply makes an unsynced change to a file, if there is room for it. The caller holds mu.
-func (d *Disk) apply(f *file, w write) error {
-	if growth := int(w.offset) + len(w.data) - len(f.cached); growth > 0 && d.used()+uint64(growth) > d.capacity {
+func (d *Disk) apply(f *file, change ...write) error {
+	if len(change) == 0 {
+		return nil
+	}
+	last := change[len(change)-1]
+	if growth := last.offset + int64(len(last.data)) - f.cached.size; growth > 0 && d.used()+uint64(growth) > d.capacity {
 		return syscall.ENOSPC
 	}
-	f.cached, f.unsynced = w.onto(f.cached), append(f.unsynced, w)
+	for _, w := range change {
+		f.cached.apply(w)
+	}
+	f.unsynced = append(f.unsynced, change)
 	return nil
 }
 
@@ -273,8 +269,8 @@ func (d *Disk) sync(find func() *file) error {
 		if f == nil {
 			return fs.ErrNotExist
 		}
-		for _, w := range f.unsynced {
-			f.durable = w.onto(f.durable)
+		for _, w := range slices.Concat(f.unsynced...) {
+			f.durable.apply(w)
 		}
 		f.unsynced = nil
 		return nil
@@ -330,7 +326,7 @@ func (d *Disk) Size(name string) (int64, error) {
 		return 0, err
 	}
 	if f := d.cached[name]; f != nil {
-		return int64(len(f.cached)), nil
+		return f.cached.size, nil
 	}
 	return 0, fs.ErrNotExist
 }
@@ -348,4 +344,27 @@ func (d *Disk) Space() (free, total uint64, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.capacity - d.used(), d.capacity, nil
+}
+
+// SetAside shrinks the disk until the result is closed.
+func (d *Disk) SetAside(size int64) (io.Closer, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.used()+uint64(size) > d.capacity {
+		return nil, syscall.ENOSPC
+	}
+	d.capacity -= uint64(size)
+	return spare{d, uint64(size)}, nil
+}
+
+type spare struct {
+	disk *Disk
+	size uint64
+}
+
+func (s spare) Close() error {
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	s.disk.capacity += s.size
+	return nil
 }

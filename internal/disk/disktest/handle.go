@@ -2,7 +2,6 @@ package disktest
 
 import (
 	"io/fs"
-	"slices"
 
 	"github.com/tapseal/tapseal/internal/disk"
 )
@@ -63,8 +62,8 @@ func (h *handle) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
-	w := write{offset: offset, data: slices.Clone(data)}
-	if err := h.disk.change(func() error { return h.disk.apply(h.file, w) }); err != nil {
+	change := pagesOf(offset, data)
+	if err := h.disk.change(func() error { return h.disk.apply(h.file, change...) }); err != nil {
 		return 0, err
 	}
 	return len(data), nil

@@ -38,7 +38,7 @@ func Open(place string, accord audit.Hash) (Store, error) {
 type folder struct{ disk disk.Folder }
 
 func (f folder) List(context.Context) ([]string, error) {
-	if err := f.disk.Make(); err != nil {
+	if err := disk.Make(f.disk); err != nil {
 		return nil, err
 	}
 	return f.disk.List()

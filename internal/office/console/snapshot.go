@@ -144,7 +144,7 @@ func (c *console) watchReplicas(ctx context.Context) {
 // A bundleCache holds the evidence of the last few epochs whose pages were viewed. Verifying a bundle
 // takes four signature checks for each challenge, and a page that is left open reloads every two seconds.
 type bundleCache struct {
-	mu   sync.Mutex // held while fetching, so that readers share the work
+	mu   sleep.Mutex // held while fetching, so that readers share the work
 	kept []cachedBundle
 }
 

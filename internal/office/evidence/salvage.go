@@ -97,3 +97,20 @@ func (r *Reading) Failed() (failed []*audit.Summary) {
 	slices.SortFunc(failed, func(x, y *audit.Summary) int { return cmp.Compare(x.Epoch, y.Epoch) })
 	return failed
 }
+
+// Judge makes a first reading, and judges a period by it. If the ledger cannot be read, that is an error, unless what the
+// replicas have saved outside it proves a violation.
+func (r *Reader) Judge(ctx context.Context, from, to time.Time) (audit.Standing, *Reading, error) {
+	reading, err := r.Next(ctx, new(Reading))
+	if err != nil {
+		reading = new(Reading)
+	}
+	if err != nil || reading.Trouble != nil {
+		reading = r.Salvage(ctx, reading)
+	}
+	s := reading.StandingBetween(r.self.Accord(), from, to, reading.Doubt(time.Now()))
+	if s.Overall == audit.NotCompliant {
+		err = nil
+	}
+	return s, reading, err
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -40,6 +39,7 @@ type Opener struct {
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
+	decoder       *zstd.Decoder         // made at its first use
 	cache         []*decodedSegment     // the most recently used last
 	requestHashes map[exchangeID][]byte // the encoded transcripts of large requests, before any of the answer was added
 }
@@ -144,14 +144,6 @@ type reader struct {
 	conn link.ConnID
 }
 
-var decoders = sync.Pool{New: func() any {
-	d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
-	if err != nil {
-		panic(err) // only bad options fail here
-	}
-	return d
-}}
-
 // read fetches the segment that holds a block, from its start through that block. It returns the plaintext and the
 // number of the segment's first block.
 func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start uint64, err error) {
@@ -170,7 +162,7 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 	}
 	r.Cost.Segments[stream.Kind]++
 	r.Cost.Bytes[stream.Kind] += len(run.data)
-	plain, err = decompress(run.data)
+	plain, err = r.decompress(run.data)
 	return plain, run.start, err
 }
 
@@ -178,10 +170,14 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 // a segment can be read up to any block. The reader appends lastBlock wherever it stops.
 var lastBlock = []byte{1, 0, 0}
 
-func decompress(compressed []byte) ([]byte, error) {
-	d := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(d)
-	plain, err := d.DecodeAll(append(compressed, lastBlock...), make([]byte, 0, 3*len(compressed)))
+func (o *Opener) decompress(compressed []byte) (plain []byte, err error) {
+	if o.decoder == nil {
+		o.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
+		if err != nil {
+			panic(err) // only bad options fail here
+		}
+	}
+	plain, err = o.decoder.DecodeAll(append(compressed, lastBlock...), make([]byte, 0, 3*len(compressed)))
 	if err != nil {
 		return nil, errMalformed
 	}

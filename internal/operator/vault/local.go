@@ -31,11 +31,11 @@ type localStore struct {
 const filledMarker = "filled"
 
 // open opens the store in a folder, which may be missing, old or damaged.
-func (l *localStore) open(dir string, runID uint64) (err error) {
-	l.runID, l.folder = runID, disk.Folder(dir)
+func (l *localStore) open(folder disk.Disk, runID uint64) (err error) {
+	l.runID, l.folder = runID, folder
 	_, statErr := l.folder.Size(filledMarker)
 	l.refilling.Store(statErr != nil)
-	l.store, err = store.Open(dir)
+	l.store, err = store.Open(folder)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -18,7 +19,7 @@ func TestATornWriteIsCountedApartInTheBacklog(t *testing.T) {
 	ring := vaulttest.Start(t, 9)
 	ring.AwaitRepair(ring.All()...)
 	ring.Stop(1)
-	s, err := store.Open(ring.Folder(1))
+	s, err := store.Open(disk.Folder(ring.Folder(1)))
 	if err != nil {
 		t.Fatal(err)
 	}

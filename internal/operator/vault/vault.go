@@ -34,6 +34,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -77,7 +78,9 @@ type accordRings struct {
 }
 
 // Folder returns where in a node's data folder a vault keeps its shards.
-func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
+func Folder(dataDir string) string { return filepath.Join(dataDir, shardsFolder) }
+
+const shardsFolder = "shards"
 
 // claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's id.
 // It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords' shards
@@ -106,12 +109,12 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	if err := claimFolder(disk.Folder(self.Dir), self.Accord()); err != nil {
+	if err := claimFolder(nodedisk.Of(self), self.Accord()); err != nil {
 		return nil, fmt.Errorf("%s: %w", self.Dir, err)
 	}
 	v := &Vault{self: self, capacity: capacity}
-	if err := v.open(Folder(self.Dir), rand.Uint64()); err != nil {
-		return nil, err
+	if err := v.open(nodedisk.Of(self, shardsFolder), rand.Uint64()); err != nil {
+		return nil, fmt.Errorf("the shards in %s: %w", Folder(self.Dir), err)
 	}
 	s := v.store
 	v.repairState.Store(new(repair.State))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/link"
@@ -104,7 +105,7 @@ func (w *world) reach(from, to string) *simVault {
 func (w *world) start(v *simVault) {
 	w.stop(v)
 	v.localStore = new(localStore)
-	w.check(v.open(v.dir, w.rand.Uint64()))
+	w.check(v.open(disk.Folder(v.dir), w.rand.Uint64()))
 	v.uninformed.Store(true)
 	v.planner, v.state, v.steps, v.paused = repair.New(v.name, v.localStore), repair.State{}, nil, false
 	w.scan(v)

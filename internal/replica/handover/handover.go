@@ -38,11 +38,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Timeout is how long a replica waits for tokens to be issued or redeemed.
@@ -126,7 +126,7 @@ func Discard(d disk.Disk) {
 // A Keeper is one replica's memory of the other replicas' runs, and of the tokens that it has given them.
 // The zero Keeper is ready for use, and is safe for concurrent use. It must never be written to disk.
 type Keeper struct {
-	mu       sync.Mutex
+	mu       sleep.Mutex
 	replicas map[int]*history
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -78,7 +79,7 @@ type incarnation struct {
 	number atomic.Uint64         // zero until it is ready, and then constant
 	space  atomic.Pointer[space] // the free space on the disk, as last measured
 
-	storing sync.Mutex // held from checking that blobs fit on the disk until they are written
+	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
 	remembersFences bool // set by open if this process knows every fence that the replica has acknowledged (fence.go)
 

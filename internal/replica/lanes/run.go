@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
@@ -79,7 +81,7 @@ func (s *Store) report(err error) {
 // runIncarnation opens the disk and runs one incarnation's background tasks. It
 // returns when the context running is cancelled, or with the error that ended the incarnation.
 func (s *Store) runIncarnation(running context.Context) error {
-	if err := folder(s.self.Dir).Make(); err != nil {
+	if err := disk.Make(nodedisk.Of(s.self, folder)); err != nil {
 		return err
 	}
 	inc, err := s.open(rand.Uint64())

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
@@ -68,16 +69,16 @@ type Hooks struct {
 	TapLied      func(ctx context.Context, id audit.LaneID, shown *audit.Release) bool
 }
 
-// folder returns where a replica with the given data folder keeps its lanes and blobs.
-func folder(dir string) disk.Folder { return disk.Folder(filepath.Join(dir, "lanes")) }
+// folder is where in its data folder a replica keeps its lanes and blobs.
+const folder = "lanes"
 
 // Create writes a replica's genesis: an empty store that is marked as having lost nothing.
 // It is run once for each replica when the cluster is founded, and never at a start.
 func Create(self *node.Self) error {
-	if err := folder(self.Dir).Make(); err != nil {
+	if err := disk.Make(nodedisk.Of(self, folder)); err != nil {
 		return err
 	}
-	return logstore.Create(folder(self.Dir), self.Accord().ID())
+	return logstore.Create(nodedisk.Of(self, folder), self.Accord().ID())
 }
 
 // A Store is one replica's part in keeping lanes and blobs. It is safe for concurrent use.
@@ -100,7 +101,7 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 	names := self.Accord().Names(audit.Replica)
 	s := &Store{self: self, environment: environment{
 		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
-		accord: self.Accord, disk: folder(self.Dir), log: self.Log, behind: make(chan struct{}, 1),
+		accord: self.Accord, disk: nodedisk.Of(self, folder), log: self.Log, behind: make(chan struct{}, 1),
 	}}
 	s.notReady.Store(&errCheckingDisk)
 	s.registerMetrics()
@@ -314,10 +315,11 @@ type Report struct {
 // Check rehashes all the records and blobs in the data folder of a replica that is not running. It changes
 // nothing. Once the replica runs again, it repairs whatever Check finds by copying from the others.
 func Check(dir string, a *audit.Accord) (Report, error) {
-	bytes, inBlobs, err := blob.Check(folder(dir))
+	files := disk.Folder(filepath.Join(dir, folder))
+	bytes, inBlobs, err := blob.Check(files)
 	if err != nil {
 		return Report{}, err
 	}
-	r, err := logstore.Check(folder(dir), a)
+	r, err := logstore.Check(files, a)
 	return Report{r.Lanes, r.Records, bytes, append(r.Problems, inBlobs...)}, err
 }

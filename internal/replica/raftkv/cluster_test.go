@@ -47,7 +47,7 @@ func newCluster(t testing.TB, n int) *cluster {
 	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{audit.Replica: n})}
 	for _, name := range c.nodes.Accord.Names(audit.Replica) {
 		h := &host{name: name, dir: c.nodes.Self(name).Dir}
-		c.must(Create(h.dir, c.nodes.Accord.ID()))
+		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID()))
 		c.hosts = append(c.hosts, h)
 	}
 	return c

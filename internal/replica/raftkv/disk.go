@@ -32,13 +32,13 @@ const (
 // folder. It needs no network. Run it once for each replica, when the cluster is founded. Never run it to revive a
 // cluster that has lost its disks: the start-up guard would take the second genesis for an old copy, and would not see
 // that the disks were lost.
-func Create(dir string, accord audit.Hash, entries ...Entry) error {
-	f := newStateFile(dir)
+func Create(folder disk.Disk, accord audit.Hash, entries ...Entry) error {
+	f := &stateFile{folder: folder}
 	defer f.close()
 	switch _, err := f.folder.Size(fileName); disk.Classify(err) {
 	case disk.Absent:
 	case disk.OK:
-		return fmt.Errorf("%s already holds a ledger: %w", dir, fs.ErrExist)
+		return fmt.Errorf("%v already holds a ledger: %w", folder, fs.ErrExist)
 	default:
 		return err
 	}
@@ -51,7 +51,7 @@ func Create(dir string, accord audit.Hash, entries ...Entry) error {
 // knew it to be committed. The error wraps [fs.ErrNotExist] if there is no file. A last record that a crash
 // left incomplete is not an error. No check can tell that a file is an old copy.
 func Check(dir string) (*View, error) {
-	state, err := newStateFile(dir).read()
+	state, err := (&stateFile{folder: disk.Folder(dir)}).read()
 	if err != nil && !errors.Is(err, errTorn) {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (s *Store) load(ctx context.Context) error {
 		s.foundDamage(loss)
 	}
 	if state.view != nil && !bytes.Equal(state.cluster, s.cluster) {
-		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", filepath.Join(s.disk.dir, fileName))
+		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", filepath.Join(fmt.Sprint(s.disk.folder), fileName))
 	}
 	s.lost.Store(state.view == nil || damaged && !errors.Is(err, errUnwritten))
 	s.state.Store(&state)
@@ -112,15 +112,12 @@ func (s *Store) needsRewrite(scrubErr error) bool {
 // After any failed append it refuses more until it has been rewritten, since neither
 // the file's tail nor a second fsync can be trusted. Only scrub may be called concurrently.
 type stateFile struct {
-	dir    string // for messages
 	folder disk.Disk
 
 	handle     disk.File // nil when a rewrite is needed
 	w          recordWriter
 	generation int // counts rewrites, so that the scrub of a file that has been replaced can be ignored
 }
-
-func newStateFile(dir string) *stateFile { return &stateFile{dir: dir, folder: disk.Folder(dir)} }
 
 func (f *stateFile) close() {
 	if f.handle != nil {

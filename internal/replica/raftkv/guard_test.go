@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
@@ -112,7 +113,9 @@ func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
 	for _, h := range c.hosts {
 		c.wipe(h)
 	}
-	found := func(h *host) { c.must(Create(h.dir, c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")})) }
+	found := func(h *host) {
+		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")}))
+	}
 	found(c.hosts[1])
 	c.start(c.hosts...)
 	for _, h := range c.hosts {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
@@ -91,7 +92,7 @@ func New(self *node.Self) *Store {
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
 		runID:     rand.Uint64(),
-		disk:      newStateFile(self.Dir),
+		disk:      &stateFile{folder: nodedisk.Of(self)},
 		proposals: make(chan *proposal, 256),
 		reads:     make(chan *read, 256),
 		inbox:     make(chan *raftpb.Message, 256),

@@ -18,6 +18,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
@@ -210,11 +211,11 @@ func TestCreatingIsNotOpening(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	h := c.hosts[0]
-	if err := Create(h.dir, c.nodes.Accord.ID()); !errors.Is(err, fs.ErrExist) {
+	if err := Create(disk.Folder(h.dir), c.nodes.Accord.ID()); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("a second genesis: %v", err)
 	}
 	c.wipe(h)
-	c.must(Create(h.dir, audit.Hash{1}))
+	c.must(Create(disk.Folder(h.dir), audit.Hash{1}))
 	if err := New(c.nodes.Self(h.name)).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "another accord") {
 		t.Errorf("running on another accord's file: %v", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // FileName is the name of the store's file.
@@ -32,9 +33,9 @@ type Store struct {
 	updating sync.Mutex // held while view is replaced
 	view     atomic.Pointer[kv.View]
 
-	syncing sync.Mutex // guards the rest
-	synced  uint64     // the file has every entry up to this revision
-	size    int64      // of the file; 0 if it must be rewritten, because it is missing or its end is in doubt
+	syncing sleep.Mutex // guards the rest
+	synced  uint64      // the file has every entry up to this revision
+	size    int64       // of the file; 0 if it must be rewritten, because it is missing or its end is in doubt
 }
 
 // Open reads the store from d. A missing file is an empty store. Of a damaged one it keeps the records before the damage,

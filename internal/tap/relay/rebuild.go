@@ -2,11 +2,11 @@ package relay
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -32,7 +32,7 @@ type draw struct {
 	encodedProofs []byte
 	byRecord      map[recordID][]uint32 // the challenges that fall in each record, in order
 
-	posting sync.Mutex     // held while its openings are being sent to a replica
+	posting sleep.Mutex    // held while its openings are being sent to a replica
 	client  *ledger.Client // which sends them; guarded by posting
 
 	// Guarded by Relay.mu.

@@ -1,10 +1,14 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/disk"
+)
 
 // BenchmarkPut makes one shard of 4 KiB durable at a time.
 func BenchmarkPut(b *testing.B) {
-	s, err := Open(b.TempDir())
+	s, err := Open(disk.Folder(b.TempDir()))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -13,7 +13,7 @@ import (
 
 // wantBlocks opens the store on a disk, and fails unless it has the first n blocks.
 func wantBlocks(d *disktest.Disk, n int) error {
-	s, err := openOn(d)
+	s, err := Open(d)
 	if err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ func wantBlocks(d *disktest.Disk, n int) error {
 
 // putTwoFiles stores three blocks in each of two files, and returns how many were acknowledged before the first error.
 func putTwoFiles(d *disktest.Disk) (acknowledged int) {
-	s, err := openOn(d)
+	s, err := Open(d)
 	if err != nil {
 		return 0
 	}
@@ -48,7 +48,7 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 		t.Fatal(stored, err)
 	}
 	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, fault error, endFault func()) error {
-		s, err := openOn(d)
+		s, err := Open(d)
 		if err != nil {
 			endFault()
 			return wantBlocks(d, stored)
@@ -80,7 +80,7 @@ func TestAReadThatFailsDoesNotPassForAllThatTheStoreHas(t *testing.T) {
 	intact := disktest.New()
 	stored := putTwoFiles(intact)
 	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, _ error, _ func()) error {
-		s, err := openOn(d)
+		s, err := Open(d)
 		if err != nil {
 			return nil
 		}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -44,7 +45,7 @@ type Store struct {
 	closed  bool
 
 	// maintenance is held while files are scanned, indexed or deleted. Appends never wait for it.
-	maintenance sync.Mutex
+	maintenance sleep.Mutex
 	expiry      expiryProgress // guarded by maintenance
 
 	// mu guards the fields below. Every commit takes it, so no work under it may grow with the bytes stored.
@@ -78,17 +79,9 @@ type file struct {
 // name returns the name of the file of shards, or of its index.
 func (f *file) name(suffix string) string { return fmt.Sprintf("%012d%s", f.number, suffix) }
 
-// Open opens the store in dir, which may be missing, old or damaged. Appends go
+// Open opens the store in a folder, which may be missing, old or damaged. Appends go
 // to a new file, never after a tail that a crash may have torn.
-func Open(dir string) (*Store, error) {
-	s, err := openOn(disk.Folder(dir))
-	if err != nil {
-		return nil, fmt.Errorf("the shards in %s: %w", dir, err)
-	}
-	return s, nil
-}
-
-func openOn(d disk.Disk) (*Store, error) {
+func Open(d disk.Disk) (*Store, error) {
 	if err := d.Mkdir(); err != nil {
 		return nil, err
 	}

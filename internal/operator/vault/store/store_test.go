@@ -34,7 +34,7 @@ func sample(block uint64, size int) []byte {
 
 func open(t *testing.T, dir string) *Store {
 	t.Helper()
-	s, err := Open(dir)
+	s, err := Open(disk.Folder(dir))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -347,7 +347,7 @@ func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir); err == nil {
+	if _, err := Open(disk.Folder(dir)); err == nil {
 		t.Error("the store opened")
 	}
 	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err == nil || len(blocks(s, 2)) > 0 {

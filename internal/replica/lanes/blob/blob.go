@@ -23,6 +23,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Permanent is the epoch of blobs that are never deleted.
@@ -38,7 +39,7 @@ type Store struct {
 
 	// changing is held while packs are written or deleted. It is taken before mu. The maps below
 	// are changed with both held, so either is enough to read them, and readers never wait for the disk.
-	changing sync.Mutex
+	changing sleep.Mutex
 
 	mu      sync.Mutex
 	epochs  map[uint64]*epochBlobs

@@ -28,6 +28,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Metadata is what a store remembers apart from the lanes. While the store is open, each field only ever rises.
@@ -68,7 +69,7 @@ type Store struct {
 
 	openedAs audit.Hash // see OpenedAs
 
-	snapshotting sync.Mutex
+	snapshotting sleep.Mutex
 	written      audit.Hash // the digest of the last snapshot; guarded by snapshotting
 
 	mu       sync.Mutex

@@ -1,4 +1,4 @@
-package main
+package site
 
 import (
 	"cmp"
@@ -11,14 +11,13 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/site"
 )
 
 // This file has the flags that describe a new cluster. The commands "up", "rehearse" and "accord assemble"
-// share them, and turn them into a [site.Plan], from which the accord is made.
+// share them, and turn them into a [Plan], from which the accord is made.
 
-// planFlags are what the parties agree on in a new accord.
-type planFlags struct {
+// PlanFlags are what the parties agree on in a new accord.
+type PlanFlags struct {
 	Name           string        `default:"rehearsal" help:"The accord's name."`
 	Epoch          time.Duration `default:"10s" help:"Time between seals."`
 	Samples        uint32        `default:"200" help:"Samples to draw from an epoch of that length."`
@@ -35,8 +34,8 @@ type planFlags struct {
 	HTTPS          bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
-func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
-	plan := site.Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+func (f PlanFlags) Plan(hosts []Host) (Plan, error) {
+	plan := Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
@@ -62,7 +61,7 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	return plan, nil
 }
 
-func countTaps(hosts []site.Host) (n int) {
+func countTaps(hosts []Host) (n int) {
 	for _, h := range hosts {
 		for _, name := range h.Nodes {
 			if strings.HasPrefix(name, "tap-") {
@@ -86,29 +85,29 @@ func declare(text string) (audit.Model, error) {
 	return m.Declaration(), nil
 }
 
-// deploymentFlags describe a new cluster on several hosts.
-type deploymentFlags struct {
+// DeploymentFlags describe a new cluster on several hosts.
+type DeploymentFlags struct {
 	Hosts     string `required:"" type:"existingfile" placeholder:"FILE" help:"One host a line: its address, then its nodes, as in \"10.0.0.1 replica-0 tap-0..15\"."`
 	FirstPort uint16 `default:"7000" help:"Where each host's ports start. A node takes two: its service, then its monitor."`
-	planFlags
+	PlanFlags
 }
 
-func (f deploymentFlags) plan() (site.Plan, error) {
+func (f DeploymentFlags) Plan() (Plan, error) {
 	hosts, err := readHosts(f.Hosts)
 	if err != nil {
-		return site.Plan{}, err
+		return Plan{}, err
 	}
-	plan, err := f.planFlags.plan(hosts)
+	plan, err := f.PlanFlags.Plan(hosts)
 	plan.FirstPort = int(f.FirstPort)
 	return plan, err
 }
 
-func readHosts(path string) ([]site.Host, error) {
+func readHosts(path string) ([]Host, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	hosts, err := site.ParseHosts(string(text))
+	hosts, err := ParseHosts(string(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

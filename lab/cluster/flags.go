@@ -1,0 +1,100 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cheat"
+)
+
+// Flags are the flags of "tapseal up" that say what a cluster is, however it is then run.
+type Flags struct {
+	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator, a checker or a replica misbehave."`
+	NodeFlag []string `sep:"none" placeholder:"WHO=FLAG" help:"Give a flag of \"tapseal node\" to a role or to one node."`
+
+	New ShapeFlags `embed:"" group:"For a new cluster"`
+}
+
+// ShapeFlags describe a new cluster on this machine.
+type ShapeFlags struct {
+	Taps      int    `default:"4" help:"Links, each with its tap."`
+	Replicas  int    `default:"4" help:"Replicas: from 3 to 6. With 4 or 6, one that lies can lose no record."`
+	Vaults    int    `default:"9" help:"Vaults."`
+	Gateways  int    `help:"Gateways (default: one for each tap, and at least two)."`
+	Replayers int    `default:"1" help:"Replayers for each checker."`
+	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
+	site.PlanFlags
+}
+
+func (f ShapeFlags) Plan() (site.Plan, error) {
+	if f.Hosts != "" {
+		return site.DeploymentFlags{Hosts: f.Hosts, PlanFlags: f.PlanFlags}.Plan()
+	}
+	if f.Replayers < 1 {
+		return site.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
+	}
+	return f.PlanFlags.Plan(OneHost(map[string]int{
+		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, f.Taps)), "vault": f.Vaults, "replica": f.Replicas,
+		"office": 1, "checker": audit.Checkers, "replayer": audit.Checkers * f.Replayers,
+	}))
+}
+
+// Under the cheat filler, a new cluster declares this volume unless it is given one, so that the trial shows the defence.
+const (
+	trialRate   = 20   // requests a second
+	trialAnswer = 1024 // padded bytes in each answer
+)
+
+// Resolve returns the plan of a new cluster, and options that have each node's flags.
+func (c Flags) Resolve() (plan site.Plan, opts Options, err error) {
+	cheats, err := cheat.Parse(c.Cheat)
+	if err != nil {
+		return plan, opts, err
+	}
+	if _, fills := cheats[cheat.Filler]; fills && c.New.VolumeRequests == 0 {
+		c.New.VolumeRequests = uint64(max(1, trialRate*c.New.Epoch.Seconds()))
+		c.New.VolumeBytes = c.New.VolumeRequests * trialAnswer
+	}
+	plan, err = c.New.Plan()
+	if err != nil {
+		return plan, opts, err
+	}
+	opts.Flags = map[string][]string{}
+	give := func(flag string, to ...string) {
+		for _, who := range to {
+			opts.Flags[who] = append(opts.Flags[who], flag)
+		}
+	}
+	if c.New.Pace != 0 {
+		give(fmt.Sprint("--pace=", c.New.Pace), "gateway", "tap") // taps too, because with --bare the model runs in their processes
+	}
+	for _, kind := range slices.Sorted(maps.Keys(cheats)) {
+		// Only the party that misbehaves is told.
+		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, cheats[kind]); kind {
+		case cheat.Bypass:
+			opts.Bypass = cheats[kind] > 0
+		case cheat.Split:
+			give(flag, "tap") // the operator's router runs beside each tap
+		case cheat.LyingChecker, cheat.LazyChecker:
+			give(flag, "checker-2")
+		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica, cheat.ErasingReplica, cheat.SlanderingReplica:
+			give(flag, "replica-0")
+		default:
+			give(flag, "gateway", "vault")
+		}
+	}
+	for _, nodeFlag := range c.NodeFlag {
+		who, flag, ok := strings.Cut(nodeFlag, "=")
+		if !ok {
+			return plan, opts, fmt.Errorf("--node-flag %q should be like gateway-0=--pace=20", nodeFlag)
+		}
+		give(flag, who)
+	}
+	return plan, opts, nil
+}
