@@ -1,0 +1,259 @@
+package bubble
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// A Change edits the terms for an amendment. The functions of this file make the usual ones.
+type Change = func(*audit.Terms)
+
+// Amend has the operator and the office make one amendment, from the earliest epoch that it can have, and returns
+// that epoch. It returns once the ledger has the amendment, and does not wait for any node to hear of it.
+//
+// It starts the nodes that the amendment adds. A node whose key or address it changes is started again with the same disk:
+// as soon as it hears of that and exits, and otherwise after two seconds. One that is down stays down, and one that is
+// paused is left alone until it is resumed.
+func (c *Cluster) Amend(changes ...Change) (from uint64) {
+	c.t.Helper()
+	from, err := c.TryAmend(changes...)
+	c.check(err)
+	return from
+}
+
+// TryAmend is like Amend, but returns an error if "tapseal accord" would refuse the terms, or the ledger has not
+// taken them within [Timeout].
+func (c *Cluster) TryAmend(changes ...Change) (from uint64, err error) {
+	return c.amend(false, changes)
+}
+
+// ForceAmend is like TryAmend with --force: it takes a vault or a replica out of service even if that cannot be spared.
+func (c *Cluster) ForceAmend(changes ...Change) (from uint64, err error) {
+	return c.amend(true, changes)
+}
+
+func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
+	a := c.Accord()
+	terms := a.Terms
+	terms.Nodes, terms.Models = slices.Clone(terms.Nodes), slices.Clone(terms.Models)
+	for i := range terms.Nodes {
+		terms.Nodes[i].Gateways = slices.Clone(terms.Nodes[i].Gateways)
+	}
+	for _, change := range changes {
+		change(&terms)
+	}
+	if err := a.CheckChange(terms); err != nil {
+		return 0, err
+	}
+	if !force {
+		vault, office := c.As(c.Names("vault")[0]), c.As("office-0")
+		if err := errors.Join(health.CheckVaultsToSpare(c.t.Context(), vault, terms), health.CheckReplicasToSpare(c.t.Context(), office, terms)); err != nil {
+			return 0, err
+		}
+	}
+	earlier := a.Amendments()
+	taken := func() bool { return len(c.Accord().Amendments()) > len(earlier) }
+	Within(Timeout, func() bool {
+		if !taken() {
+			err = c.submit(a, terms)
+		}
+		return taken()
+	})
+	if !taken() {
+		return 0, fmt.Errorf("the ledger did not take the amendment: %w", err)
+	}
+	from = c.Accord().Amendments()[len(earlier)].From
+	c.Note("amendment %d applies from epoch %d: %.300s", len(earlier)+1, from, strings.Join(accord.Changes(a.Terms, terms), "; "))
+	time.AfterFunc(administratorDelay, c.replaceStale)
+	for _, n := range terms.Nodes {
+		if _, existed := a.Node(n.Name); !existed {
+			c.Restart(n.Name)
+		}
+	}
+	return from, nil
+}
+
+// submit makes one attempt to have the ledger take the next amendment of a.
+func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
+	defer cancel()
+	operator, office := c.Secrets(accord.OperatorName), c.As("office-0")
+	status, err := ledger.New(office).Status(ctx)
+	if err != nil {
+		return err
+	}
+	m := &audit.Amendment{Number: 1, From: a.Earliest(&terms, status.Sealed), Terms: terms}
+	for _, earlier := range a.Amendments() {
+		m.Number, m.From = earlier.Number+1, max(m.From, earlier.From+1)
+	}
+	m.Agree(a, operator.SigningKey())
+	office.Sign(m)
+	results, err := ledger.New(office).Submit(ctx, m)
+	return errors.Join(append(results, err)...)
+}
+
+// Entry returns a node's entry in some terms, for a Change to edit.
+func Entry(t *audit.Terms, name string) *audit.Node {
+	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })]
+}
+
+// withNewSigningKey keeps a copy of some secrets with a new signing key, and returns that key's public half.
+func (c *Cluster) withNewSigningKey(s accord.Secrets) audit.Key {
+	s.Signing = accord.NewSecret()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keys[s.Public()] = s
+	return s.Public()
+}
+
+// NewKey replaces the keys of nodes, or of the "operator". The office also gets a new draw key.
+func (c *Cluster) NewKey(who ...string) Change {
+	return func(t *audit.Terms) {
+		for _, name := range c.Names(who...) {
+			s := c.Secrets(name)
+			if s.Draw != (audit.Key{}) {
+				s.Retired = append(slices.Clip(s.Retired), s.Draw)
+				s.Draw, t.DrawKey = accord.NewDrawKey()
+			}
+			if name == accord.OperatorName {
+				t.Operator = c.withNewSigningKey(s)
+			} else {
+				Entry(t, name).Key = c.withNewSigningKey(s)
+			}
+		}
+	}
+}
+
+// NewOpeningKey replaces the key to which openings are encrypted. Checkers read their key files only when they start, so
+// the amendment must replace their own keys too, which this does.
+func (c *Cluster) NewOpeningKey() Change {
+	return func(t *audit.Terms) {
+		var secret audit.Key
+		secret, t.OpeningKey = accord.NewOpeningKey()
+		for _, name := range c.Names("checker") {
+			s := c.Secrets(name)
+			s.Opening, s.Retired = secret, append(slices.Clip(s.Retired), s.Opening)
+			Entry(t, name).Key = c.withNewSigningKey(s)
+		}
+	}
+}
+
+// freeAddr returns an address that nothing has had.
+func (c *Cluster) freeAddr() string {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	c.net.lastAddr++
+	return fmt.Sprint("127.0.0.2:", 1024+c.net.lastAddr)
+}
+
+// Move gives nodes another address for the other nodes to call them at.
+func (c *Cluster) Move(who ...string) Change {
+	return func(t *audit.Terms) {
+		for _, name := range c.Names(who...) {
+			Entry(t, name).Addr = c.freeAddr()
+		}
+	}
+}
+
+// MovePublic gives taps, or the office, another address for clients.
+func (c *Cluster) MovePublic(who ...string) Change {
+	return func(t *audit.Terms) {
+		for _, name := range c.Names(who...) {
+			Entry(t, name).Public = "http://" + c.freeAddr()
+		}
+	}
+}
+
+// Add adds a vault, a gateway or a tap. A new tap has every gateway behind it, and a new gateway is behind every tap.
+func (c *Cluster) Add(name string) Change {
+	return func(t *audit.Terms) {
+		role, _ := site.SplitName(name)
+		added, secrets := audit.Node{Name: name, Role: audit.Role(role), Addr: c.freeAddr()}, c.Secrets(accord.OperatorName)
+		if added.Role == audit.Tap {
+			added.Public, secrets = "http://"+c.freeAddr(), accord.Secrets{}
+		}
+		for i, n := range t.Nodes {
+			if added.Role == audit.Tap && n.Role == audit.Gateway {
+				added.Gateways = append(added.Gateways, n.Name)
+			} else if added.Role == audit.Gateway && n.Role == audit.Tap {
+				t.Nodes[i].Gateways = append(n.Gateways, name)
+			}
+		}
+		added.Key = c.withNewSigningKey(secrets)
+		t.Nodes = append(t.Nodes, added)
+	}
+}
+
+// Retire removes a node from the terms, and from each tap's gateways.
+func (c *Cluster) Retire(name string) Change {
+	return func(t *audit.Terms) {
+		t.Nodes = slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })
+		for i, n := range t.Nodes {
+			t.Nodes[i].Gateways = slices.DeleteFunc(n.Gateways, func(g string) bool { return g == name })
+		}
+	}
+}
+
+// SetPolicy changes lines of the policy, such as "samples=5".
+func (c *Cluster) SetPolicy(settings ...string) Change {
+	return func(t *audit.Terms) {
+		for _, setting := range settings {
+			c.check(accord.SetPolicy(&t.Policy, setting))
+		}
+	}
+}
+
+// SetModels declares these of the built-in models, and no others.
+func (c *Cluster) SetModels(names ...string) Change {
+	return func(t *audit.Terms) {
+		t.Models = nil
+		for _, name := range names {
+			t.Models = append(t.Models, model.Named(name).Declaration())
+		}
+	}
+}
+
+// RotateRetentionKey takes a step of "tapseal keys retention", which is "add", "use" or "drop", if the nodes' answers
+// show it to be safe. It changes only the key files. The test then restarts the vaults, or after "use" the gateways.
+func (c *Cluster) RotateRetentionKey(step string) (err error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	operator, vault := c.Secrets(accord.OperatorName), c.As(c.Names("vault")[0])
+	switch step {
+	case "add":
+		operator.AddRetentionKey()
+	case "use":
+		operator.UseNextRetentionKey()
+		err = retention.CheckVaultsHave(ctx, vault, operator.Retention)
+	case "drop":
+		operator.DropOldRetentionKeys()
+		err = retention.CheckOnlyKey(ctx, vault, operator.Retention)
+	default:
+		err = fmt.Errorf("a rotation has no step %q", step)
+	}
+	if err != nil {
+		return err
+	}
+	c.Note("retention key: %s", step)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for public, s := range c.keys {
+		if s.Retention != (audit.Key{}) {
+			s.Retention, s.NextRetention, s.OldRetention = operator.Retention, operator.NextRetention, operator.OldRetention
+			c.keys[public] = s
+		}
+	}
+	return nil
+}

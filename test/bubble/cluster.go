@@ -1,0 +1,483 @@
+package bubble
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/roles"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/cluster"
+)
+
+// A Cluster is a running cluster. Its methods are safe for concurrent use. Those that return no error fail the test
+// instead, so call them from the test's own goroutine.
+//
+// Wherever a method takes names of nodes, a role such as "vault" stands for all of the accord's nodes with that role.
+type Cluster struct {
+	// HTTP reaches the links and the console, from the machine named "client".
+	HTTP *http.Client
+
+	t        testing.TB
+	net      *network
+	dir      string
+	flags    map[string][]string // of "tapseal node", by role or by name
+	client   *process            // the users' machine
+	desk     *process            // where the parties' tools run; no fault touches it
+	log      sharedLog
+	running  sync.WaitGroup // every process, the dead too
+	replayer int            // how many replayers there are
+
+	mu       sync.Mutex
+	accord   *audit.Accord                // the latest that is known; see Accord
+	keys     map[audit.Key]accord.Secrets // all that were ever made, by their public half
+	hosts    map[string]*host
+	tools    map[audit.Key]*node.Self
+	metrics  map[string]bool // each that was asked for, and whether any node had it
+	stopping bool
+}
+
+// A host is a node's machine, with its files and its latest run. It is guarded by Cluster.mu.
+type host struct {
+	*machine
+	accord *audit.Accord // its accord.toml
+	flags  []string      // from RestartWith
+	wrap   func(daemon.Role) daemon.Role
+	run    *run
+	failed error // why it ended by itself, until the test has asked
+}
+
+// A run is one process of a node.
+type run struct {
+	*process
+	entry   audit.Node // in the accord that it started with
+	self    *node.Self // nil if it could not start
+	monitor http.Handler
+	stop    context.CancelFunc // as SIGTERM does
+	ended   chan struct{}
+}
+
+// restartDelay is how long after its exit a node is started again, to take up an amendment.
+const restartDelay = 100 * time.Millisecond
+
+// administratorDelay is how long a node has to exit by itself, after an amendment has changed it. See replaceStale.
+const administratorDelay = 2 * time.Second
+
+// lastTimeout is how long after its process a goroutine may live, if only a timeout ends it.
+const lastTimeout = time.Minute
+
+// Start makes a cluster with the flags of "tapseal up", and returns once every node is ready. Unless the flags say
+// otherwise, it has one tap, four replicas, nine vaults, and 20 samples in each epoch of a second.
+func Start(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	c := New(t, flags...)
+	c.Restart(c.Names()...)
+	c.WaitReady(c.Names()...)
+	return c
+}
+
+// New is like [Start], but starts no node.
+func New(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{
+		t: t, net: newNetwork(), dir: t.TempDir(), keys: map[audit.Key]accord.Secrets{}, hosts: map[string]*host{},
+		tools: map[audit.Key]*node.Self{}, metrics: map[string]bool{},
+	}
+	c.log.began = time.Now()
+	var up cluster.Flags
+	c.check(parse(&up, append([]string{"--taps=1", "--epoch=1s", "--samples=20"}, flags...)))
+	plan, options, err := up.Resolve()
+	c.check(err)
+	if plan.HTTPS || options.Bypass {
+		t.Fatal("--https and the bypass cheat need real processes")
+	}
+	plan.FirstPort, c.flags, c.replayer = 7000, options.Flags, audit.Checkers*up.New.Replayers
+	terms, _, err := plan.Resolve()
+	c.check(err)
+	for _, secrets := range accord.GenerateAllKeys(&terms) {
+		c.keys[secrets.Public()] = secrets
+	}
+	c.accord, err = audit.NewAccord(terms)
+	c.check(err)
+	c.client, c.desk = &process{machine: c.host("client").machine}, &process{machine: c.host("desk").machine}
+	c.HTTP = &http.Client{Timeout: Timeout, Transport: &http.Transport{DialContext: rpc.DialFunc(c.client), MaxIdleConnsPerHost: 64}}
+	t.Cleanup(c.cleanUp)
+	for _, name := range c.Names() {
+		c.host(name) // gives it the first accord
+	}
+	for _, name := range c.Names("replica") {
+		h := c.host(name)
+		self, err := node.NewOn(&process{machine: h.machine}, c.accord, name, c.Secrets(name), h.dir, slog.New(slog.DiscardHandler))
+		c.check(err)
+		c.check(replica.Create(self))
+	}
+	return c
+}
+
+// parse fills in a struct of command-line flags.
+func parse(into any, flags []string) error {
+	parser, err := kong.New(into)
+	if err == nil {
+		_, err = parser.Parse(flags)
+	}
+	return err
+}
+
+// Accord returns the accord with every amendment that the ledger has taken.
+func (c *Cluster) Accord() *audit.Accord {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.latest()
+}
+
+// latest is Accord, for a caller that holds mu.
+func (c *Cluster) latest() *audit.Accord {
+	for _, name := range c.accord.Names(audit.Replica) {
+		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil {
+			if a := h.run.self.Accord(); len(a.Amendments()) > len(c.accord.Amendments()) {
+				c.accord = a
+			}
+		}
+	}
+	return c.accord
+}
+
+// Names replaces each role among its arguments by the names of the accord's nodes with that role. With no
+// arguments it returns every node.
+func (c *Cluster) Names(who ...string) (names []string) {
+	if len(who) == 0 {
+		who = site.Roles
+	}
+	for _, w := range who {
+		switch {
+		case w == site.Replayer:
+			for i := range c.replayer {
+				names = append(names, fmt.Sprint(w, "-", i))
+			}
+		case slices.Contains(site.Roles, w):
+			names = append(names, c.Accord().Names(audit.Role(w))...)
+		default:
+			names = append(names, w)
+		}
+	}
+	return names
+}
+
+// Node returns a node's entry in the latest terms that have it.
+func (c *Cluster) Node(name string) audit.Node {
+	c.t.Helper()
+	n, ok := lastEntry(c.Accord(), name)
+	if !ok {
+		c.t.Fatalf("the cluster has no %s", name)
+	}
+	return n
+}
+
+// lastEntry returns a node's latest entry, or for a replayer its checker's.
+func lastEntry(a *audit.Accord, name string) (audit.Node, bool) {
+	return a.LastListed(cluster.ListedAs(name))
+}
+
+// Secrets returns a node's secret keys, or with "operator" the operator's.
+func (c *Cluster) Secrets(name string) accord.Secrets {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.secrets(name)
+}
+
+// secrets is Secrets, for a caller that holds mu.
+func (c *Cluster) secrets(name string) accord.Secrets {
+	if name == accord.OperatorName {
+		return c.keys[c.latest().Operator]
+	}
+	n, _ := lastEntry(c.latest(), name)
+	if n.Name != name {
+		return c.keys[n.Key].Replayer()
+	}
+	return c.keys[n.Key]
+}
+
+// host returns a node's host, which it makes if need be. A new one is given the latest accord.
+func (c *Cluster) host(name string) *host {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hosts[name] == nil {
+		number := len(c.hosts) + 1
+		c.hosts[name] = &host{accord: c.latest(), machine: &machine{
+			net: c.net, name: name, ip: net.IPv4(127, 1, byte(number>>8), byte(number)), drive: disktest.New(), dir: filepath.Join(c.dir, name),
+		}}
+	}
+	return c.hosts[name]
+}
+
+// hostsOf returns the hosts of some nodes, and fails the test if the accord never had one of them.
+func (c *Cluster) hostsOf(who []string) (hosts []*host) {
+	c.t.Helper()
+	for _, w := range who {
+		for _, name := range c.Names(w) {
+			if name != "client" {
+				c.Node(name)
+			}
+			hosts = append(hosts, c.host(name))
+		}
+	}
+	return hosts
+}
+
+// nodeFlags are the flags of "tapseal node" that mean something here.
+type nodeFlags struct {
+	roles.Flags
+	Cheat []string
+	Drain time.Duration `default:"5s"`
+}
+
+// start runs a new process on a host whose last one is dead. The caller holds mu.
+//
+// A host keeps its first accord.toml, so that it must learn of amendments by itself. Only if an amendment has changed
+// its own key or address is it given the new file and key, as docs/deployment.md tells its administrator to.
+func (c *Cluster) start(h *host) {
+	if c.stopping {
+		return
+	}
+	entry, _ := lastEntry(c.latest(), h.name)
+	if was, _ := lastEntry(h.accord, h.name); !samePlace(was, entry) {
+		h.accord = c.latest()
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	r := &run{process: &process{machine: h.machine}, entry: entry, stop: stop, ended: make(chan struct{})}
+	h.run = r
+	c.net.change(func() { h.off = false })
+	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.process}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+
+	role, _ := site.SplitName(h.name)
+	var flags nodeFlags
+	var cheats cheat.Set
+	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.name], h.flags))
+	if err == nil {
+		cheats, err = cheat.Parse(flags.Cheat)
+	}
+	if err == nil {
+		r.self, err = node.NewOn(r.process, ledger.WithSavedAmendments(h.accord, h.dir), entry.Name, c.secrets(h.name), h.dir, log)
+	}
+	if err == nil {
+		r.self.Drain, r.monitor = flags.Drain, r.self.Monitor()
+	}
+	work := cheats.Role(flags.Flags)
+	if h.wrap != nil {
+		work = h.wrap(work)
+	}
+	c.running.Go(func() {
+		if err == nil {
+			log.Info("starting")
+			err = daemon.Following(work)(ctx, r.self)
+			r.self.Close()
+		}
+		byItself := ctx.Err() == nil
+		log.Info("ended", "error", err)
+		stop()
+		r.die(false)
+		close(r.ended)
+		if byItself {
+			c.supervise(h, r, err)
+		}
+		if r.self != nil { // a goroutine that outlived the role may have dialled again
+			time.Sleep(lastTimeout)
+			r.self.Close()
+		}
+	})
+}
+
+func samePlace(a, b audit.Node) bool {
+	return a.Key == b.Key && a.Addr == b.Addr && a.Public == b.Public
+}
+
+// supervise handles a process that has ended by itself. If an amendment has changed its entry, the node starts again,
+// and if one has retired it, it stays down. Any other end is a failure.
+func (c *Cluster) supervise(h *host, r *run, err error) {
+	time.Sleep(restartDelay)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch now, _ := lastEntry(c.latest(), h.name); {
+	case errors.Is(err, node.ErrRetired):
+	case samePlace(r.entry, now):
+		h.failed = fmt.Errorf("%s ended by itself: %w", h.name, err)
+	case h.run == r:
+		c.start(h)
+	}
+}
+
+// replaceStale restarts every node that is still running with a key or an address that an amendment has replaced. A
+// node cannot hear of its own new key, since nobody answers its old one. So its administrator must do this.
+func (c *Cluster) replaceStale() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, h := range c.hosts {
+		if now, _ := lastEntry(c.latest(), h.name); h.run == nil || samePlace(h.run.entry, now) || c.stopping {
+			continue
+		}
+		if paused, _ := h.run.state(); paused {
+			time.AfterFunc(administratorDelay, c.replaceStale)
+			continue
+		}
+		c.Note("restart %s with the amended accord", h.name)
+		c.kill(h, false)
+		c.start(h)
+	}
+}
+
+// Failure returns why a node ended by itself, or nil. Such an end fails the test, unless the test has asked about it here.
+func (c *Cluster) Failure(name string) (err error) {
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err, h.failed = h.failed, nil
+	return err
+}
+
+// Wrap replaces a node's role from its next start, for a test that needs hooks which no cheat has. The function is
+// given the usual role, and may ignore it.
+func (c *Cluster) Wrap(name string, wrap func(usual daemon.Role) daemon.Role) {
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.wrap = wrap
+}
+
+// Machine returns a machine of the test's own on the cluster's network, for a proxy, a load balancer or a webhook.
+// Cuts can name it. Whatever listens there is closed when the test ends.
+func (c *Cluster) Machine(name string) node.Machine { return &process{machine: c.host(name).machine} }
+
+func (c *Cluster) cleanUp() {
+	c.mu.Lock()
+	c.stopping = true
+	for _, h := range c.hosts {
+		if h.run != nil {
+			h.run.die(false)
+			h.run.stop()
+		}
+		if h.failed != nil {
+			c.t.Error(h.failed)
+		}
+	}
+	for name, found := range c.metrics {
+		if !found {
+			c.t.Errorf("no node had the metric %s", name)
+		}
+	}
+	c.mu.Unlock()
+	c.desk.die(false)
+	c.client.die(false)
+	c.net.change(func() {
+		for conn := range c.net.conns {
+			conn.close()
+		}
+		for _, l := range c.net.listeners {
+			l.close()
+		}
+		c.net.cuts, c.net.owners = nil, nil
+	})
+	c.running.Wait()
+	for _, self := range c.tools {
+		self.Close()
+	}
+	time.Sleep(lastTimeout)
+
+	if bytes.Contains(c.log.text.Bytes(), []byte("serving only saved evidence")) && !c.log.haltAllowed {
+		c.t.Error("a replica halted")
+	}
+	if c.t.Failed() || os.Getenv("TAPSEAL_KEEP_LOGS") != "" {
+		kept, err := os.CreateTemp("", "tapseal-bubble-*.log")
+		c.check(err)
+		defer kept.Close()
+		_, err = kept.Write(c.log.text.Bytes())
+		c.check(err)
+		c.t.Logf("the nodes' log is kept in %s", kept.Name())
+	}
+}
+
+func (c *Cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// A sharedLog has the lines of every node in order, and the test's faults among them.
+type sharedLog struct {
+	began time.Time
+
+	mu          sync.Mutex
+	text        bytes.Buffer
+	haltAllowed bool
+}
+
+func (l *sharedLog) add(who, line string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fmt.Fprintf(&l.text, "%8.3f %s %s\n", time.Since(l.began).Seconds(), who, strings.TrimSpace(line))
+}
+
+// A processLog adds a process's lines to the log, for as long as it is alive.
+type processLog struct {
+	log *sharedLog
+	p   *process
+}
+
+func (l processLog) Write(line []byte) (int, error) {
+	return len(line), l.p.use(func() error {
+		l.log.add(l.p.name, string(line))
+		return nil
+	})
+}
+
+func withoutTime(_ []string, a slog.Attr) slog.Attr {
+	if a.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return a
+}
+
+// AllowHalt lets replicas halt without failing the test, as they do when a liar has spoilt the ledger.
+func (c *Cluster) AllowHalt() { c.log.haltAllowed = true }
+
+// Note adds a line to the log, under the name "test".
+func (c *Cluster) Note(format string, args ...any) { c.log.add("test", fmt.Sprintf(format, args...)) }
+
+// Elapsed returns the time since the cluster was made, with which each line of the log begins.
+func (c *Cluster) Elapsed() time.Duration { return time.Since(c.log.began) }
+
+// Log returns what some nodes have logged in all their runs. With no names it returns the whole log.
+func (c *Cluster) Log(who ...string) string {
+	names := c.Names(who...)
+	c.log.mu.Lock()
+	defer c.log.mu.Unlock()
+	var text strings.Builder
+	for line := range strings.Lines(c.log.text.String()) {
+		if len(who) == 0 || slices.Contains(names, strings.Fields(line)[1]) {
+			text.WriteString(line)
+		}
+	}
+	return text.String()
+}

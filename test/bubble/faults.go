@@ -1,0 +1,255 @@
+package bubble
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// each notes a fault in the log, and applies it to some nodes' hosts with mu held.
+func (c *Cluster) each(fault string, who []string, apply func(*host)) {
+	c.t.Helper()
+	hosts := c.hostsOf(who)
+	c.Note("%s %s", fault, strings.Join(who, " "))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, h := range hosts {
+		apply(h)
+	}
+}
+
+// kill ends a host's process, if it has one. The caller holds Cluster.mu.
+func (c *Cluster) kill(h *host, losePower bool) {
+	c.latest() // before the only replica that knows an amendment is forgotten
+	if h.run != nil {
+		h.run.die(losePower)
+		h.run.stop()
+		h.run = nil
+	}
+}
+
+// Stop ends nodes gracefully, as SIGTERM does, and waits until they are gone.
+func (c *Cluster) Stop(who ...string) {
+	c.t.Helper()
+	runs := map[*host]*run{}
+	c.each("stop", who, func(h *host) {
+		if h.run != nil {
+			runs[h] = h.run
+			h.run.stop()
+		}
+	})
+	for h, r := range runs {
+		select {
+		case <-r.ended:
+		case <-time.After(Timeout):
+			c.t.Fatalf("%s did not stop", h.name)
+		}
+		c.mu.Lock()
+		c.kill(h, false)
+		c.mu.Unlock()
+	}
+}
+
+// Kill ends nodes at once, as SIGKILL does. Their connections are closed, and what they wrote is kept.
+func (c *Cluster) Kill(who ...string) {
+	c.t.Helper()
+	c.each("kill", who, func(h *host) { c.kill(h, false) })
+}
+
+// Crash cuts the power of nodes' machines until Restart. A random part of what they had not synced is lost. Their
+// peers are told nothing, and attempts to connect to them hang.
+func (c *Cluster) Crash(who ...string) {
+	c.t.Helper()
+	c.each("crash", who, func(h *host) {
+		c.kill(h, true)
+		c.net.change(func() { h.off = true })
+		h.drive.LosePower(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	})
+}
+
+// Restart starts nodes, first killing any that still run. It does not wait for them to be ready.
+func (c *Cluster) Restart(who ...string) {
+	c.t.Helper()
+	c.each("start", who, func(h *host) {
+		c.kill(h, false)
+		h.flags = nil
+		c.start(h)
+	})
+}
+
+// RestartWith is Restart with further flags of "tapseal node", such as --cheat or --capacity.
+func (c *Cluster) RestartWith(who string, flags ...string) {
+	c.t.Helper()
+	c.each("start with "+strings.Join(flags, " "), []string{who}, func(h *host) {
+		c.kill(h, false)
+		h.flags = flags
+		c.start(h)
+	})
+}
+
+// Pause freezes nodes' connections and syncs, as SIGSTOP does. Others can still connect to them. Unlike under
+// SIGSTOP, their timers keep firing, so they notice the silence as it happens, and not afterwards.
+func (c *Cluster) Pause(who ...string) { c.t.Helper(); c.setPaused("pause", who, true) }
+
+// Resume wakes paused nodes.
+func (c *Cluster) Resume(who ...string) { c.t.Helper(); c.setPaused("resume", who, false) }
+
+func (c *Cluster) setPaused(fault string, who []string, paused bool) {
+	c.t.Helper()
+	c.each(fault, who, func(h *host) {
+		if r := h.run; r != nil {
+			c.net.change(func() { r.paused = paused && !r.dead })
+		}
+	})
+}
+
+// Skew sets how far ahead a node's wall clock is. It may be negative. It lasts through restarts.
+func (c *Cluster) Skew(who string, ahead time.Duration) {
+	c.t.Helper()
+	c.each("set the clock "+ahead.String()+" ahead on", []string{who}, func(h *host) { h.skew.Store(int64(ahead)) })
+}
+
+// Disk returns a node's drive, on which a test can fail reads and writes, flip bits, and read files. A file in a
+// folder has a name such as "shards/000000000001.v2.shards".
+func (c *Cluster) Disk(name string) *disktest.Disk {
+	c.t.Helper()
+	return c.hostsOf([]string{name})[0].drive
+}
+
+// Wipe kills nodes and empties their disks. They stay down until Restart.
+func (c *Cluster) Wipe(who ...string) {
+	c.t.Helper()
+	c.each("wipe", who, func(h *host) { c.replaceDisk(h, disktest.New(), nil) })
+}
+
+// Backup copies a node's disk as it is now. The result kills the node and puts the copy back. The node then stays
+// down until Restart.
+func (c *Cluster) Backup(name string) (restore func()) {
+	c.t.Helper()
+	files, caches := c.Disk(name).Copy(), map[string][]byte{}
+	paths, _ := filepath.Glob(filepath.Join(c.host(name).dir, "*"))
+	for _, path := range paths {
+		caches[path], _ = os.ReadFile(path) // they are only caches
+	}
+	return func() {
+		c.each("restore the old disk of", []string{name}, func(h *host) { c.replaceDisk(h, files, caches) })
+	}
+}
+
+func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][]byte) {
+	c.kill(h, false)
+	h.drive.Restore(files)
+	err := errors.Join(os.RemoveAll(h.dir), os.MkdirAll(h.dir, 0o700))
+	for path, content := range caches {
+		err = errors.Join(err, os.WriteFile(path, content, 0o600))
+	}
+	if err != nil {
+		c.t.Error(err)
+	}
+}
+
+// FillDisk leaves no free space on nodes' disks, until MendDisk.
+func (c *Cluster) FillDisk(who ...string) {
+	c.t.Helper()
+	c.each("fill the disk of", who, func(h *host) { h.drive.SetFree(0) })
+}
+
+// HangDisk makes every sync on nodes' disks wait until MendDisk. Reads and writes go on, as they do through a page cache.
+func (c *Cluster) HangDisk(who ...string) {
+	c.t.Helper()
+	c.each("hang the disk of", who, func(h *host) { c.net.change(func() { h.hung = true }) })
+}
+
+// MendDisk undoes FillDisk and HangDisk.
+func (c *Cluster) MendDisk(who ...string) {
+	c.t.Helper()
+	c.each("mend the disk of", who, func(h *host) {
+		h.drive.SetFree(1 << 30)
+		c.net.change(func() { h.hung = false })
+	})
+}
+
+// addCut holds some traffic until the result, or Heal, is called.
+func (c *Cluster) addCut(what string, holds cut) (heal func()) {
+	c.Note("%s", what)
+	desk := c.desk.machine
+	added := cut(func(from, to *machine, addr string) bool { return from != desk && to != desk && holds(from, to, addr) })
+	c.net.change(func() { c.net.cuts = append(c.net.cuts, &added) })
+	return func() {
+		c.Note("undo: %s", what)
+		c.net.change(func() { c.net.cuts = slices.DeleteFunc(c.net.cuts, func(k *cut) bool { return k == &added }) })
+	}
+}
+
+// among returns a test of whether a machine is one of those named. A role also covers nodes that are added later.
+func (c *Cluster) among(who ...string) func(*machine) bool {
+	c.t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range who {
+		if c.hosts[w] == nil && !slices.Contains(site.Roles, w) {
+			c.t.Fatalf("the cluster has no %s", w)
+		}
+	}
+	return func(m *machine) bool {
+		role, _, _ := strings.Cut(m.name, "-")
+		return slices.Contains(who, m.name) || slices.Contains(who, role)
+	}
+}
+
+// Isolate cuts some nodes off from all others. They still reach each other, and clients still reach them.
+func (c *Cluster) Isolate(who ...string) (heal func()) {
+	c.t.Helper()
+	inside, client := c.among(who...), c.client.machine
+	return c.addCut("isolate "+strings.Join(who, " "), func(from, to *machine, _ string) bool {
+		return inside(from) != inside(to) && from != client && to != client
+	})
+}
+
+// Partition cuts two groups off from each other. A node in neither reaches both.
+func (c *Cluster) Partition(one, other []string) (heal func()) {
+	c.t.Helper()
+	a, b := c.among(one...), c.among(other...)
+	return c.addCut("part "+strings.Join(one, " ")+" from "+strings.Join(other, " "), func(from, to *machine, _ string) bool {
+		return a(from) && b(to) || b(from) && a(to)
+	})
+}
+
+// Cut holds what one node sends to another, which can still answer on the connections that they have. Neither can
+// make a new one.
+func (c *Cluster) Cut(sender, receiver string) (heal func()) {
+	c.t.Helper()
+	a, b := c.among(sender), c.among(receiver)
+	return c.addCut("cut what "+sender+" sends to "+receiver, func(from, to *machine, _ string) bool { return a(from) && b(to) })
+}
+
+// CutPort cuts some nodes off from one address, as a firewall's rule does. Connections that are made the other way
+// are untouched. The address is a node's Addr or Public.
+func (c *Cluster) CutPort(addr string, who ...string) (heal func()) {
+	c.t.Helper()
+	if public, err := url.Parse(addr); err == nil && public.Host != "" {
+		addr = public.Host
+	}
+	callers := c.among(who...)
+	return c.addCut("cut "+strings.Join(who, " ")+" off from "+addr, func(from, to *machine, dialled string) bool {
+		caller := from
+		if c.net.owners[addr] == from {
+			caller = to
+		}
+		return dialled == addr && callers(caller)
+	})
+}
+
+// Heal undoes every cut of the network.
+func (c *Cluster) Heal() {
+	c.Note("heal the network")
+	c.net.change(func() { c.net.cuts = nil })
+}

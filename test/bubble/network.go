@@ -1,0 +1,320 @@
+package bubble
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// latency is how long bytes take to arrive. Without one, no fault could fall between a message and its reply.
+// Arrivals are rounded up to a multiple of it, so that the clock has fewer instants to stop at.
+const latency = 250 * time.Microsecond
+
+// A network is TCP in memory. Bytes that cannot pass are held, and arrive once they can, as they do when TCP resends
+// them. A write never blocks.
+type network struct {
+	mu        sync.Mutex // guards the network, its listeners and connections, and the state of machines and processes
+	listeners map[string]*listener
+	owners    map[string]*machine // the last machine that listened at each address
+	conns     map[*conn]bool      // the open ones
+	cuts      []*cut
+	lastPort  int
+	lastAddr  int           // see Cluster.freeAddr
+	changed   chan struct{} // closed and replaced when a fault begins or ends
+}
+
+// A cut reports whether bytes are held on their way between two machines, on a connection that was made to addr.
+type cut func(from, to *machine, addr string) bool
+
+func newNetwork() *network {
+	return &network{
+		listeners: map[string]*listener{}, owners: map[string]*machine{}, conns: map[*conn]bool{},
+		lastPort: 20000, changed: make(chan struct{}),
+	}
+}
+
+// change begins or ends a fault, and wakes whatever may have been waiting for that.
+func (n *network) change(do func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	do()
+	close(n.changed)
+	n.changed = make(chan struct{})
+	for c := range n.conns {
+		c.wake.Broadcast()
+	}
+}
+
+// await waits until ready returns true, or ctx ends. The caller holds mu.
+func (n *network) await(ctx context.Context, ready func() bool) error {
+	for !ready() {
+		changed := n.changed
+		n.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		n.mu.Lock()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passes reports whether bytes get from one machine to another. The caller holds mu.
+func (n *network) passes(from, to *machine, addr string) bool {
+	return !from.off && !to.off && (from == to || !slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to, addr) }))
+}
+
+// Dial implements rpc.Network. It hangs while the other machine is cut off or has no power.
+func (p *process) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	time.Sleep(2 * latency)
+	n := p.net
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	err := n.await(ctx, func() bool {
+		far := n.owners[addr]
+		return p.dead || !p.paused && (far == nil || n.passes(p.machine, far, addr) && n.passes(far, p.machine, addr))
+	})
+	l := n.listeners[addr]
+	if err == nil && (l == nil || p.dead) {
+		err = syscall.ECONNREFUSED
+	}
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: tcpAddr(addr), Err: err}
+	}
+	n.lastPort++
+	near := &conn{process: p, dialled: addr, local: &net.TCPAddr{IP: p.ip, Port: n.lastPort % 65536}}
+	far := &conn{process: l.process, dialled: addr, local: l.Addr()}
+	near.peer, far.peer = far, near
+	for _, c := range []*conn{near, far} {
+		c.wake.L, n.conns[c] = &n.mu, true
+	}
+	l.waiting = append(l.waiting, far)
+	l.wake.Broadcast()
+	return near, nil
+}
+
+func tcpAddr(addr string) *net.TCPAddr {
+	host, port, _ := net.SplitHostPort(addr)
+	number, _ := strconv.Atoi(port)
+	return &net.TCPAddr{IP: net.ParseIP(host), Port: number}
+}
+
+// Listen implements rpc.Network. Port 0 asks for a free one.
+func (p *process) Listen(addr string) (net.Listener, error) {
+	n := p.net
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if host, anyPort := strings.CutSuffix(addr, ":0"); anyPort {
+		n.lastPort++
+		addr = host + ":" + strconv.Itoa(n.lastPort)
+	}
+	if n.listeners[addr] != nil || p.dead {
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: tcpAddr(addr), Err: syscall.EADDRINUSE}
+	}
+	l := &listener{process: p, addr: addr}
+	l.wake.L, n.listeners[addr], n.owners[addr] = &n.mu, l, p.machine
+	return l, nil
+}
+
+type listener struct {
+	process *process
+	addr    string
+	waiting []*conn
+	closed  bool
+	wake    sync.Cond
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	l.wake.L.Lock()
+	defer l.wake.L.Unlock()
+	for !l.closed && len(l.waiting) == 0 {
+		l.wake.Wait()
+	}
+	if l.closed {
+		return nil, net.ErrClosed
+	}
+	c := l.waiting[0]
+	l.waiting = l.waiting[1:]
+	return c, nil
+}
+
+func (l *listener) Addr() net.Addr { return tcpAddr(l.addr) }
+
+func (l *listener) Close() error {
+	l.wake.L.Lock()
+	defer l.wake.L.Unlock()
+	l.close()
+	return nil
+}
+
+func (l *listener) close() {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	delete(l.process.net.listeners, l.addr)
+	for _, c := range l.waiting {
+		c.close()
+	}
+	l.wake.Broadcast()
+}
+
+// A conn is one end of a connection.
+type conn struct {
+	process *process
+	peer    *conn
+	dialled string
+	local   net.Addr
+
+	incoming []segment
+	closed   bool
+	lost     bool // its machine lost power, so the peer was told nothing
+	unheard  bool // it has written to a peer that was lost, whose machine will reset the connection when it is back
+
+	deadline time.Time // for reads
+	alarm    time.Time // when timer fires, or zero
+	timer    *time.Timer
+	wake     sync.Cond
+}
+
+// A segment is bytes on their way. With no data, it is the end of the stream.
+type segment struct {
+	data    []byte
+	arrives time.Time
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	c.wake.L.Lock()
+	defer c.wake.L.Unlock()
+	for ; ; c.wake.Wait() {
+		now := time.Now()
+		switch {
+		case c.closed:
+			return 0, net.ErrClosed
+		case !c.deadline.IsZero() && !now.Before(c.deadline):
+			return 0, os.ErrDeadlineExceeded
+		}
+		c.wakeAt(c.deadline)
+		if len(c.incoming) == 0 && !c.unheard || !c.hears() {
+			continue
+		}
+		switch {
+		case len(c.incoming) == 0:
+			return 0, syscall.ECONNRESET
+		case now.Before(c.incoming[0].arrives):
+			c.wakeAt(c.incoming[0].arrives)
+		case c.incoming[0].data == nil:
+			return 0, io.EOF
+		default:
+			return c.take(b), nil
+		}
+	}
+}
+
+// hears reports whether the peer's bytes can reach this end.
+func (c *conn) hears() bool {
+	near, far := c.process, c.peer.process
+	return !near.paused && !far.paused && near.net.passes(far.machine, near.machine, c.dialled)
+}
+
+// take moves bytes of the first segment to b.
+func (c *conn) take(b []byte) int {
+	first := &c.incoming[0]
+	n := copy(b, first.data)
+	first.data = first.data[n:]
+	if len(first.data) == 0 {
+		c.incoming = slices.Delete(c.incoming, 0, 1)
+	}
+	return n
+}
+
+// wakeAt wakes the reader no later than at a time, unless that is zero.
+func (c *conn) wakeAt(at time.Time) {
+	if at.IsZero() || c.closed || !c.alarm.IsZero() && !at.Before(c.alarm) {
+		return
+	}
+	c.alarm = at
+	if c.timer != nil {
+		c.timer.Reset(time.Until(at))
+		return
+	}
+	c.timer = time.AfterFunc(time.Until(at), func() {
+		c.wake.L.Lock()
+		defer c.wake.L.Unlock()
+		c.alarm = time.Time{}
+		c.wake.Broadcast()
+	})
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	c.wake.L.Lock()
+	defer c.wake.L.Unlock()
+	if c.closed {
+		return 0, net.ErrClosed
+	}
+	if len(b) > 0 {
+		c.send(b)
+	}
+	return len(b), nil
+}
+
+// send sends bytes, or with nil the end of the stream.
+func (c *conn) send(b []byte) {
+	to, arrives := c.peer, time.Now().Add(2*latency-1).Truncate(latency)
+	switch last := len(to.incoming) - 1; {
+	case to.lost:
+		c.unheard = true
+		c.wakeAt(arrives)
+	case to.closed:
+	case b != nil && last >= 0 && to.incoming[last].arrives.Equal(arrives):
+		to.incoming[last].data = append(to.incoming[last].data, b...)
+	default:
+		to.incoming = append(to.incoming, segment{slices.Clone(b), arrives})
+		to.wakeAt(arrives)
+	}
+}
+
+func (c *conn) Close() error {
+	c.wake.L.Lock()
+	defer c.wake.L.Unlock()
+	c.close()
+	return nil
+}
+
+func (c *conn) close() {
+	if c.closed {
+		return
+	}
+	if !c.lost {
+		c.send(nil)
+	}
+	c.closed, c.incoming = true, nil
+	delete(c.process.net.conns, c)
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.wake.Broadcast()
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.wake.L.Lock()
+	defer c.wake.L.Unlock()
+	c.deadline = t
+	c.wake.Broadcast()
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+func (c *conn) LocalAddr() net.Addr              { return c.local }
+func (c *conn) RemoteAddr() net.Addr             { return c.peer.local }

@@ -1,0 +1,277 @@
+package bubble
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
+)
+
+// As returns an identity with a node's present key, so that the test can call other nodes as that node. It is on a
+// machine that no cut affects.
+func (c *Cluster) As(name string) *node.Self {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a, secrets := c.latest(), c.secrets(name)
+	self := c.tools[secrets.Public()]
+	if self == nil {
+		var err error
+		self, err = node.NewOn(c.desk, a, name, secrets, "", slog.New(slog.DiscardHandler))
+		if err != nil {
+			panic(err) // this may not be the test's goroutine
+		}
+		c.tools[secrets.Public()] = self
+	}
+	if _, err := self.Adopt(a.Amendments()); err != nil {
+		c.t.Error(err)
+	}
+	return self
+}
+
+// Ledger returns the office's client of the replicas.
+func (c *Cluster) Ledger() *ledger.Client { return ledger.New(c.As("office-0")) }
+
+// Reader returns a new reader of verified evidence, as the command line has.
+func (c *Cluster) Reader() *evidence.Reader {
+	return evidence.NewReader(c.As("office-0"), filepath.Join(c.desk.dir, "verified"))
+}
+
+// ask retries a question until it is answered. The ledger may not answer during a fault.
+func ask[T any](c *Cluster, what string, question func(context.Context) (T, error)) (answer T) {
+	c.t.Helper()
+	var err error
+	Within(Timeout, func() bool {
+		answer, err = question(c.t.Context())
+		return err == nil
+	})
+	if err != nil {
+		c.t.Fatalf("gave up waiting for %s: %v", what, err)
+	}
+	return answer
+}
+
+// Progress returns how far each stage of the audit has come, by one replica's word. It is much cheaper than Epochs.
+func (c *Cluster) Progress() ledger.Status {
+	c.t.Helper()
+	return ask(c, "the ledger's status", func(ctx context.Context) (ledger.Status, error) { return c.Ledger().Status(ctx) })
+}
+
+// WaitSealed waits until an epoch is sealed.
+func (c *Cluster) WaitSealed(epoch uint64) {
+	c.t.Helper()
+	Eventually(c.t, fmt.Sprint("the seal of epoch ", epoch), func() bool { return c.Progress().Sealed >= epoch })
+}
+
+// Epochs returns the published epochs, as "tapseal epochs" does.
+func (c *Cluster) Epochs() []*audit.Summary {
+	c.t.Helper()
+	return ask(c, "the epochs", func(ctx context.Context) ([]*audit.Summary, error) { return c.Reader().Epochs(ctx, 1) })
+}
+
+// Bundle returns a drawn epoch's verified evidence, whose Challenges are what "tapseal challenges" lists.
+func (c *Cluster) Bundle(epoch uint64) *audit.Bundle {
+	c.t.Helper()
+	return ask(c, "a bundle", func(ctx context.Context) (*audit.Bundle, error) { return c.Ledger().Bundle(ctx, epoch) })
+}
+
+// Reading returns everything that the console and the standing are made from.
+func (c *Cluster) Reading() *evidence.Reading {
+	c.t.Helper()
+	return ask(c, "a complete reading", func(ctx context.Context) (*evidence.Reading, error) {
+		reading, err := c.Reader().Next(ctx, new(evidence.Reading))
+		if err != nil {
+			return nil, err
+		}
+		return reading, reading.Trouble
+	})
+}
+
+// Findings returns the ledger's findings. Mismatches and missed reveals are not among them: see Settle.
+func (c *Cluster) Findings() []*audit.Finding { c.t.Helper(); return c.Reading().Findings }
+
+// Standing returns what "tapseal standing" prints.
+func (c *Cluster) Standing() audit.Standing {
+	c.t.Helper()
+	return c.StandingBetween(time.Time{}, time.Time{})
+}
+
+// StandingBetween returns the standing for a period. A zero time leaves that end open.
+func (c *Cluster) StandingBetween(from, to time.Time) audit.Standing {
+	c.t.Helper()
+	return ask(c, "the standing", func(ctx context.Context) (audit.Standing, error) {
+		standing, _, err := c.Reader().Judge(ctx, from, to)
+		return standing, err
+	})
+}
+
+// Status returns the lines of "tapseal status", given both the office's key and a vault's.
+func (c *Cluster) Status() []health.Line {
+	return health.Survey(c.t.Context(), c.As("office-0"), c.As(c.Names("vault")[0]))
+}
+
+// WaitClosed waits until epochs 1 to n are closed, and returns them.
+func (c *Cluster) WaitClosed(n uint64) (epochs []*audit.Summary) {
+	c.t.Helper()
+	Eventually(c.t, fmt.Sprintf("the reveals of epochs 1 to %d", n), func() bool { return c.Progress().Settled >= n })
+	Eventually(c.t, fmt.Sprintf("epochs 1 to %d to close", n), func() bool {
+		epochs = c.Epochs()
+		return uint64(len(epochs)) >= n && !slices.ContainsFunc(epochs[:n], func(e *audit.Summary) bool { return !e.Closed() })
+	})
+	return epochs[:n]
+}
+
+// A Sum is the totals of epochs 1 to Epoch.
+type Sum struct {
+	Epoch, Exchanges, Bytes                   uint64
+	Challenges, Match, Mismatch, RevealMissed int
+}
+
+// Settle waits until everything released so far has been sealed and judged, and returns the sums over all epochs.
+func (c *Cluster) Settle() (sum Sum) {
+	c.t.Helper()
+	// The cut of the epoch after the last sealed one may already have been taken.
+	for _, e := range c.WaitClosed(c.Progress().Sealed + 2) {
+		v := e.Verdicts()
+		sum.Epoch = e.Epoch
+		sum.Exchanges += e.Totals.Exchanges
+		sum.Bytes += e.Totals.Bytes
+		sum.Challenges += int(v.Challenges)
+		sum.Match += int(v.Match)
+		sum.Mismatch += int(v.Mismatch)
+		sum.RevealMissed += int(v.Missed)
+	}
+	return sum
+}
+
+// WantClean settles, and fails the test unless there were challenges and all matched.
+func (c *Cluster) WantClean() Sum {
+	c.t.Helper()
+	sum := c.Settle()
+	if sum.Challenges == 0 || sum.Match != sum.Challenges {
+		c.t.Errorf("an honest operator got %d matches, %d mismatches and %d missed reveals in %d challenges",
+			sum.Match, sum.Mismatch, sum.RevealMissed, sum.Challenges)
+	}
+	return sum
+}
+
+// Receipts counts the answers by their receipts' status, as "tapseal receipt verify" gives it: "sealed", "committed",
+// "expired", "missing" or "invalid".
+func (c *Cluster) Receipts(answers ...Answer) map[string]int {
+	c.t.Helper()
+	counts := map[string]int{}
+	var releases []audit.Release
+	for _, a := range answers {
+		if result, err := c.checkReceipt(a); err != nil {
+			counts["invalid"]++
+		} else {
+			releases = append(releases, result.Release)
+		}
+	}
+	for _, s := range ask(c, "the receipts' status", func(ctx context.Context) ([]ledger.ReleaseStatus, error) { return c.Ledger().Releases(ctx, releases) }) {
+		counts[s.State.String()]++
+	}
+	return counts
+}
+
+// WantSealed fails the test unless there are answers, and each one's receipt is in a published epoch.
+func (c *Cluster) WantSealed(answers ...Answer) {
+	c.t.Helper()
+	if got := c.Receipts(answers...); got["sealed"] != len(answers) || len(answers) == 0 {
+		c.t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+	}
+}
+
+// alive returns a node's process, or nil if it is down.
+func (c *Cluster) alive(name string) *run {
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h.run == nil || h.run.self == nil {
+		return nil
+	}
+	if _, dead := h.run.state(); dead {
+		return nil
+	}
+	return h.run
+}
+
+// Self returns the identity inside a node's process, or nil if the node is down. It shows, for one thing, which
+// amendments the node has heard of.
+func (c *Cluster) Self(name string) *node.Self {
+	if r := c.alive(name); r != nil {
+		return r.self
+	}
+	return nil
+}
+
+// monitor gets a page of a node's monitor.
+func (c *Cluster) monitor(name, path string) (string, error) {
+	r := c.alive(name)
+	if r == nil {
+		return "", errors.New("down")
+	}
+	page := httptest.NewRecorder()
+	r.monitor.ServeHTTP(page, httptest.NewRequest(http.MethodGet, path, nil))
+	if page.Code != http.StatusOK {
+		return "", errors.New(strings.TrimSpace(page.Body.String()))
+	}
+	return page.Body.String(), nil
+}
+
+// Ready returns nil if a node's /readyz succeeds, and otherwise its reason.
+func (c *Cluster) Ready(name string) error {
+	_, err := c.monitor(name, "/readyz")
+	return err
+}
+
+// WaitReady waits until nodes say that they are ready for work.
+func (c *Cluster) WaitReady(who ...string) {
+	c.t.Helper()
+	for _, name := range c.Names(who...) {
+		if !Within(Timeout, func() bool { return c.Ready(name) == nil }) {
+			c.t.Fatalf("gave up waiting for %s to be ready: %v", name, c.Ready(name))
+		}
+	}
+}
+
+// Metric reads a node's metric, whose name is given without the prefix "tapseal_", and with any labels. It returns 0
+// if the node is down, or has not registered the metric yet. If no node ever had the metric, the test fails at
+// its end, because a wait for a misspelt metric to be 0 would otherwise pass.
+func (c *Cluster) Metric(node, name string) (value float64) {
+	page, err := c.monitor(node, "/metrics")
+	if err != nil {
+		return 0
+	}
+	_, rest, found := strings.Cut(strings.ReplaceAll(page, "\ntapseal_", "\n"), "\n"+name+" ")
+	if found {
+		text, _, _ := strings.Cut(rest, "\n")
+		value, _ = strconv.ParseFloat(text, 64)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.metrics[name] = c.metrics[name] || found
+	return value
+}
+
+// WaitRepaired waits until a vault has completed a round of repair that began after this call, and has no
+// shards left to repair.
+func (c *Cluster) WaitRepaired(vault string) {
+	c.t.Helper()
+	rounds := c.Metric(vault, "vault_repair_rounds_total") // the next may have begun before this call
+	Eventually(c.t, "the repair of "+vault, func() bool {
+		return c.Metric(vault, "vault_repair_rounds_total") >= rounds+2 && c.Metric(vault, "vault_repair_backlog") == 0
+	})
+}

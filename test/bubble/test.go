@@ -1,0 +1,93 @@
+package bubble
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Timeout is how long a test waits for something that must happen, on the fake clock.
+const Timeout = 2 * time.Minute
+
+// stuckAfter is how long, in real time, the fake clock may stand still.
+const stuckAfter = time.Minute
+
+// Test runs a test on a fake clock, in parallel with other tests. It fails if a goroutine outlives the test.
+//
+// A goroutine that waits for a [sync.Mutex] stops the clock. So if the mutex's holder is waiting for the network, a
+// hung disk or a timer, nothing can ever move again. Test then panics, and shows who was waiting.
+func Test(t *testing.T, test func(t *testing.T)) {
+	t.Helper()
+	t.Parallel()
+	var beats atomic.Int64
+	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
+	defer watch.Stop()
+	defer close(done)
+	go func() {
+		for seen := int64(-1); ; {
+			select {
+			case <-done:
+				return
+			case <-watch.C:
+			}
+			now := beats.Load()
+			if now == seen {
+				panic(fmt.Sprintf("%s: the fake clock has stopped. These goroutines keep it from moving:\n\n%s", t.Name(), busyGoroutines()))
+			}
+			seen = now
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) {
+		beat, ended := time.Tick(50*time.Millisecond), make(chan struct{})
+		t.Cleanup(func() { close(ended) })
+		go func() {
+			for {
+				select {
+				case <-beat:
+					beats.Add(1)
+				case <-ended:
+					return
+				}
+			}
+		}()
+		test(t)
+	})
+}
+
+// busyGoroutines returns the stacks of the goroutines, in any bubble, that are not waiting in a way that lets time pass.
+func busyGoroutines() string {
+	all := make([]byte, 256<<20)
+	var busy []string
+	for stack := range strings.SplitSeq(string(all[:runtime.Stack(all, true)]), "\n\n") {
+		state, _, _ := strings.Cut(stack, "\n")
+		if strings.Contains(state, "synctest bubble") && !strings.Contains(state, "durable") {
+			busy = append(busy, stack)
+		}
+	}
+	return strings.Join(busy, "\n\n")
+}
+
+// Eventually waits until done returns true, and fails the test if that takes longer than [Timeout]. The
+// failure's message is "gave up waiting for " followed by what.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	if !Within(Timeout, done) {
+		t.Fatalf("gave up waiting for %s", what)
+	}
+}
+
+// Within reports whether done returns true within a time.
+func Within(limit time.Duration, done func() bool) bool {
+	deadline := time.Now().Add(limit)
+	for pause := 10 * time.Millisecond; !done(); pause = min(2*pause, 250*time.Millisecond) {
+		if !time.Now().Before(deadline) {
+			return false
+		}
+		time.Sleep(min(pause, time.Until(deadline)))
+	}
+	return true
+}
