@@ -97,7 +97,7 @@ const (
 	TextDiffers                      // the replay gave different text, or another ending or token counts
 	MetadataDiffers                  // the text is the same, but the engine's state differs
 	UndeclaredModel                  // the answer names a profile that the accord does not declare for the requested model
-	ImpossibleMetadata               // no run of the model could have had the committed metadata
+	ImpossibleMetadata               // no run of the model could have had the committed metadata, or answered the request at all
 	DeadlinePassed                   // the operator posted no opening in time
 	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does
 	WorkDiffers                      // the drawn unit of idle work has another result than the committed one

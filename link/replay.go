@@ -35,8 +35,8 @@ type Replayer interface {
 	Replay(ctx context.Context, x *Exchange, metadata []byte, emit func(*Piece) (more bool)) (trace audit.Hash, err error)
 }
 
-// ErrImpossible means that no honest engine could have written the metadata. The fault is the operator's,
-// so a retry will not help.
+// ErrImpossible means that no honest engine could have written the metadata, or have answered the request at
+// all. The fault is the operator's, so a retry will not help.
 var ErrImpossible = errors.New("impossible metadata")
 
 // A Job is all that a replayer learns about an exchange. It leaves out the text and the token counts that the

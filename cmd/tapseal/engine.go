@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -19,7 +20,7 @@ import (
 
 // engineCmd has the commands that prepare an outside inference server for the audit. See docs/engines.md.
 type engineCmd struct {
-	Check   engineCheckCmd   `cmd:"" help:"Soak a server with hostile requests, and replay each answer on another. Exits 1 unless all replay exactly."`
+	Check   engineCheckCmd   `cmd:"" help:"Soak a server with hostile requests, and replay each answer on another. Exits 1 unless all replay exactly, or 2 if they do but some request failed."`
 	Profile engineProfileCmd `cmd:"" help:"Write the profile of a running server, with which an accord can declare its model."`
 	Bench   engineBenchCmd   `cmd:"" help:"Measure what the audit costs: llama-server used directly, against the same server behind a cluster."`
 }
@@ -131,6 +132,7 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 		return errors.New("--requests and --concurrency must be at least 1")
 	}
 	config := soak.Config{Requests: c.Requests, Concurrency: c.Concurrency, Seed: uint64(rand.Uint32())}
+	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	if c.Seed != nil {
 		config.Seed = *c.Seed
 	}
@@ -159,18 +161,24 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	n := report.Count("")
-	if !report.Passed() || wrongAnswer != nil {
-		return verificationError{fmt.Errorf("FAILED: %d answers replayed, %d differed and %d failed, so these engines could accuse an honest operator; docs/engines.md has the build and the flags that replay",
-			n[soak.Replayed], n[soak.Differed], n[soak.Failed])}
+	switch {
+	case n[soak.Differed] > 0 || wrongAnswer != nil:
+		return verificationError{fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator; docs/engines.md has the build and the flags that replay",
+			n[soak.Replayed], n[soak.Differed])}
+	case n[soak.Unreplayed] > 0:
+		return verificationError{fmt.Errorf("FAILED: no answer differed, but the replay engine failed on %d, which would get no verdict; see its log", n[soak.Unreplayed])}
+	case !report.Passed():
+		return fmt.Errorf("INCOMPLETE: no answer differed, and %d replayed, but %d requests failed on the serving engine; that accuses nobody, but see its log",
+			n[soak.Replayed], n[soak.Failed])
 	}
 	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", n[soak.Replayed], n[soak.Refused])
 	return nil
 }
 
 func printSoak(report soak.Report) error {
-	err := printRows(outputFlags{}, report.Kinds(), "KIND\tREPLAYED\tDECLINED\tDIFFERED\tFAILED", func(kind string) string {
+	err := printRows(outputFlags{}, report.Kinds(), "KIND\tREPLAYED\tDECLINED\tDIFFERED\tREPLAY FAILED\tREQUEST FAILED", func(kind string) string {
 		n := report.Count(kind)
-		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d", kind, n[soak.Replayed], n[soak.Refused], n[soak.Differed], n[soak.Failed])
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d", kind, n[soak.Replayed], n[soak.Refused], n[soak.Differed], n[soak.Unreplayed], n[soak.Failed])
 	})
 	problems := report.Problems()
 	for _, r := range problems[:min(len(problems), problemsShown)] {

@@ -6,12 +6,16 @@ import (
 	"crypto/hpke"
 	"encoding/binary"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
@@ -130,6 +134,37 @@ func TestEachLieGetsItsReason(t *testing.T) {
 			lie.edit(o)
 			b.want(lie.want, byRequest, b.committed(o), b.blob(byRequest, o))
 		})
+	}
+}
+
+// No honest gateway passes this schema on to llama.cpp, so whatever it says in answer is its own invention.
+func TestAnAnswerToARequestThatTheAdapterRejectsIsAMismatch(t *testing.T) {
+	outside := nodetest.Model("outside")
+	outside.Engine, outside.Context = engine.LlamaCpp, 100
+	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Models = []audit.Model{outside} }), t}
+	rejecting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+		io.WriteString(w, `{"data":[{"max_model_len":100}]}`)
+	}))
+	defer rejecting.Close()
+	server, _ := engine.NewServer(rejecting.URL, engine.Options{})
+	onServer := func(j *link.Job, _ bool) (result, error) {
+		return replay(t.Context(), b.Accord, server.Replayer(&outside), j)
+	}
+
+	for schema, want := range map[string]audit.Reason{
+		`{"minLength":2,"maxLength":1}`: audit.ImpossibleMetadata,
+		`{"type":"nothing"}`:            audit.Undecided, // only the server rejects it, and another might not
+	} {
+		o := served(model.Named("nano"))
+		o.Exchange.Model, o.Answer.Profile = outside.Name, outside.Digest()
+		o.Exchange.Prompt = []byte(`{"response_format":{"json_schema":{"schema":` + schema + `}},` + string(o.Exchange.Prompt[1:]))
+		got, err := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), onServer)
+		if got != want || (err != nil) != (want == audit.Undecided) {
+			t.Errorf("%s: the vote is %q, with the error %v", schema, got, err)
+		}
 	}
 }
 

@@ -237,7 +237,7 @@ func (s *state) add(metadata []byte, t *token) []byte {
 // differ from one checker to the next.
 func (s *state) traceFor(metadata []byte) {
 	s.trace = sha256.New()
-	s.trace.Write([]byte("tapseal/v2/engine-trace\n"))
+	s.trace.Write(append([]byte("tapseal/v2/engine-trace\n"), rulesVersion))
 	s.traceTokens = cmp.Or(len(metadata)/max(s.perToken, 1), math.MaxInt)
 }
 

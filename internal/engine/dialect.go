@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -42,15 +41,15 @@ type dialect struct {
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
-	// hangsOnSomeSchemas says that the engine must not be given the schemas that schema.go describes.
-	hangsOnSomeSchemas bool
+	// guarded says that the engine must not be given the requests that guard.go describes.
+	guarded bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnSomeSchemas: true, ignoresJSONObject: true,
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, guarded: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -114,8 +113,8 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if d.hangsOnSomeSchemas {
-		if err := checkSchemas(x.Prompt); err != nil {
+	if d.guarded {
+		if err := guard(x.Prompt); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +145,7 @@ func requireObject(prompt []byte) []byte {
 	return slices.Concat(prompt[:at], []byte(withSchema), prompt[at+len(anyObject):])
 }
 
-var errBadPrompt = &refusal{reason: audit.Rejected, what: "the prompt is malformed"}
+const errBadPrompt = brokenRule("the prompt is malformed")
 
 // requireNamedTool rewrites a prompt whose tool_choice names a tool. The result offers only that tool, and
 // requires a call.
@@ -228,16 +227,4 @@ func (d *dialect) classify(status int, body []byte) error {
 		return &refusal{audit.Rejected, fmt.Sprintf("the engine rejects the request with status %d", status), detail}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)
-}
-
-// finishReason returns how an exchange ends after an error.
-func finishReason(err error, hasOutput bool) audit.FinishReason {
-	reason := audit.Unavailable
-	if r, ok := errors.AsType[*refusal](err); ok {
-		reason = r.reason
-	}
-	if hasOutput && reason.Refusal() {
-		return audit.Aborted
-	}
-	return reason
 }

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -79,16 +81,25 @@ func ending(reason string, tokens int) string {
 // serve runs an exchange on a pool, checks its pieces as a tap would, and returns them joined.
 func serve(t *testing.T, m *audit.Model, x *link.Exchange, each func(cancel func()), servers ...*Server) *link.Piece {
 	t.Helper()
-	pool := NewPool(t.Context(), PoolConfig{
-		Servers: servers, Log: slog.New(slog.DiscardHandler), Model: func() (*audit.Model, audit.Hash) { return m, m.Digest() },
+	return serveOn(t, newPool(t, m, 0, servers...), x, each)
+}
+
+func newPool(t *testing.T, m *audit.Model, restartTime time.Duration, servers ...*Server) *Pool {
+	return NewPool(t.Context(), PoolConfig{
+		Servers: servers, RestartTime: restartTime, Log: slog.New(slog.DiscardHandler),
+		Model: func() (*audit.Model, audit.Hash) { return m, m.Digest() },
 	})
+}
+
+func serveOn(t *testing.T, pool *Pool, x *link.Exchange, each func(cancel func())) *link.Piece {
+	t.Helper()
 	pieces := make(chan *link.Piece, 100)
 	cancel := pool.Start(x, func(p *link.Piece) {
 		kept := &link.Piece{Exchange: p.Exchange}
 		kept.Extend(p)
 		pieces <- kept
 	})
-	validator := link.NewValidator(&x.Request, m.MetadataPerToken)
+	validator := link.NewValidator(&x.Request, metadataPerToken)
 	var whole link.Piece
 	for whole.Finish == audit.Open {
 		p := <-pieces
@@ -109,8 +120,8 @@ var responses = []struct {
 	name, engine string
 	status       int
 	body         string
-	text         string // of the streamed answer
-	finish       audit.FinishReason
+	text         string             // of the streamed answer
+	finish       audit.FinishReason // if the server then fails its own check too
 }{
 	{"content", VLLM, 200, ": ping\n\n" + hello + event(`"content":" 世界"`, 2) + ending("stop", 3), "Hello 世界", audit.Stop},
 	{"no text", LlamaCpp, 200, event(`"role":"assistant","content":null`, 1) + ending("stop", 1), "", audit.Stop},
@@ -126,7 +137,7 @@ var responses = []struct {
 	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Rejected},
 
 	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Aborted},
-	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", audit.Aborted},
+	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", audit.Rejected},
 	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", audit.Aborted},
 	{"no end", LlamaCpp, 200, hello, "Hello", audit.Aborted},
 	{"no usage", LlamaCpp, 200, hello + "data: [DONE]\n\n", "Hello", audit.Aborted},
@@ -146,10 +157,18 @@ var responses = []struct {
 func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 	for _, r := range responses {
 		t.Run(r.name, func(t *testing.T) {
+			dying, m := withKnownAnswer(t, r.engine, Options{}, respond(r.status, r.body), respond(503, ""))
+			if got := serve(t, m, exchange(true), nil, dying); string(got.Text) != r.text || got.Finish != r.finish {
+				t.Errorf("got %q and %v, want %q and %v", got.Text, got.Finish, r.text, r.finish)
+			}
+
 			s, m := scripted(t, Options{}, respond(r.status, r.body)), declared(r.engine)
-			served := serve(t, m, exchange(true), nil, s)
-			if string(served.Text) != r.text || served.Finish != r.finish {
-				t.Errorf("got %q and %v, want %q and %v", served.Text, served.Finish, r.text, r.finish)
+			served, want := serve(t, m, exchange(true), nil, s), r.finish
+			if want == audit.Aborted || want == audit.Unavailable {
+				want = audit.Rejected
+			}
+			if string(served.Text) != r.text || served.Finish != want {
+				t.Errorf("from a server that passes its check, got %q and %v, want %q and %v", served.Text, served.Finish, r.text, want)
 			}
 			unstreamed := serve(t, m, exchange(false), nil, s)
 			if r.finish.Complete() != reflect.DeepEqual(unstreamed, served) && r.text != "" {
@@ -162,6 +181,8 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 				t.Errorf("the replay is %+v, %v", replayed, err)
 			} else if !r.finish.Complete() && (err == nil || strings.Contains(err.Error(), "SECRET")) {
 				t.Errorf("the replay must fail, and without quoting the engine: %v", err)
+			} else if errors.Is(err, link.ErrImpossible) {
+				t.Errorf("what one server makes of a request must accuse nobody: %v", err)
 			}
 		})
 	}
@@ -229,7 +250,8 @@ func stalling(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestAStalledStreamIsAborted(t *testing.T) {
-	if got := serve(t, declared(LlamaCpp), exchange(true), nil, scripted(t, Options{Timeout: time.Second}, stalling)); got.Finish != audit.Aborted {
+	s, m := withKnownAnswer(t, LlamaCpp, Options{Timeout: time.Second}, stalling, respond(503, ""))
+	if got := serve(t, m, exchange(true), nil, s); got.Finish != audit.Aborted {
 		t.Errorf("got %v", got.Finish)
 	}
 }
@@ -237,16 +259,6 @@ func TestAStalledStreamIsAborted(t *testing.T) {
 func TestACancelledExchangeEndsAsCancelled(t *testing.T) {
 	if got := serve(t, declared(LlamaCpp), exchange(true), func(cancel func()) { cancel() }, scripted(t, Options{}, stalling)); got.Finish != audit.Cancelled {
 		t.Errorf("got %v", got.Finish)
-	}
-}
-
-func TestAnotherServerTakesOverOnlyBeforeThereIsOutput(t *testing.T) {
-	good, broken := scripted(t, Options{}, respond(200, hello+ending("stop", 1))), scripted(t, Options{}, respond(200, hello))
-	for stream, want := range map[bool]audit.FinishReason{false: audit.Stop, true: audit.Aborted} {
-		// A new pool tries its second server first.
-		if got := serve(t, declared(VLLM), exchange(stream), nil, good, broken); got.Finish != want || string(got.Text) != "Hello" {
-			t.Errorf("stream %t: got %q and %v", stream, got.Text, got.Finish)
-		}
 	}
 }
 
@@ -312,7 +324,7 @@ func FuzzStream(f *testing.F) {
 		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
 		if (err == nil) != last.Complete() {
 			t.Fatalf("it ended as %v, with %v", last, err)
-		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(err, a.hasOutput)}) != nil {
+		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(cmp.Or(refusalIn(err), audit.Unavailable), a.hasOutput)}) != nil {
 			t.Errorf("a tap would not accept the ending after %v", err)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,9 +17,10 @@ import (
 )
 
 const (
-	// maxRunning is the most exchanges that one gateway has open on one server. The server queues those for
-	// which it has no slot.
-	maxRunning = 1024
+	// maxRunning is the most exchanges that one gateway has open on one server, and maxPromptBytes is the most that
+	// their prompts may hold together. The server queues those for which it has no slot.
+	maxRunning     = 1024
+	maxPromptBytes = 256 << 20
 	// pollInterval is how often a pool asks each server whether it is alive. It is less than any real model
 	// takes to load, so that a restart does not go unnoticed.
 	pollInterval = 200 * time.Millisecond
@@ -37,12 +39,18 @@ type PoolConfig struct {
 	// Unchecked has the pool use servers without comparing them to the profile. The check protects only the
 	// operator, from its own mistakes: the audit does not rely on it.
 	Unchecked bool
-	Log       *slog.Logger
+	// RestartTime is how long a server may be down before the refusals that follow count against the operator. A client
+	// can crash a server, and nobody can tell which crashes were a client's. To bring it back is the operator's job.
+	RestartTime time.Duration
+	Log         *slog.Logger
 }
 
 // A Pool is the [link.Engine] of one model. It gives each exchange to the least busy of its servers that is in
 // service. A server enters service by giving the profile's known answers, and leaves when it stops responding or
 // the profile changes.
+//
+// An exchange that fails is blamed on the input, unless the server then fails its own check too, and is not excused.
+// The operator could give that finish reason to any exchange, so a cheat gains nothing by this rule.
 type Pool struct {
 	config  PoolConfig
 	members []*member
@@ -50,10 +58,38 @@ type Pool struct {
 }
 
 type member struct {
-	server    *Server
-	inService atomic.Pointer[target] // nil while it is out of service; only watch writes it
-	running   atomic.Int64
-	suspect   chan struct{} // tells watch that the server has failed an exchange
+	server               *Server
+	running, promptBytes atomic.Int64
+
+	// Only watch writes these.
+	inService atomic.Pointer[target] // nil while it is out of service
+	excused   atomic.Bool            // if it is out of service, clients may be the cause
+
+	suspected chan struct{} // wakes watch
+	mu        sync.Mutex
+	rechecked chan struct{} // nil unless an exchange has failed, and the server must give the known answers again
+}
+
+// suspect has the server checked again, and returns a channel that is closed once it has been.
+func (m *member) suspect() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.rechecked == nil {
+		m.rechecked = make(chan struct{})
+	}
+	select {
+	case m.suspected <- struct{}{}:
+	default:
+	}
+	return m.rechecked
+}
+
+// takeSuspicion returns the channel that suspect has handed out, for the caller to close, or nil if there is none.
+func (m *member) takeSuspicion() (rechecked chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	rechecked, m.rechecked = m.rechecked, nil
+	return rechecked
 }
 
 // NewPool returns a pool that watches its servers until ctx ends. It first waits for one check of each, so that
@@ -64,7 +100,7 @@ func NewPool(ctx context.Context, config PoolConfig) *Pool {
 	defer started()
 	var checks sync.WaitGroup
 	for _, s := range config.Servers {
-		m := &member{server: s, suspect: make(chan struct{}, 1)}
+		m := &member{server: s, suspected: make(chan struct{}, 1)}
 		p.members = append(p.members, m)
 		checks.Add(1)
 		go p.watch(ctx, m, sync.OnceFunc(checks.Done))
@@ -87,14 +123,28 @@ func (p *Pool) InService() (n int) {
 // watch moves a server into and out of service until ctx ends. It calls checked after each poll.
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
-	for logged, suspect := "nothing", false; ; {
-		err := p.poll(ctx, m, suspect)
-		suspect = false
+	var lastWorked time.Time
+	for logged := "nothing"; ; {
+		rechecked := m.takeSuspicion()
+		err := p.poll(ctx, m, rechecked != nil)
 		if ctx.Err() != nil {
 			return
 		}
+		// A server that reports its status but gives no token may be full, or busy with one heavy request.
+		works := err == nil || errors.Is(err, errTimeout) || refusalIn(err) == audit.Overloaded
+		if works {
+			lastWorked = time.Now()
+		}
+		misconfigured := errors.Is(err, link.ErrWrongAnswer) || errors.Is(err, errUndeclared)
+		m.excused.Store(works || !misconfigured && time.Since(lastWorked) < p.config.RestartTime)
 		if err != nil {
 			m.inService.Store(nil)
+			if meanwhile := m.takeSuspicion(); meanwhile != nil {
+				close(meanwhile)
+			}
+		}
+		if rechecked != nil {
+			close(rechecked)
 		}
 		if now := fmt.Sprint(err); now != logged {
 			logged = now
@@ -105,17 +155,18 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 			}
 		}
 		checked()
-		if _, refused := errors.AsType[*refusal](err); refused || errors.Is(err, link.ErrWrongAnswer) {
+		if refusalIn(err) != audit.Open || errors.Is(err, link.ErrWrongAnswer) {
 			sleep.For(ctx, recheckInterval)
 		}
 		select {
 		case <-ctx.Done():
-		case <-m.suspect:
-			suspect = true
+		case <-m.suspected:
 		case <-time.After(pollInterval):
 		}
 	}
 }
+
+var errUndeclared = errors.New("the accord does not declare its model, or is about to replace its profile; check the name in --engine, and the accord's amendments")
 
 // poll returns an error if a server must be out of service. Otherwise it puts the server into service.
 //
@@ -125,7 +176,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model, digest := p.config.Model()
 	if model == nil {
-		return errors.New("the accord does not declare its model, or is about to replace its profile; check the name in --engine, and the accord's amendments")
+		return errUndeclared
 	}
 	st, err := m.server.status(ctx, model.Name)
 	if err != nil {
@@ -148,13 +199,13 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 }
 
 // pick returns the least busy server that is in service with the declared profile, or nil.
-func (p *Pool) pick(except *member) (best *member, t *target) {
+func (p *Pool) pick(except []*member) (best *member, t *target) {
 	_, digest := p.config.Model()
 	turn := p.turn.Add(1)
 	for i := range p.members {
 		m := p.members[(turn+uint64(i))%uint64(len(p.members))]
 		candidate := m.inService.Load()
-		if m != except && candidate != nil && candidate.digest == digest && (best == nil || m.running.Load() < best.running.Load()) {
+		if !slices.Contains(except, m) && candidate != nil && candidate.digest == digest && (best == nil || m.running.Load() < best.running.Load()) {
 			best, t = m, candidate
 		}
 	}
@@ -176,41 +227,95 @@ func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 // serve emits an exchange's answer. It returns Open if the answer was complete, and otherwise the reason to end
 // it with.
 //
-// If a server fails before there is any output, one other gets a try. No more do, because it may have been
-// this request that crashed the server.
+// It goes on to another server only if it could not connect. A request that a server has read may be what crashed it.
 func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piece)) audit.FinishReason {
 	if strings.ContainsFunc(x.Authorization, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
 		return audit.Unauthorized // no HTTP header can carry it
 	}
-	var failed *member
-	for range 2 {
-		m, t := p.pick(failed)
+	for unreachable := []*member(nil); ; {
+		m, t := p.pick(unreachable)
 		if m == nil {
-			break
-		} else if m.running.Load() >= maxRunning {
-			return audit.Overloaded
+			return p.noServer(ctx, unreachable)
 		}
 		a := newAnswer(x, t.model, t.digest, func(p *link.Piece) bool { emit(p); return true })
-		m.running.Add(1)
-		err := t.generate(ctx, x, x.Authorization, a)
-		m.running.Add(-1)
-		if err == nil {
+		err := m.run(ctx, t, x, a)
+		switch reason := refusalIn(err); {
+		case err == nil:
 			return audit.Open
-		} else if ctx.Err() != nil {
+		case ctx.Err() != nil:
 			return audit.Cancelled
-		}
-		if _, refused := errors.AsType[*refusal](err); !refused {
-			// A client may be able to cause this, so it is for the poll to say whether the server is down.
+		case neverSent(err):
+			m.suspect()
+			unreachable = append(unreachable, m)
+		case reason != audit.Open:
+			return finishReason(reason, a.hasOutput)
+		default:
 			p.config.Log.Warn("an engine failed an exchange", "url", m.server.url, "why", err)
-			select {
-			case m.suspect <- struct{}{}:
-			default:
-			}
+			return finishReason(m.blame(ctx, err), a.hasOutput)
 		}
-		if reason := finishReason(err, a.hasOutput); reason != audit.Unavailable {
-			return reason
-		}
-		failed = m
+	}
+}
+
+var errNoRoom = &refusal{reason: audit.Overloaded, what: "the engine has as many requests as a gateway may give it"}
+
+// run has the server answer an exchange, if it has room.
+func (m *member) run(ctx context.Context, t *target, x *link.Exchange, a *answer) error {
+	size := int64(len(x.Prompt))
+	running, promptBytes := m.running.Add(1), m.promptBytes.Add(size)
+	defer m.running.Add(-1)
+	defer m.promptBytes.Add(-size)
+	if running > maxRunning || promptBytes > maxPromptBytes {
+		return errNoRoom
+	}
+	return t.generate(ctx, x, x.Authorization, a)
+}
+
+// blame has the server checked, and returns the refusal for an exchange that it has failed with err.
+func (m *member) blame(ctx context.Context, err error) audit.FinishReason {
+	switch passed := m.recheck(ctx); {
+	case ctx.Err() != nil:
+		return audit.Cancelled
+	case passed && !errors.Is(err, errTimeout):
+		return audit.Rejected
+	case m.excused.Load():
+		return audit.Overloaded // The cause may have been another client's request, so this one may be worth a retry.
 	}
 	return audit.Unavailable
+}
+
+// recheck has the server checked, and reports whether it passed. The known answers wait in the server's queue like
+// any request, so recheck gives up after a few seconds.
+func (m *member) recheck(ctx context.Context) (passed bool) {
+	select {
+	case <-m.suspect():
+		return m.inService.Load() != nil
+	case <-time.After(statusTimeout):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// noServer returns the refusal for an exchange that no server could be given. It has tried the unreachable ones.
+func (p *Pool) noServer(ctx context.Context, unreachable []*member) audit.FinishReason {
+	for _, m := range unreachable {
+		m.recheck(ctx)
+	}
+	if ctx.Err() != nil {
+		return audit.Cancelled
+	} else if slices.ContainsFunc(p.members, func(m *member) bool { return m.excused.Load() }) {
+		return audit.Overloaded
+	}
+	return audit.Unavailable
+}
+
+// finishReason returns the finish reason for an exchange that is declined. No refusal may follow output, so it then
+// returns another reason that blames the same party.
+func finishReason(reason audit.FinishReason, hasOutput bool) audit.FinishReason {
+	switch {
+	case !hasOutput || !reason.Refusal():
+		return reason
+	case reason.By() == audit.ByInput:
+		return audit.Rejected
+	}
+	return audit.Aborted
 }

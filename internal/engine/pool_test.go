@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"io"
-	"log/slog"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +15,143 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
 )
+
+var answering = respond(200, hello+ending("stop", 1))
+
+// withKnownAnswer returns a server, and a model whose one known answer it gives. Its first request from a client goes
+// to first. From then on every request goes to later, even that of the known answer.
+func withKnownAnswer(t *testing.T, engine string, o Options, first, later http.HandlerFunc) (*Server, *audit.Model) {
+	var hadClient atomic.Bool
+	s := scripted(t, o, func(w http.ResponseWriter, r *http.Request) {
+		switch body, _ := io.ReadAll(r.Body); {
+		case hadClient.Load():
+			later(w, r)
+		case bytes.Contains(body, []byte("a known prompt")):
+			answering(w, r)
+		default:
+			hadClient.Store(true)
+			first(w, r)
+		}
+	})
+	m := declared(engine)
+	if err := s.addKnownAnswer(t.Context(), m, audit.KnownAnswer{Prompt: string(link.UserPrompt("a known prompt"))}); err != nil {
+		t.Fatal(err)
+	}
+	return s, m
+}
+
+func hangingUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+// queueing gives no token, as a server does while all its slots are taken.
+func queueing(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+func TestAFailureIsTheOperatorsOnlyIfClientsCannotExplainIt(t *testing.T) {
+	otherWeights := respond(200, event(`"content":"Hello"`, 2)+ending("stop", 1))
+	for name, c := range map[string]struct {
+		first, later http.HandlerFunc
+		restartTime  time.Duration
+		failed, next audit.FinishReason
+	}{
+		"it hangs up on one request":        {hangingUp, answering, 0, audit.Rejected, audit.Stop},
+		"it has no slot for one request":    {queueing, answering, 0, audit.Overloaded, audit.Stop},
+		"it has no slot for the check":      {queueing, queueing, 0, audit.Overloaded, audit.Overloaded},
+		"it refuses the check as too many":  {hangingUp, respond(429, ""), 0, audit.Overloaded, audit.Overloaded},
+		"one request holds up all slots":    {stalling, stalling, 0, audit.Rejected, audit.Overloaded},
+		"it has crashed just now":           {hangingUp, hangingUp, time.Hour, audit.Overloaded, audit.Overloaded},
+		"it has crashed during a stream":    {respond(200, hello), hangingUp, time.Hour, audit.Rejected, audit.Overloaded},
+		"it has had its time to restart":    {hangingUp, hangingUp, 0, audit.Unavailable, audit.Unavailable},
+		"it has come back as another model": {hangingUp, otherWeights, time.Hour, audit.Unavailable, audit.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, m := withKnownAnswer(t, LlamaCpp, Options{Timeout: time.Second}, c.first, c.later)
+			pool := newPool(t, m, c.restartTime, s)
+			for _, want := range []audit.FinishReason{c.failed, c.next} {
+				if got := serveOn(t, pool, exchange(true), nil).Finish; got != want {
+					t.Errorf("got %v, want %v", got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestAServerThatStaysDownIsTheOperators(t *testing.T) {
+	s, m := withKnownAnswer(t, LlamaCpp, Options{}, hangingUp, hangingUp)
+	const restartTime = 500 * time.Millisecond
+	began := time.Now()
+	pool := newPool(t, m, restartTime, s)
+	for serveOn(t, pool, exchange(true), nil).Finish == audit.Overloaded && time.Since(began) < 20*time.Second {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if got, after := serveOn(t, pool, exchange(true), nil).Finish, time.Since(began); got != audit.Unavailable || after < restartTime {
+		t.Errorf("got %v after %v", got, after)
+	}
+}
+
+func TestARequestThatAServerHasReadIsSentNowhereAgain(t *testing.T) {
+	for _, failing := range []http.HandlerFunc{hangingUp, respond(200, hello), respond(503, "")} {
+		var sent atomic.Int32
+		count := func(w http.ResponseWriter, r *http.Request) { sent.Add(1); failing(w, r) }
+		serve(t, declared(VLLM), exchange(false), nil, scripted(t, Options{}, count), scripted(t, Options{}, count))
+		if n := sent.Load(); n != 1 {
+			t.Errorf("it was sent %d times", n)
+		}
+	}
+}
+
+func TestAnotherServerTakesARequestThatCouldNotBeSent(t *testing.T) {
+	gone := httptest.NewServer(nil)
+	gone.Close()
+	m := declared(VLLM)
+	pool := newPool(t, m, 0, scripted(t, Options{}, answering))
+	dead := &member{server: mustServer(t, gone.URL, Options{})} // as if it had died since its last poll
+	dead.inService.Store(&target{Server: dead.server, model: m, digest: m.Digest()})
+	pool.members = append(pool.members, dead)
+	for range 2 {
+		if got := serveOn(t, pool, exchange(true), nil); got.Finish != audit.Stop {
+			t.Errorf("got %v", got.Finish)
+		}
+	}
+	if dead.takeSuspicion() == nil {
+		t.Error("the dead server was not tried")
+	}
+}
+
+// llama.cpp closes a connection a moment after the end of a stream, without having said that it would.
+func TestNoRequestIsLostToAServerThatHangsUpAfterAStream(t *testing.T) {
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		body := hello + ending("stop", 1)
+		(&http.Response{StatusCode: 200, ProtoMajor: 1, ProtoMinor: 1, ContentLength: int64(len(body)), Body: io.NopCloser(strings.NewReader(body))}).Write(conn)
+		conn.Read(make([]byte, 1)) // the worst moment is the start of the next request
+		conn.(*net.TCPConn).SetLinger(0)
+	})
+	pool, x := newPool(t, declared(LlamaCpp), 0, s), exchange(true)
+	x.Prompt = link.UserPrompt(strings.Repeat("long ", 1<<20))
+	for range 8 {
+		if got := serveOn(t, pool, x, nil); got.Finish != audit.Stop {
+			t.Fatalf("got %v", got.Finish)
+		}
+	}
+}
+
+func TestHugePromptsFillOnlySoMuchMemory(t *testing.T) {
+	const room = 4
+	m, x := declared(VLLM), exchange(true)
+	pool := newPool(t, m, 0, scripted(t, Options{}, stalling))
+	pool.members[0].promptBytes.Store(maxPromptBytes - room*int64(len(x.Prompt)))
+	for range room {
+		begun := make(chan struct{})
+		begin := sync.OnceFunc(func() { close(begun) })
+		defer pool.Start(x, func(*link.Piece) { begin() })()
+		<-begun
+	}
+	if got := serveOn(t, pool, x, func(cancel func()) { cancel() }); got.Finish != audit.Overloaded {
+		t.Errorf("got %v", got.Finish)
+	}
+}
 
 func TestAServerThatTellsItsStatusButHasHungLeavesService(t *testing.T) {
 	var hung atomic.Bool
@@ -25,9 +166,7 @@ func TestAServerThatTellsItsStatusButHasHungLeavesService(t *testing.T) {
 	if err := s.addKnownAnswer(t.Context(), m, audit.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
 		t.Fatal(err)
 	}
-	pool := NewPool(t.Context(), PoolConfig{
-		Servers: []*Server{s}, Log: slog.New(slog.DiscardHandler), Model: func() (*audit.Model, audit.Hash) { return m, m.Digest() },
-	})
+	pool := newPool(t, m, 0, s)
 	waitInService := func(want int) {
 		t.Helper()
 		for deadline := time.Now().Add(20 * time.Second); pool.InService() != want; time.Sleep(10 * time.Millisecond) {

@@ -1,99 +1,130 @@
 package engine
 
 import (
-	"bytes"
-	"maps"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/go-json-experiment/json"
-
-	"github.com/tapseal/tapseal/audit"
 )
 
-// This file keeps two kinds of schema away from llama.cpp. Each stops the whole server, and not only its own request.
+// This file keeps some kinds of schema away from llama.cpp. Each stops the whole server, and not only its own request.
 //
 //   - Given a repetition whose minimum is above its maximum, the grammar parser allocates memory without end.
 //   - The sampler follows every way in which the text so far could fit the schema. If unions are nested, the ways
 //     multiply, and with recursion they do so at every bracket. Such an answer begins well, so it can be sampled, and
 //     then it stops the checkers' engines too.
+//   - The server recurses over each byte of a name, and along references that lead to references, until its stack overflows.
+//
+// The check takes time in proportion to the schema's size: it reads each byte once, and then follows each link
+// between two objects at most maxWays times.
 
 const (
 	// maxWays is how many readings of one text we let a schema have. With that many, a token took about a second.
 	maxWays = 256
-	// maxSchemaSteps bounds our own work on one request, since a definition can be visited many times.
-	maxSchemaSteps = 200_000
+	// maxObjects is the most objects in one schema.
+	maxObjects = 10_000
+	// maxName is the most bytes in a member's name, or in a reference.
+	maxName = 2048
+	// maxAliases is how many references in a row may lead straight to another.
+	maxAliases = 32
 )
 
-var (
-	errCrossedBounds = &refusal{reason: audit.Rejected, what: "a schema has a minimum length above its maximum"}
-	errAmbiguous     = &refusal{reason: audit.Rejected, what: "a schema is too large, or nests too many unions of objects or arrays"}
+const (
+	errCrossedBounds = brokenRule("a schema has a minimum length above its maximum")
+	errAmbiguous     = brokenRule("a schema nests too many unions of objects or arrays")
+	errLargeSchema   = brokenRule("a schema has too many objects, or too long a name")
+	errAliases       = brokenRule("a schema has references that lead only to each other")
 )
 
 // llama.cpp reads the numbers of {2,5} with stoi, which allows a sign, and ignores whatever follows the digits.
 var repetition = regexp.MustCompile(`\{\s*\+?(\d+)[^,{}]*,\s*(?:\+|-)?(\d+)[^,{}]*\}`)
 
-// checkSchemas returns an error if the prompt's tools or its response format have such a schema.
-func checkSchemas(prompt []byte) error {
-	if bytes.HasPrefix(prompt, []byte(`{"messages":`)) { // messages come last, so this prompt has no tools and no format
-		return nil
+// A schema is one object in a JSON schema. Every object counts, since a reference can make a schema of it.
+type schema struct {
+	members map[string]any // as decoded, but with each object replaced by its *schema
+	inner   []*schema      // the objects in its members, and its target
+	target  *schema        // what its $ref names, or nil
+	rivals  int            // by how much its unions multiply the ways
+	ways    int            // the most ways in which it has been reached at once
+}
+
+// checkSchema returns an error if a decoded JSON schema is of one of those kinds. It changes its argument.
+func checkSchema(decoded any) error {
+	var all []*schema
+	document := schema{rivals: 1}
+	root := document.adopt(decoded, &all)
+	if len(all) > maxObjects {
+		return errLargeSchema
 	}
-	var members struct {
-		Tools  any `json:"tools"`
-		Format any `json:"response_format"`
-	}
-	if json.Unmarshal(prompt, &members, lenient) != nil {
-		return errBadPrompt
-	}
-	roots := []any{lookUp(members.Format, "#/json_schema/schema")}
-	tools, _ := members.Tools.([]any)
-	for _, tool := range tools {
-		roots = append(roots, lookUp(tool, "#/function/parameters"))
-	}
-	var w schemaWalk
-	for _, w.root = range roots {
-		w.followed = map[string]int{}
-		if err := w.visit(w.root, 1); err != nil {
+	for _, s := range all {
+		if err := s.checkMembers(); err != nil {
 			return err
 		}
+		if ref, ok := s.members["$ref"].(string); ok {
+			s.target = lookUp(root, ref)
+		}
+		if s.target != nil {
+			s.inner = append(s.inner, s.target)
+		}
+	}
+	for _, s := range all {
+		for alias, n := s.target, 0; alias != nil; alias, n = alias.target, n+1 {
+			if n > maxAliases {
+				return errAliases
+			}
+		}
+		s.rivals = max(rivals(s.members["anyOf"]), rivals(s.members["oneOf"]), rivals(s.members["type"]))
+	}
+	return document.reach(1)
+}
+
+// adopt replaces the objects in one of s's values by schemas, which it appends to all, and returns that value.
+func (s *schema) adopt(value any, all *[]*schema) any {
+	switch value := value.(type) {
+	case []any:
+		for i, item := range value {
+			value[i] = s.adopt(item, all)
+		}
+	case map[string]any:
+		child := &schema{members: value}
+		s.inner, *all = append(s.inner, child), append(*all, child)
+		for name, member := range value {
+			value[name] = child.adopt(member, all)
+		}
+		return child
+	}
+	return value
+}
+
+// checkMembers checks what shows in one object alone.
+func (s *schema) checkMembers() error {
+	m := s.members
+	pattern, _ := m["pattern"].(string)
+	if crossed(m["minLength"], m["maxLength"]) || crossed(m["minItems"], m["maxItems"]) || crossedInPattern(pattern) {
+		return errCrossedBounds
+	}
+	ref, _ := m["$ref"].(string)
+	longest := len(ref)
+	for name := range m {
+		longest = max(longest, len(name))
+	}
+	if longest > maxName {
+		return errLargeSchema
 	}
 	return nil
 }
 
-// A schemaWalk goes through a schema, and follows its references.
-type schemaWalk struct {
-	root     any
-	followed map[string]int // for each reference, the most ways with which it has been followed
-	steps    int
-}
-
-// visit checks a value that can be reached in so many ways at once. It treats every object as a schema, since a
-// reference can make it one.
-func (w *schemaWalk) visit(value any, ways int) error {
-	w.steps++
-	if ways > maxWays || w.steps > maxSchemaSteps {
+// reach notes that s can be reached in so many ways at once, and passes that on. Whether it fails does not depend on
+// the order of the visits, so every node gets the same result.
+func (s *schema) reach(ways int) error {
+	if ways <= s.ways {
+		return nil
+	}
+	s.ways = ways
+	if ways*s.rivals > maxWays {
 		return errAmbiguous
 	}
-	children, _ := value.([]any)
-	if schema, ok := value.(map[string]any); ok {
-		pattern, _ := schema["pattern"].(string)
-		w.steps += len(pattern) / 64
-		if crossed(schema["minLength"], schema["maxLength"]) || crossed(schema["minItems"], schema["maxItems"]) || crossedInPattern(pattern) {
-			return errCrossedBounds
-		}
-		ways *= max(w.rivals(schema["anyOf"]), w.rivals(schema["oneOf"]), w.rivals(schema["type"]))
-		for _, key := range slices.Sorted(maps.Keys(schema)) { // in order, so that every node counts the same steps
-			children = append(children, schema[key])
-		}
-		if ref, ok := schema["$ref"].(string); ok && ways > w.followed[ref] {
-			w.followed[ref] = ways
-			children = append(children, lookUp(w.root, ref))
-		}
-	}
-	for _, child := range children {
-		if err := w.visit(child, ways); err != nil {
+	for _, inner := range s.inner {
+		if err := inner.reach(ways * s.rivals); err != nil {
 			return err
 		}
 	}
@@ -102,17 +133,18 @@ func (w *schemaWalk) visit(value any, ways int) error {
 
 // rivals returns how many of a union's alternatives could open with the same bracket, and at least 1. It does not
 // work out whether their members tell them apart, so it also counts some unions that do no harm.
-func (w *schemaWalk) rivals(union any) int {
+func rivals(union any) int {
 	alternatives, _ := union.([]any)
 	var arrays, objects int
 	for _, alternative := range alternatives {
-		if ref, ok := lookUp(alternative, "#/$ref").(string); ok {
-			alternative = lookUp(w.root, ref)
-		}
 		kind, _ := alternative.(string) // in a list of types
-		if s, ok := alternative.(map[string]any); ok && s["$ref"] == nil && s["anyOf"] == nil && s["oneOf"] == nil && s["allOf"] == nil {
-			kind, _ = s["type"].(string)
-			if s["const"] != nil || s["enum"] != nil {
+		s, _ := alternative.(*schema)
+		if s != nil && s.target != nil {
+			s = s.target
+		}
+		if s != nil && s.members["$ref"] == nil && s.members["anyOf"] == nil && s.members["oneOf"] == nil && s.members["allOf"] == nil {
+			kind, _ = s.members["type"].(string)
+			if s.members["const"] != nil || s.members["enum"] != nil {
 				continue
 			}
 		}
@@ -126,21 +158,24 @@ func (w *schemaWalk) rivals(union any) int {
 	return max(arrays, objects, 1)
 }
 
-// lookUp returns what a reference such as #/$defs/a names, or nil.
-func lookUp(value any, ref string) any {
+// lookUp returns the object that a reference such as #/$defs/a names, or nil.
+func lookUp(value any, ref string) *schema {
 	for _, step := range strings.Split(ref, "/")[1:] {
-		if list, ok := value.([]any); ok {
+		switch within := value.(type) {
+		case *schema:
+			value = within.members[step]
+		case []any:
 			i, err := strconv.Atoi(step)
-			if err != nil || i < 0 || i >= len(list) {
+			if err != nil || i < 0 || i >= len(within) {
 				return nil
 			}
-			value = list[i]
-		} else {
-			members, _ := value.(map[string]any)
-			value = members[step]
+			value = within[i]
+		default:
+			return nil
 		}
 	}
-	return value
+	s, _ := value.(*schema)
+	return s
 }
 
 // crossed compares two bounds as llama.cpp reads them, which is by their lowest 32 bits, with true as 1. A float64 does

@@ -16,6 +16,8 @@ func TestSchemasThatHangLlamaCppDoNotReachIt(t *testing.T) {
 		`{"type":"string","minLength":5,"maxLength":true}`:                                                                        true,
 		`{"type":"array","items":{},"minItems":5,"maxItems":2}`:                                                                   true,
 		`{"anyOf":[{"properties":{"a":{"pattern":"^a{3,1}$"}}}]}`:                                                                 true,
+		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/b"},"b":{"$ref":"#/$defs/a"}}}`:                            true,
+		`{"allOf":[{"$ref":"#/$defs/a"}],"$defs":{"a":{"$ref":"#/$defs/b"},"b":{"type":"null"}}}`:                                 false,
 		`{"pattern":"^a{ +3x, 1}$"}`: true,
 		`{"type":"string","minLength":2,"maxLength":2,"pattern":"^a{1,3}b{4,}$"}`: false,
 		`{"properties":{"minLength":{},"maxLength":{},"pattern":{}}}`:             false,

@@ -3,9 +3,10 @@
 // else it is working on.
 //
 // Gateways and replayers get an answer through the same code, so that they cannot disagree about anything but
-// the engine's arithmetic. Read server.go first. dialect.go writes the request, and answer.go turns the
-// server's stream into pieces. pool.go spreads a gateway's exchanges over several servers, and profile.go
-// describes a running server for the accord. docs/engines.md is the guide for operators.
+// the engine's arithmetic. Read server.go first. dialect.go writes the request, guard.go refuses those that
+// would stop the server, and answer.go turns the server's stream into pieces. pool.go spreads a gateway's
+// exchanges over several servers, and profile.go describes a running server for the accord. docs/engines.md is
+// the guide for operators.
 package engine
 
 import (
@@ -69,12 +70,14 @@ func NewServer(address string, o Options) (*Server, error) {
 		s.authorization = "Bearer " + o.Key
 	}
 	// Prompts go to this server and nowhere else, so there is no proxy, and redirects are not followed.
+	//
+	// Each request has a new connection. llama.cpp hangs up after a stream without having said that it would, so a
+	// request on a used connection can be lost. Nor may we send it again: it could be what made the server hang up.
 	s.client = &http.Client{
 		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: statusTimeout}).DialContext,
-			MaxIdleConnsPerHost: maxRunning,
-			IdleConnTimeout:     2 * time.Second, // llama.cpp and vLLM hang up after 5 s
-			DisableCompression:  true,
+			DialContext:        (&net.Dialer{Timeout: statusTimeout}).DialContext,
+			DisableKeepAlives:  true,
+			DisableCompression: true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -86,8 +89,8 @@ func (s *Server) String() string { return s.url }
 // Authorization returns the HTTP header that carries the server's key, or "" if it has none.
 func (s *Server) Authorization() string { return s.authorization }
 
-// A refusal is an error with which a server, or the adapter, declines an exchange. Any other error means that
-// the server has failed.
+// A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
+// unless it is a [brokenRule].
 type refusal struct {
 	reason audit.FinishReason
 	what   string // in our own words
@@ -96,11 +99,30 @@ type refusal struct {
 
 func (r *refusal) Error() string { return r.what }
 
-// IsRejection reports whether err says that the server works, but cannot handle that one input.
-func IsRejection(err error) bool {
-	r, ok := errors.AsType[*refusal](err)
-	return ok && r.reason == audit.Rejected
+// A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
+// profile, so no honest gateway can have answered the request, and the error is a [link.ErrImpossible].
+//
+// A gateway and a replayer must therefore have the same rules. Raise rulesVersion with any change to them.
+type brokenRule string
+
+// rulesVersion is part of every known answer, so that a node with other rules neither serves nor replays a profile.
+const rulesVersion = 1
+
+func (r brokenRule) Error() string        { return string(r) }
+func (r brokenRule) Is(target error) bool { return target == link.ErrImpossible }
+
+// refusalIn returns the reason with which err declines an exchange, or Open if err is a failure of the server's.
+func refusalIn(err error) audit.FinishReason {
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r.reason
+	} else if _, ok := errors.AsType[brokenRule](err); ok {
+		return audit.Rejected
+	}
+	return audit.Open
 }
+
+// IsRejection reports whether err says that the server works, but cannot handle that one input.
+func IsRejection(err error) bool { return refusalIn(err) == audit.Rejected }
 
 // Explain adds the server's own words to an error of this package. They can quote the request, so use it only
 // for requests that hold nobody's text.
@@ -179,7 +201,6 @@ func (s *Server) send(ctx context.Context, method, path, authorization string, b
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header["Idempotency-Key"] = nil // not sent; it lets Go retry if the server had closed an idle connection
 	if authorization != "" {
 		request.Header.Set("Authorization", authorization)
 	}
@@ -249,6 +270,12 @@ func withoutResponse(err error) error {
 	return errors.New("the engine has closed the connection, or its response is malformed")
 }
 
+// neverSent reports whether err shows that the server got no byte of the request.
+func neverSent(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return ok && failed.Op == "dial"
+}
+
 // readStream feeds a stream of server-sent events to an answer. It calls progress for each event with data,
 // and not for the comments that a server goes on sending even when its model has hung.
 func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
@@ -261,9 +288,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 		}
 		progress()
 		if string(bytes.TrimSpace(data)) == "[DONE]" {
-			err := a.complete()
-			io.CopyN(io.Discard, stream, 64) // reach the end, so that the connection can be used again
-			return err
+			return a.complete()
 		}
 		var c chunk
 		if json.Unmarshal(data, &c, lenient) != nil {

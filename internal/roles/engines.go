@@ -20,6 +20,7 @@ type EngineFlags struct {
 	ReplayEngine        []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Replayer: replay the declared model NAME on this inference server. Repeat it for more models."`
 	ReplayEngineKeyFile string           `type:"path" placeholder:"FILE" help:"Replayer: a file with its servers' API key."`
 	EngineTimeout       time.Duration    `default:"1m" help:"Gateway or replayer: how long a server may take over a token, the first included."`
+	EngineRestartTime   time.Duration    `default:"5m" help:"Gateway: how long a server may be down, perhaps by a client's doing, before refusals count against the operator."`
 }
 
 // Route returns an engine that sends the models of --engine to their servers, and all others to the stand-in.
@@ -32,7 +33,7 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, standIn link.En
 	r := router{pools: map[string]*engine.Pool{}, standIn: standIn}
 	for name := range servers {
 		r.pools[name] = engine.NewPool(ctx, engine.PoolConfig{
-			Servers: servers[name], Unchecked: f.SkipEngineCheck, Log: self.Log.With("model", name),
+			Servers: servers[name], Unchecked: f.SkipEngineCheck, RestartTime: f.EngineRestartTime, Log: self.Log.With("model", name),
 			Model: func() (*audit.Model, audit.Hash) { return modelToServe(self.Accord(), name, self.Epoch()) },
 		})
 	}

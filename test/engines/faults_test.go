@@ -54,7 +54,7 @@ func TestAnEngineThatCrashesOrHangsAccusesNobody(t *testing.T) {
 	c := newCluster(t)
 	roomy := enginetest.Config{Slots: 2, Context: 4096} // so that a long stream lasts for seconds
 	serve, replay := enginetest.Start(t, roomy), enginetest.Start(t, roomy)
-	c.Up(engineFlags(serve, replay, "--node-flag=gateway=--engine-timeout=4s")...)
+	c.Up(engineFlags(serve, replay, "--node-flag=gateway=--engine-timeout=4s", "--node-flag=gateway=--engine-restart-time=0s")...)
 	ask(t, c, 2)
 
 	interrupt(t, c, serve.Kill)
@@ -90,8 +90,9 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 	c.Up(engineFlags(first, replay, "--engine="+name+"="+second.URL)...)
 	waitInService(t, c, 2)
 
-	// Unstreamed requests go on throughout. None may fail, since one engine is always alive.
-	var answered atomic.Int64
+	// Unstreamed requests go on throughout. Since one engine is always alive, a request may fail only if it was under way
+	// while the other was being killed. It is not sent on then, and its client is told to try again.
+	var answered, killing atomic.Int64 // killing is odd during a kill, and never has the same value twice
 	var done atomic.Bool
 	var clients sync.WaitGroup
 	stop := func() { done.Store(true); clients.Wait() }
@@ -99,7 +100,10 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 	for range 3 {
 		clients.Go(func() {
 			for !done.Load() {
-				if answer := harness.Post(c.Links[0], question(int(answered.Add(1)), false)); !answer.Whole() {
+				before := killing.Load()
+				answer := harness.Post(c.Links[0], question(int(answered.Add(1)), false))
+				metAKill := before%2 == 1 || killing.Load() != before
+				if !answer.Whole() && (!metAKill || answer.Status != http.StatusTooManyRequests) {
 					t.Errorf("status %d, %s", answer.Status, answer.Response)
 				}
 			}
@@ -109,7 +113,9 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 	for _, victim := range []*enginetest.Server{first, second} {
 		before := [2]int{tasks(first), tasks(second)}
 		harness.Eventually(t, "both engines to be used", func() bool { return tasks(first) > before[0]+5 && tasks(second) > before[1]+5 })
+		killing.Add(1)
 		victim.Kill()
+		killing.Add(1)
 		waitInService(t, c, 1)
 		target := answered.Load() + 10
 		harness.Eventually(t, "answers from the other engine", func() bool { return answered.Load() > target })

@@ -7,6 +7,7 @@ package soak
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -29,16 +30,18 @@ type Config struct {
 	Requests      int
 	Concurrency   int
 	Seed          uint64
+	Log           *slog.Logger // is told why the serving engine failed a request
 }
 
 // An Outcome is what became of one case.
 type Outcome uint8
 
 const (
-	Replayed Outcome = iota // the replay gave the same bits
-	Refused                 // there was no output, since the prompt is too long or both engines reject it
-	Differed                // the replay gave something else, so an honest operator would have been accused
-	Failed                  // an engine gave an error that the case does not explain
+	Replayed   Outcome = iota // the replay gave the same bits
+	Refused                   // there was no output, since the prompt is too long or both engines reject it
+	Differed                  // the replay gave something else, so an honest operator would have been accused
+	Unreplayed                // the replay engine gave an error, so a sample of the answer would have had no verdict
+	Failed                    // the serving engine gave an error that the case does not explain; any text before it replayed
 	outcomes
 )
 
@@ -76,7 +79,7 @@ func (r Report) Kinds() (kinds []string) {
 	return kinds
 }
 
-// Problems returns the cases that differed or failed.
+// Problems returns the cases that were neither replayed nor refused.
 func (r Report) Problems() Report {
 	return slices.DeleteFunc(slices.Clone(r), func(result Result) bool { return result.Outcome < Differed })
 }
@@ -90,7 +93,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 	defer stop()
 	digest := c.Model.Digest()
 	pool := engine.NewPool(ctx, engine.PoolConfig{
-		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: slog.New(slog.DiscardHandler),
+		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
 		Model: func() (*audit.Model, audit.Hash) { return c.Model, digest },
 	})
 	if pool.InService() == 0 {
@@ -151,17 +154,23 @@ func serve(ctx context.Context, e link.Engine, x *link.Exchange, cutAfter int) (
 	return answer, extents
 }
 
-// judge replays an answer, and compares every hash of it that a sample could fall on.
+// judge replays an answer, and sees whether its case explains how it ended.
 func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
+	outcome, detail := compare(ctx, r, x, answer, extents)
 	switch f := answer.Finish; {
-	case f.Complete(), f == audit.Cancelled, f == audit.ContextTooLong && c.MayNotFit:
+	case outcome >= Differed, f.Complete(), f == audit.Cancelled, f == audit.ContextTooLong && c.MayNotFit:
 	case f == audit.Rejected: // a model can sample text that its engine cannot parse, whatever the prompt
 		if _, err := r.Replay(ctx, x, nil, func(*link.Piece) bool { return true }); !engine.IsRejection(err) {
-			return Failed, "the serving engine rejected it, and the replay engine did not"
+			return Failed, "the serving engine failed or rejected it, and the replay engine did not reject it"
 		}
 	default:
 		return Failed, fmt.Sprintf("the serving engine ended it as %q", f)
 	}
+	return outcome, detail
+}
+
+// compare replays an answer, and compares every hash of it that a sample could fall on.
+func compare(ctx context.Context, r link.Replayer, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	if answer.Size() == 0 {
 		return Refused, ""
 	}
@@ -172,7 +181,7 @@ func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answ
 	)
 	hashes, _, err := job.Run(ctx, &accord, &recorder)
 	if err != nil {
-		return Failed, fmt.Sprintf("the replay failed: %v", engine.Explain(err))
+		return Unreplayed, fmt.Sprintf("the replay failed: %v", engine.Explain(err))
 	}
 	if !slices.Equal(hashes, link.HashPrefixes(&accord, x, answer, extents)) {
 		return Differed, difference(answer, &recorder.answer)
