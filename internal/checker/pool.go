@@ -3,11 +3,13 @@ package checker
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
@@ -40,6 +42,9 @@ var (
 //
 // Each replayer also keeps one slot open for noProfile, which gets no jobs. That is how the pool can tell
 // replayers that lack a profile from no replayers at all.
+//
+// A replayer withdraws its slots when its engine dies. Any job that was running then may be what killed it, and would
+// kill the next engine too. So for a while such a job is pinned: it waits for that same replayer, unless that goes away.
 type pool struct {
 	checkerpb.UnimplementedCheckerServer
 	self        *node.Self
@@ -47,7 +52,25 @@ type pool struct {
 	begun       atomic.Int64 // jobs that a slot has taken, ever
 
 	mu     sync.Mutex
-	queues map[audit.Hash]*queue // by profile
+	queues map[queueID]*queue
+	pins   map[exchangeID]pin
+}
+
+// A queueID names the queue of a profile's jobs that are pinned to one replayer, or that of all its other jobs.
+type queueID struct {
+	profile  audit.Hash
+	replayer string // the address from which it calls, or "" for any replayer
+}
+
+type exchangeID struct {
+	salt   audit.Salt
+	number uint64
+}
+
+// A pin keeps an exchange's jobs from all replayers but one.
+type pin struct {
+	replayer string
+	until    time.Time
 }
 
 var noProfile audit.Hash
@@ -60,21 +83,46 @@ type queue struct {
 
 // An offer is a job that is waiting for a slot. The slot that takes it sends exactly one answer.
 type offer struct {
-	job    *checkerpb.Job
-	answer chan *checkerpb.Report // receives nil if the slot was lost
+	exchange exchangeID
+	job      *checkerpb.Job
+	answer   chan *checkerpb.Report // receives nil if the slot was lost
 }
 
 func newPool(self *node.Self) *pool {
-	return &pool{self: self, queues: map[audit.Hash]*queue{}}
+	return &pool{self: self, queues: map[queueID]*queue{}, pins: map[exchangeID]pin{}}
 }
 
-func (p *pool) queue(profile audit.Hash) *queue {
+// queue returns the queue of a profile's jobs that any replayer may take.
+func (p *pool) queue(profile audit.Hash) *queue { return p.queueOf(queueID{profile: profile}) }
+
+func (p *pool) queueOf(id queueID) *queue {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.queues[profile] == nil {
-		p.queues[profile] = &queue{offers: make(chan offer)}
+	if p.queues[id] == nil {
+		p.queues[id] = &queue{offers: make(chan offer)}
 	}
-	return p.queues[profile]
+	return p.queues[id]
+}
+
+// pin keeps an exchange from other replayers. That ends in time for one of them to prevent an overdue vote, if the
+// engine is not restarted.
+func (p *pool) pin(x exchangeID, replayer string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(p.pins, func(_ exchangeID, old pin) bool { return now.After(old.until) })
+	p.pins[x] = pin{replayer, now.Add(p.self.Accord().Policy.Overdue.Duration / 2)}
+}
+
+// pinnedTo returns the only replayer that may have an exchange's jobs, or "" if any may.
+func (p *pool) pinnedTo(x exchangeID) string {
+	p.mu.Lock()
+	pin := p.pins[x]
+	p.mu.Unlock()
+	if time.Now().After(pin.until) || p.queueOf(queueID{noProfile, pin.replayer}).slots.Load() == 0 {
+		return ""
+	}
+	return pin.replayer
 }
 
 // offers reports whether some replayer has a slot for the profile, busy or not.
@@ -98,11 +146,14 @@ func (p *pool) server() *rpc.Server {
 // slot sends heartbeats. If the slot is lost, replay returns errSlotLost, and does not try another slot.
 //
 // It waits for a slot while all are busy, or while there is no replayer at all. It returns errLacking if
-// the replayers do not have the job's profile.
+// the replayers do not have the job's profile, or if the job is pinned to one that does not have it now.
 func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
-	o := offer{job: &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1)}
-	if err := p.hand(ctx, j.Profile, o); err != nil {
+	o := offer{
+		exchange: exchangeID{j.Exchange.TextSalt, j.Exchange.Number},
+		job:      &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1),
+	}
+	if err := p.hand(ctx, queueID{j.Profile, p.pinnedTo(o.exchange)}, o); err != nil {
 		return result{}, err
 	}
 	select {
@@ -113,15 +164,16 @@ func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, e
 	}
 }
 
-// hand gives an offer to the profile's next free slot. Offers are taken in the order in which they came, so a backlog
+// hand gives an offer to a queue's next free slot. Offers are taken in the order in which they came, so a backlog
 // that keeps growing cannot hold up an old epoch for ever. To keep its place in the channel's queue, hand waits in a
 // single send, and leaves it to a timer to notice that the replayers lack the profile.
-func (p *pool) hand(ctx context.Context, profile audit.Hash, o offer) error {
+func (p *pool) hand(ctx context.Context, id queueID, o offer) error {
+	q := p.queueOf(id)
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var watch func()
 	watch = func() {
-		if p.lacks(profile) {
+		if q.slots.Load() == 0 && (id.replayer != "" || p.connected()) {
 			giveUp(errLacking)
 		} else if ctx.Err() == nil {
 			time.AfterFunc(heartbeatInterval, watch)
@@ -129,7 +181,7 @@ func (p *pool) hand(ctx context.Context, profile audit.Hash, o offer) error {
 	}
 	watch()
 	select {
-	case p.queue(profile).offers <- o:
+	case q.offers <- o:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -172,26 +224,35 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	q := p.queue(profile)
-	q.slots.Add(1)
-	defer q.slots.Add(-1)
+	caller, _ := peer.FromContext(ctx) // all of a replayer's slots share one connection
+	replayer := caller.Addr.String()
+	shared, pinned := p.queue(profile), p.queueOf(queueID{profile, replayer})
+	for _, q := range []*queue{pinned, shared} {
+		q.slots.Add(1)
+		defer q.slots.Add(-1)
+	}
 	if profile != noProfile {
 		p.slots.Add(1)
 		defer p.slots.Add(-1)
 	}
 	for {
+		var o offer
 		select {
-		case o := <-q.offers:
-			p.begun.Add(1)
-			p.busy.Add(1)
-			report := runOn(stream, o.job)
-			p.busy.Add(-1)
-			o.answer <- report
-			if report == nil {
-				return errSlotLost
-			}
+		case o = <-shared.offers:
+		case o = <-pinned.offers:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		p.begun.Add(1)
+		p.busy.Add(1)
+		report := runOn(stream, o.job)
+		p.busy.Add(-1)
+		if withdrawn := report == nil && ctx.Err() != nil; withdrawn {
+			p.pin(o.exchange, replayer)
+		}
+		o.answer <- report
+		if report == nil {
+			return errSlotLost
 		}
 	}
 }

@@ -204,6 +204,59 @@ func TestALostReplayerGivesItsJobBack(t *testing.T) {
 	}
 }
 
+// fragile is nano on an engine that dies, until it is restarted, when it is given the exchange numbered 1.
+type fragile struct{ dead atomic.Bool }
+
+func (f *fragile) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	if x.Number == 1 {
+		f.dead.Store(true)
+	}
+	if f.dead.Load() {
+		return audit.Hash{}, errors.New("connection refused")
+	}
+	return model.Named("nano").Replay(ctx, x, metadata, emit)
+}
+
+func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	p, fatal := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
+	harmless := *fatal
+	harmless.Exchange.Number++
+	var engines [2]fragile
+	var stops [2]func()
+	for i := range engines {
+		stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
+			return map[string]link.Replayer{"nano": &engines[i]}[m.Name]
+		}})
+	}
+	nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })
+	tryFatal := func() {
+		if _, err := p.replay(t.Context(), fatal, false); err == nil {
+			t.Fatal("the job was replayed")
+		}
+	}
+	tryFatal()
+	hit := 0
+	if engines[1].dead.Load() {
+		hit = 1
+	}
+	other := &engines[1-hit]
+	for range 2 {
+		nodetest.Eventually(t, "the replayer to abstain", func() bool { return p.queue(nano.Digest()).slots.Load() <= 2 })
+		if tryFatal(); other.dead.Load() {
+			t.Fatal("the job has ended a second engine")
+		}
+		if _, err := p.replay(t.Context(), &harmless, false); err != nil {
+			t.Fatal(err)
+		}
+		engines[hit].dead.Store(false)
+		nodetest.Eventually(t, "the job to be tried on the restarted engine", func() bool { tryFatal(); return engines[hit].dead.Load() })
+	}
+	stops[hit]()
+	nodetest.Eventually(t, "the job to go elsewhere", func() bool { tryFatal(); return other.dead.Load() })
+}
+
 func TestASilentReplayerGivesItsJobBack(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)

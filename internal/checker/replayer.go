@@ -222,6 +222,9 @@ func (r *replayer) serveSlot(ctx context.Context, profile audit.Hash, engine *tr
 				working = false
 			case <-time.After(heartbeatInterval):
 			}
+			if ctx.Err() != nil { // The slot is withdrawn. The checker must see that, and not a mere failure.
+				return ctx.Err()
+			}
 			if err := stream.Send(report); err != nil {
 				return err
 			}
