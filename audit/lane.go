@@ -87,7 +87,6 @@ const (
 	SlowReader   // the client did not read the answer fast enough
 	Uncommitted  // no majority of replicas took a piece in time
 	OverAge      // the exchange ran for longer than Policy.MaxAge
-	WentSilent   // like OverAge, for a stream that had begun, and then got no piece for half of Policy.MaxAge
 
 	// Worked ends a seed of idle work whose results the gateway has returned.
 	Worked
@@ -98,7 +97,7 @@ const LastPieceReason = Rejected
 
 var finishReasonNames = [...]string{
 	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
-	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "went-silent", "worked",
+	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "worked",
 }
 
 func (e FinishReason) String() string { return finishReasonNames[e] }
@@ -289,7 +288,7 @@ type Counters struct {
 	AbortedBytes uint64          // the sum of the padded sizes of those answers that the operator ended
 
 	// OverAge counts the refused requests and cut answers that ran until Policy.MaxAge. The operator may have stalled any
-	// of them. But it is to blame only for one that [WentSilent], since clients can cause long answers and long queues.
+	// of them. But clients can cause long answers, long queues, and long runs of tokens that add no text.
 	OverAge uint64
 
 	// TurnedAway counts the requests that the tap refused itself, which have no record, by the reason:

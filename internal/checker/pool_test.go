@@ -244,7 +244,8 @@ func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.
 	other := &engines[1-hit]
 	for range 2 {
 		nodetest.Eventually(t, "the replayer to abstain", func() bool { return p.queue(nano.Digest()).slots.Load() <= 2 })
-		if tryFatal(); other.dead.Load() {
+		tryFatal()
+		if other.dead.Load() {
 			t.Fatal("the job has ended a second engine")
 		}
 		if _, err := p.replay(t.Context(), &harmless, false); err != nil {

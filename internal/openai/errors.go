@@ -62,7 +62,7 @@ func errorFor(reason audit.FinishReason) *Error {
 		return engineErrors[reason]
 	case reason == audit.Overloaded:
 		return ErrOverloaded
-	case reason == audit.OverAge || reason == audit.WentSilent:
+	case reason == audit.OverAge:
 		return errOverAge
 	}
 	return ErrUnavailable

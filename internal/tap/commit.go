@@ -96,7 +96,6 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	frame.Digest = m.tree.Root()
 
 	s, records := c.session, []audit.Record{frame}
-	now := time.Since(s.started)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	worked := false
@@ -113,7 +112,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			x.inQueue = false
 			s.shedder.answered(m.received, m.received.Sub(x.admitted))
 		}
-		x.size, x.last, x.lastPiece = x.size+p.Size(), f.Number, now
+		x.size, x.last = x.size+p.Size(), f.Number
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
 			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
@@ -242,7 +241,7 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 			counters.AbortedBytes += uint64(audit.Padded(x.size))
 		}
 	}
-	if !x.isSeed() && (reason == audit.OverAge || reason == audit.WentSilent) {
+	if !x.isSeed() && reason == audit.OverAge {
 		c.session.counters.OverAge++
 	}
 	if x.inQueue {

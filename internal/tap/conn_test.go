@@ -9,13 +9,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
@@ -45,6 +48,23 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
 		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 			t.Errorf("the connection ended with %v", err)
+		}
+	}
+}
+
+func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
+	self := nodetest.New(t, nil).Self("tap-0")
+	for held, want := range map[time.Time]audit.Party{{}: audit.ByOperator, time.Now(): audit.ByTap} {
+		s, dropped := &session{tap: &tap{self: self}}, false
+		s.quota.held = held
+		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
+		old := &exchange{call: new(openai.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*audit.CancelTime)}
+		young := &exchange{call: new(openai.Call), admitted: time.Now()}
+		c.begin(old, new(link.Exchange))
+		c.begin(young, new(link.Exchange))
+		s.expire()
+		if got := c.end(young, audit.Disconnected, audit.Nonce{}, audit.Hash{}).Finish; !dropped || got.By() != want {
+			t.Errorf("dropped: %t; the other exchange ends as %v, want one by the %v", dropped, got, want)
 		}
 	}
 }

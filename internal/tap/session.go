@@ -82,7 +82,6 @@ type exchange struct {
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
 	inQueue   bool               // the shedder counts it as waiting for its first piece
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
-	lastPiece time.Duration      // when its latest piece came, as time since the session started
 
 	// Owned by the goroutine that runs conn.receive.
 	transcript  *link.Transcript
@@ -154,7 +153,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Prof
 		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
 	}
 	if len(c.open) >= min(c.capacity+len(c.seeds), maxOpen) || c.queued > maxQueued {
-		if c.capacity == 0 || c.refusing.Load() {
+		if c.capacity == 0 {
 			return s.turnAway(audit.ByOperator, openai.ErrOverloaded)
 		}
 		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
@@ -300,24 +299,32 @@ func (s *session) countTurnedAway() {
 // exchanges. The caller holds s.mu.
 func (s *session) expire() {
 	limit := s.self.Accord().Policy.MaxAge.Duration
+	var dropped []*conn
 	for e := s.open.Front(); e != nil; e = e.Next() {
 		x := e.Value.(*exchange)
 		age := time.Since(x.admitted)
 		if age < limit {
 			return
 		}
-		// A client can ask for a long answer, or keep others in a queue, but cannot stop a stream that has begun,
-		// except by overflowing the quota.
-		silence := min(time.Since(s.started)-x.lastPiece, time.Since(s.quota.lastHeld()))
-		if x.size > 0 && silence > limit/2 {
-			x.cancelLocked(audit.WentSilent)
-		} else {
-			x.cancelLocked(audit.OverAge)
-		}
-		if age > limit+audit.CancelTime {
-			x.conn.drop(errors.New("the gateway did not end an over-age exchange"))
+		x.cancelLocked(audit.OverAge)
+		if age > limit+audit.CancelTime && !slices.Contains(dropped, x.conn) {
+			s.dropOverdue(x.conn)
+			dropped = append(dropped, x.conn)
 		}
 	}
+}
+
+// dropOverdue closes a connection on which an exchange has outlived its cancellation. The caller holds s.mu.
+//
+// While clients keep the link over its quota, the exchange's last piece may be waiting for the tap to read it. The other
+// exchanges are then the tap's to answer for, and not the operator's.
+func (s *session) dropOverdue(c *conn) {
+	if time.Since(s.quota.lastHeld()) < audit.CancelTime {
+		for _, x := range c.open {
+			x.cancelLocked(audit.Uncommitted)
+		}
+	}
+	c.drop(errors.New("the gateway did not end an over-age exchange"))
 }
 
 // add makes a connection available for new exchanges.

@@ -77,8 +77,28 @@ func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
 	}
 }
 
-// Clients can make an answer wait in a queue, and can ask for a long one. They cannot stop a stream that has begun.
-func TestAStreamThatGoesSilentIsTheOperators(t *testing.T) {
+// A gateway refuses when its vaults are nearly full, and a client can fill both them and the gateway.
+func TestAFloodOnAFullGatewayIsNotTheOperatorsEvenWhileItRefuses(t *testing.T) {
+	const refusals = 50
+	r := newRig(t)
+	r.reconnect(2)
+	r.ask(true)
+	_, x := r.ask(true)
+	r.refusing.Store(true)
+	x.answer("heard", audit.Open)
+	before := r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 }).Counters.TurnedAway
+	r.flood(refusals)
+	got := r.sealedHead(func(c audit.Counters) bool {
+		return c.TurnedAway[audit.ByInput]+c.TurnedAway[audit.ByOperator] >= before[audit.ByInput]+before[audit.ByOperator]+refusals
+	}).Counters.TurnedAway
+	if got[audit.ByOperator] != before[audit.ByOperator] {
+		t.Errorf("the refusals went from %v to %v", before, got)
+	}
+}
+
+// Clients can make an answer wait in a queue, and can ask for one whose tokens add no text, as when each might begin a
+// stop string.
+func TestAStreamThatGoesSilentIsCountedAndAccusesNobody(t *testing.T) {
 	const maxAge = 2 * time.Second
 	r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = maxAge })
 	var ended uint64
@@ -99,7 +119,7 @@ func TestAStreamThatGoesSilentIsTheOperators(t *testing.T) {
 	<-r.cancelled
 	queued.answer("", audit.Cancelled)
 	got := r.sealedCounters(ended + 1)
-	if got.CutShort[audit.ByOperator] == 0 || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != ended+1 {
+	if got.CutShort != [audit.Parties]uint64{audit.ByTap: ended} || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != ended+1 {
 		t.Errorf("counters %+v", got)
 	}
 }

@@ -107,7 +107,7 @@ var reasons = map[string]string{
 	"text-differs":        "The declared model gave a different answer.",
 	"state-differs":       "The text was the same, but the model's inner state, or the reason why the answer ended, was not.",
 	"undeclared-model":    "The answer came from a model that was not declared.",
-	"impossible-metadata": "The operator's account of how it made the answer is impossible.",
+	"impossible-metadata": "The operator's account of how it made the answer is impossible, or the declared model takes no such request.",
 	"deadline-passed":     "Before the deadline, the operator showed nothing that matched what it had served.",
 	"bad-opening":         "A tap passed on something that is not what was served, so it may have been tampered with.",
 	"work-differs":        "The operator claimed idle work that it had not done: the drawn unit has another result.",

@@ -146,14 +146,14 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	}
 }
 
-// start runs an exchange on the engine, or refuses it as unavailable if its request could not be retained.
+// start runs an exchange on the engine, or refuses it if its request could not be retained.
 func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	engine := c.engines.Requests
 	if e.isSeed {
 		engine = c.engines.Seeds
 	}
 	if retainErr != nil || engine == nil {
-		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
+		c.add(e, &link.Piece{Exchange: x.Number, Finish: refusalFor(retainErr)})
 		return
 	}
 	cancel := engine.Start(x, func(p *link.Piece) { c.add(e, p) })
@@ -163,6 +163,15 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	if e.cancelled {
 		cancel()
 	}
+}
+
+// refusalFor returns the reason for refusing an exchange after an error. Clients can fill the vaults, or their queues,
+// so that is overload, and no fault of the operator's.
+func refusalFor(err error) audit.FinishReason {
+	if errors.Is(err, retention.ErrBacklog) || errors.Is(err, retention.ErrNearlyFull) {
+		return audit.Overloaded
+	}
+	return audit.Unavailable
 }
 
 func (c *conn) cancel(number uint64) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -30,6 +31,18 @@ func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
 		all, _ := nextFrame(unlimited, pieces)
 		if got != c.want || all != len(pieces) {
 			t.Errorf("%s: a frame has %d pieces, want %d; with no volume declared, it has %d", name, got, c.want, all)
+		}
+	}
+}
+
+func TestWhatClientsCanDoToTheVaultsIsNotTheOperatorsFault(t *testing.T) {
+	for err, want := range map[error]audit.Party{
+		retention.ErrBacklog: audit.ByInput, retention.ErrNearlyFull: audit.ByInput, retention.ErrTooFewVaults: audit.ByOperator,
+	} {
+		c := newConn(new(gateway), nil, nil)
+		c.start(&link.Exchange{Number: 1}, new(exchange), err)
+		if got := c.next[0].Finish; !got.Refusal() || got.By() != want {
+			t.Errorf("%v: the request ends as %v", err, got)
 		}
 	}
 }

@@ -39,7 +39,13 @@ var (
 	ErrTooFewVaults = errors.New("too few vaults are storing writes")
 	// ErrNearlyFull means that the vaults are keeping their remaining space for exchanges that are under way.
 	ErrNearlyFull = errors.New("the vaults are nearly full: add vaults, or find out why epochs are not being revealed")
+	// ErrBacklog means that requests are coming faster than the vaults store them.
+	ErrBacklog = errors.New("too much is waiting to be stored")
 )
+
+// maxUnconfirmed is how many bytes may be waiting for a quorum before new requests are refused. Without a limit, clients
+// could send so much that every write outlasted failTicks.
+const maxUnconfirmed = 96 << 20
 
 // Client is a gateway's connection to all vaults. It is safe for concurrent use.
 type Client struct {
@@ -56,6 +62,8 @@ type Client struct {
 
 	encoding atomic.Int32 // how many frames are being encoded; see beginFrame
 	busy     atomic.Bool  // during the last tick, text arrived faster than quietRate
+
+	unconfirmedBytes atomic.Int64 // of stripes without a quorum, and of large requests that are not yet stripes
 
 	confirmationTime confirmationTime // of hedged blocks
 
@@ -265,8 +273,10 @@ type resolver interface{ resolve(error) }
 // quorum or has timed out.
 func (c *Client) queue(p placement, shards [][]byte, conf resolver) {
 	s := &stripe{client: c, placement: p, conf: conf, queuedAt: c.now.Load(), synced: make([]bool, len(p.vaults))}
+	s.size = int64(len(shards) * len(shards[0]))
 	c.unconfirmed.Add(1)
-	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
+	c.unconfirmedBytes.Add(s.size)
+	c.shardBytes.Add(s.size)
 	for i, v := range p.vaults {
 		v.enqueue(queuedShard{shard: shards[i], index: i, stripe: s})
 	}
@@ -278,6 +288,7 @@ type stripe struct {
 	placement placement
 	conf      resolver // nil for end marks, which nobody waits for
 	queuedAt  int64    // in ticks
+	size      int64    // of all its shards
 	resolved  atomic.Bool
 
 	mu     sync.Mutex
@@ -323,6 +334,7 @@ func (s *stripe) note(index int, hasSynced bool) (confirmed, possible bool) {
 func (s *stripe) resolve(err error) {
 	if s.resolved.CompareAndSwap(false, true) {
 		s.client.unconfirmed.Add(-1)
+		s.client.unconfirmedBytes.Add(-s.size)
 		if s.conf != nil {
 			s.conf.resolve(err)
 		}

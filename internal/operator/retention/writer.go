@@ -111,7 +111,7 @@ func (c *Client) Writer(conn link.ConnID) *Writer {
 // exchange. The confirmation of the first such frame then covers the request.
 //
 // The result is nil for an ordinary request, which can start at once. It is not nil for a large request, or when
-// the vaults are refusing. The gateway should then wait for the result, and must refuse the request if it fails. If
+// the vaults are refusing or behind. The gateway should then wait for the result, and must refuse the request if it fails. If
 // a large request started sooner, its first frame would wait for the whole prompt to be stored, and so would every
 // later frame of the connection.
 func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
@@ -132,6 +132,8 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	w.arrived = append(w.arrived, x)
 	if err := w.client.Err(); err != nil {
 		return resolvedWith(err)
+	} else if w.client.unconfirmedBytes.Load() > maxUnconfirmed {
+		return resolvedWith(ErrBacklog)
 	}
 	w.client.textBytes.Add(int64(len(request.Prompt)))
 	if len(request.Prompt) >= bulkSize {
@@ -179,7 +181,10 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 	}
 	w.bulkBlock += uint64(len(confs))
 	x.at, x.retained = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
+	size := int64(len(request.Prompt))
+	w.client.unconfirmedBytes.Add(size)
 	go func() {
+		defer w.client.unconfirmedBytes.Add(-size)
 		x.hashes(w.client.self.Accord())
 		s := w.client.beginSegment(name, limit)
 		defer s.end(limit)

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
@@ -50,5 +51,43 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	case <-frame.Done():
 	default:
 		t.Error("the frame waits for a block that it does not need")
+	}
+}
+
+func TestRequestsAreRefusedWhileTheVaultsAreFarBehind(t *testing.T) {
+	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c.refusal.Store(new(error))
+	slow := &vaultQueue{client: c, ctx: t.Context()}
+	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{slow}})
+	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
+	defer w.Close()
+	noise := make([]byte, 8<<20)
+	rand.Read(noise)
+	var number uint64
+	refused := func() bool {
+		number++
+		retained := w.Request(&link.Exchange{Number: number, Request: link.Request{Prompt: noise}})
+		select {
+		case <-retained.Done():
+			return retained.err == ErrBacklog
+		default:
+			return false
+		}
+	}
+	for !refused() {
+		if number > maxUnconfirmed/uint64(len(noise))+1 {
+			t.Fatalf("%d requests are waiting", number)
+		}
+	}
+	nodetest.Eventually(t, "the vault to catch up", func() bool {
+		slow.mu.Lock()
+		defer slow.mu.Unlock()
+		for _, queued := range slow.queued {
+			queued.stripe.resolve(nil)
+		}
+		return c.unconfirmedBytes.Load() == 0
+	})
+	if refused() {
+		t.Error("requests are still refused")
 	}
 }

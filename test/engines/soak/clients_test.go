@@ -118,7 +118,7 @@ func (s *soak) checkRefusal(r *request, body []byte, status int, text []byte) {
 	switch {
 	case outcome == "400 context_length_exceeded", outcome == "400 rejected_by_engine":
 	case outcome == "400 invalid_value" && r.kind == "odd tool":
-	case status == http.StatusServiceUnavailable && s.faults:
+	case outcome == "429 overloaded" && s.faults: // No engine is away for longer than its restart time, so none is the operator's fault.
 		time.Sleep(200 * time.Millisecond)
 	default:
 		s.t.Errorf("%s: status %d, %s\n%.1000s", r.kind, status, text, body)
