@@ -6,7 +6,7 @@ So one replica could frame it, by its answer to the tap, a survey, its inventory
     go test ./internal/replica/lanes -run 'ThatFences'
     TAPSEAL_LONG=1 go test ./internal/replica/lanes -run TheLiarFences
 
-The second command takes away each of seven defences in turn. The simulated liar then ends a lane within 1.6 simulated seconds.
+The second command takes away each of six defences in turn. The simulated liar then ends a lane within 1.6 simulated seconds.
 
 ## Options
 
@@ -29,8 +29,8 @@ If it missed that, it gives up the lane once a further replica has not answered 
 
 - **A stalled tap falls silent.** It signs no more batches, so the replicas that hold everything hear nothing. A liar that stalled commits could get a true majority for silence. The tap now repeats its head,
   but only while a majority answers it. Otherwise an operator could cut a tap off from two replicas of four, and get no gap. Our first version began to repeat after 1.3 s, and seed 113 of the simulation got through.
-- **Catching up must copy fences,** and with two lost disks a single source has the last copy. So one source is believed if another is starting too. But a liar can end the others' incarnations whenever it likes.
-  A process therefore carries its fences from one incarnation to the next, and says so.
+- **Catching up must copy fences,** and with two lost disks a single source has the last copy. So one source is believed if another is starting too. But a liar could end the others' incarnations whenever it liked.
+  We had each process carry its fences from one incarnation to the next, and removed that once [the liar no longer could](old-disks.md#a-liars-numbers).
 - **A lane that is not open yet is silent too,** so a liar could have fenced a tap's next lanes in advance. Silence now counts only from the tap's signed claim.
 - **A tap took one replica's word for its lane's number.** We found this while looking for other ways to end a lane, and it was the worst. A test erased a claim from the ledger, and the restarted tap got its old lane again.
   It would have signed a second history of it, which is concealment. Now a majority must sync the claim to its own disks first.

@@ -40,6 +40,30 @@ At first a wiped replica also copied every evidence bundle before it served, whi
 later each bundle that its sources alone hold a majority of. It is then no different from a replica that was slow to receive it.
 A start likewise rehashes only 256 MiB of bundles, an arbitrary part of them, and leaves the rest to the scrubber.
 
+## A liar's numbers
+
+Taps and replicas kept the highest boot id (now called an incarnation number) that anybody had told them for each replica. So one false acknowledgement made a tap discard
+the other replicas' for as long as its lane lasted, and the link's gap was held against the tap. One false registration made a healthy replica start over.
+A replica could also ask for a clean stop's token in another's name, which spoiled that one's token. The options were weighed on paper, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| A replica signs its number, and a tap passes a higher one on to its owner | It needs a new statement, a new format on disk, and checks in the tap. A liar can still keep a number from an attempt that failed, and end an incarnation with it later |
+| Believe a number only from two replicas | Not enough for a tap: a quorum may have just one member that has heard of the restart |
+| A replica that is doubted takes a higher number at once | The number must reach a majority before it is safe to use, and a liar can name the largest |
+| **Believe nobody: count replies together only if none doubts another** | Chosen. It removes the merging of lists |
+
+The proof of safety never needed the merging. It needs only that a quorum with a stale answer also has a member that knows better. So a liar now spoils only the quorums that it is in,
+which it could do by silence. A replica's list changes in three ways (`numbers.go`): the owner registers, two sources agree while it catches up, or the owner answers that it is ready.
+The last may lower a number. Without it, one honest replica that had heard of a failed attempt would doubt the owner for ever, and nobody could tell it from a liar.
+
+Our first version kept the numbers of any acknowledgement. But a refusal can come from a replica that has just started on an old disk, and would have erased its earlier doubt. We saw that by reading, and not by a test.
+
+`TestSimulationWithALiarAboutIncarnations` runs the usual faults, lost disks included, with such a liar that never stops. Before the change, the first two seeds each committed nothing on a lane.
+
+Seed 480 of `TestSimulationWithALiarThatFences` used to fail, and the model was at fault: the taps' first streams died with an incarnation, which real ones do not. With only that corrected,
+the earlier code passed seeds 0 to 1,499. Since a liar can no longer end an incarnation, that part of the model is now gone.
+
 ## Damage
 
 A checksum does not find a bit that flipped in memory before it was taken, which is what ended the Yeti certificate log. So each tile

@@ -250,7 +250,7 @@ type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        Ack_Status             `protobuf:"varint,1,opt,name=status,proto3,enum=tapseal.lane.Ack_Status" json:"status,omitempty"`
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Incarnations  []uint64               `protobuf:"varint,3,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"` // the highest incarnation number that the replica knows for each replica
+	Incarnations  []uint64               `protobuf:"varint,3,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"` // the latest incarnation number that the replica knows for each replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,7 +541,7 @@ func (*Question_ListBlobs) isQuestion_Kind() {}
 
 func (*Question_Handover) isQuestion_Kind() {}
 
-// Hello registers the given incarnation numbers, if any. It is answered with prior.
+// Hello registers the caller's own entry in a list of incarnation numbers, and is then answered with prior. The list may be empty.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnations  []uint64               `protobuf:"varint,1,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
@@ -587,7 +587,7 @@ func (x *Hello) GetIncarnations() []uint64 {
 }
 
 // Inventory asks for a list of all that the replica holds.
-// It is answered with lanes, retired, blob_summaries, dropped, genesis and remembers_fences.
+// It is answered with lanes, retired, blob_summaries, dropped and genesis.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1099,28 +1099,27 @@ func (x *Handover) GetToken() uint64 {
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every answer has these three.
-	Incarnations []uint64 `protobuf:"varint,1,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`  // the highest incarnation number that the replica knows for each replica
+	Incarnations []uint64 `protobuf:"varint,1,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`  // the latest incarnation number that the replica knows for each replica
 	RunId        uint64   `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`         // random, and new each time the replica opens its disk
 	CaughtUp     bool     `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the replica had caught up before it was asked
 	// Each kind of question says which of the rest it fills in.
-	Prior           []uint64       `protobuf:"varint,4,rep,packed,name=prior,proto3" json:"prior,omitempty"` // the incarnation numbers that the replica knew before the Hello
-	Lanes           []*Lane        `protobuf:"bytes,5,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Retired         []*LaneID      `protobuf:"bytes,6,rep,name=retired,proto3" json:"retired,omitempty"` // for each tap, the last of its lanes that has expired and been forgotten
-	BlobSummaries   []*BlobSummary `protobuf:"bytes,7,rep,name=blob_summaries,json=blobSummaries,proto3" json:"blob_summaries,omitempty"`
-	Dropped         uint64         `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"` // the blobs of this epoch and all earlier ones are deleted
-	Genesis         bool           `protobuf:"varint,9,opt,name=genesis,proto3" json:"genesis,omitempty"` // the disk has not been found empty or damaged since the genesis, or since the last catch-up
-	HeadStatuses    []HeadStatus   `protobuf:"varint,10,rep,packed,name=head_statuses,json=headStatuses,proto3,enum=tapseal.lane.HeadStatus" json:"head_statuses,omitempty"`
-	Ranges          []*RecordRange `protobuf:"bytes,11,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Pruned          bool           `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"` // the record has expired, or the epoch's blobs are deleted
-	Blobs           [][]byte       `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Data            []byte         `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
-	Report          []byte         `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"`                                           // a marshalled audit.HeadReport
-	RemembersFences bool           `protobuf:"varint,16,opt,name=remembers_fences,json=remembersFences,proto3" json:"remembers_fences,omitempty"` // the replica's process has run since it last had caught up, so it has lost no fence
-	Full            bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`                                              // the replica has no room for the blobs, and has stored none
-	Token           uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"`                                           // the token that was issued, or 0 if the request is refused
-	Redeemed        bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Prior         []uint64       `protobuf:"varint,4,rep,packed,name=prior,proto3" json:"prior,omitempty"` // the incarnation numbers that the replica knew before the Hello
+	Lanes         []*Lane        `protobuf:"bytes,5,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Retired       []*LaneID      `protobuf:"bytes,6,rep,name=retired,proto3" json:"retired,omitempty"` // for each tap, the last of its lanes that has expired and been forgotten
+	BlobSummaries []*BlobSummary `protobuf:"bytes,7,rep,name=blob_summaries,json=blobSummaries,proto3" json:"blob_summaries,omitempty"`
+	Dropped       uint64         `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"` // the blobs of this epoch and all earlier ones are deleted
+	Genesis       bool           `protobuf:"varint,9,opt,name=genesis,proto3" json:"genesis,omitempty"` // the disk has not been found empty or damaged since the genesis, or since the last catch-up
+	HeadStatuses  []HeadStatus   `protobuf:"varint,10,rep,packed,name=head_statuses,json=headStatuses,proto3,enum=tapseal.lane.HeadStatus" json:"head_statuses,omitempty"`
+	Ranges        []*RecordRange `protobuf:"bytes,11,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Pruned        bool           `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"` // the record has expired, or the epoch's blobs are deleted
+	Blobs         [][]byte       `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Data          []byte         `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
+	Report        []byte         `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"` // a marshalled audit.HeadReport
+	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
+	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
+	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -1256,13 +1255,6 @@ func (x *Answer) GetReport() []byte {
 		return x.Report
 	}
 	return nil
-}
-
-func (x *Answer) GetRemembersFences() bool {
-	if x != nil {
-		return x.RemembersFences
-	}
-	return false
 }
 
 func (x *Answer) GetFull() bool {
@@ -1800,7 +1792,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\x83\x05\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\xde\x04\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1817,11 +1809,10 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
 	"\x04data\x18\x0e \x01(\fR\x04data\x12\x16\n" +
-	"\x06report\x18\x0f \x01(\fR\x06report\x12)\n" +
-	"\x10remembers_fences\x18\x10 \x01(\bR\x0fremembersFences\x12\x12\n" +
+	"\x06report\x18\x0f \x01(\fR\x06report\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
-	"\bredeemed\x18\x1f \x01(\bR\bredeemed\"2\n" +
+	"\bredeemed\x18\x1f \x01(\bR\bredeemedJ\x04\b\x10\x10\x11\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"y\n" +

@@ -84,26 +84,22 @@ func (inc *incarnation) fenceIfForked(f *audit.Fork) bool {
 //
 // The numbers are read after the request's work is done. That matters when a write races with a restarted peer,
 // which registers its new number here and then asks for this replica's inventory (join.go). If the registration comes
-// first, the reply to the write carries the new number, and the writer discards the peer's old acknowledgement.
+// first, the reply to the write carries the new number, and does not count together with the peer's old one.
 // If the write comes first, the inventory lists it, and the peer copies it.
 func (inc *incarnation) syncBeforeReply() (incarnations []uint64, err error) {
-	number := inc.number.Load()
 	incarnations = inc.logStore.Metadata().Incarnations
-	if number != 0 && incarnations[inc.me] != number {
-		return nil, inc.end(fmt.Errorf("incarnation %d is over: another replica has heard of a later one", number))
-	}
 	return incarnations, inc.logStore.Sync()
 }
 
 // answer handles a question from a replica, which may be this one. The answer may be sent only after syncBeforeReply has succeeded.
-func (inc *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err error) {
+func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a *pb.Answer, err error) {
 	a = &pb.Answer{RunId: inc.runID, CaughtUp: inc.ready()}
 	if !a.CaughtUp && !q.Starting {
 		return nil, ErrCatchingUp
 	}
 	switch q := q.Kind.(type) {
 	case *pb.Question_Hello:
-		a.Prior = inc.mergeIncarnations(q.Hello.Incarnations)
+		inc.serveHello(from, q.Hello, a)
 	case *pb.Question_Inventory:
 		inc.serveInventory(a)
 	case *pb.Question_Survey:
@@ -123,23 +119,18 @@ func (inc *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answe
 	case *pb.Question_ListBlobs:
 		a.Data = joinHashes(inc.blobs.List(q.ListBlobs.Epoch))
 	case *pb.Question_Handover:
-		inc.serveHandover(q.Handover, a)
+		err = inc.serveHandover(from, q.Handover, a)
 	default:
 		err = errors.New("an unknown question")
 	}
 	return a, inc.noteDamage(err)
 }
 
-// mergeIncarnations raises the known incarnation numbers to those given, and returns the ones that were known before.
-func (inc *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64) {
-	return inc.logStore.RaiseMetadata(logstore.Metadata{Incarnations: incarnations[:min(len(incarnations), inc.replicas)]}).Incarnations
-}
-
 // serveInventory lists all that this replica holds.
 func (inc *incarnation) serveInventory(a *pb.Answer) {
 	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
 	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
-	a.Genesis, a.RemembersFences = inc.logStore.Metadata().Genesis, inc.remembersFences
+	a.Genesis = inc.logStore.Metadata().Genesis
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))

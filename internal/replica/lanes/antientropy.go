@@ -19,7 +19,9 @@ import (
 // runs it about once a second. Safety does not depend on it, but it brings every record back to a full set of copies.
 func (inc *incarnation) antiEntropy(ctx context.Context) error {
 	var errs []error
+	correctNumber := inc.numberCorrector()
 	for r := range inc.ask(ctx, inc.others(), inventory, shortTimeout) {
+		correctNumber(r)
 		states, err := inc.mergeInventory(r)
 		if err == nil {
 			err = inc.copyMissing(ctx, r, states, inc.pickAFew)
@@ -46,7 +48,6 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	inc.mergeIncarnations(r.Incarnations)
 	before := len(inc.logStore.Lanes())
 	for _, last := range r.Retired {
 		if err := checkID(parseID(last)); err != nil {

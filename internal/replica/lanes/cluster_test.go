@@ -46,6 +46,7 @@ type cluster struct {
 	sceptical bool
 	liar      *replica
 	fencing   bool          // the liar's aim is to end lanes, and not to lose records; see fence_test.go
+	slanderer *replica      // it overstates the others' incarnation numbers, and is otherwise honest; see slander_test.go
 	silence   time.Duration // how long a tap may go unheard
 
 	epoch   uint64
@@ -57,9 +58,6 @@ type cluster struct {
 // A replica is one simulated host: its disk, and the process that runs on it now.
 type replica struct {
 	*process
-	// host lasts through all the incarnations of one real process. Only a cluster whose liar is fencing uses it, because
-	// only there does it matter that a replica between two incarnations still answers the taps.
-	host  *process
 	index int
 	disk  *disktest.Disk
 	inc   *incarnation // nil while it is down
@@ -103,7 +101,7 @@ func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)
 	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
 	for i := range keys.Accord.Names(audit.Replica) {
-		r := &replica{process: &process{world: c.world}, host: &process{world: c.world}, index: i, disk: disktest.New()}
+		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
 		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
 			fatalf("%v", err)
 		}
@@ -121,11 +119,6 @@ func (c *cluster) stop() {
 func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logStore.Err() == nil }
 
 func (c *cluster) crash(r *replica) {
-	r.host.kill()
-	c.endIncarnation(r)
-}
-
-func (c *cluster) endIncarnation(r *replica) {
 	r.kill()
 	r.inc = nil
 }
@@ -133,28 +126,22 @@ func (c *cluster) endIncarnation(r *replica) {
 // start does for a replica what Store.Run does.
 func (c *cluster) start(r *replica) {
 	c.crash(r)
-	r.host = &process{world: c.world}
-	c.startAfter(r, nil)
-}
-
-// startAfter starts a replica's next incarnation. previous is the one before it in the same process, or nil.
-func (c *cluster) startAfter(r *replica, previous *incarnation) {
 	p := &process{world: c.world}
 	s := &environment{
 		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
 		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
-		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }}, latest: previous,
+		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
 	}
 	if c.sceptical {
 		c.addLedgerHooks(&s.Hooks, r)
 	}
 	again := func(err error) {
 		c.log("replica %d starts over: %v", r.index, err)
-		c.endIncarnation(r)
+		c.crash(r)
 		c.in(c.upTo(300*time.Millisecond), func() {
 			if r.process == p {
 				r.disk.FailAfter(-1, false)
-				c.startAfter(r, s.latest)
+				c.start(r)
 			}
 		})
 	}
@@ -195,7 +182,7 @@ func (c *cluster) startAfter(r *replica, previous *incarnation) {
 }
 
 // serve does what service.Ask does, and lets time pass before the sync.
-func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
+func (c *cluster) serve(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 	r := c.replicas[to]
 	inc, p := r.inc, r.process
 	if inc == nil {
@@ -207,13 +194,15 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		if slow && c.chance(0.5) {
 			p.sleep(c.upTo(1500 * time.Millisecond))
 		}
-		a, err := inc.answer(context.Background(), q)
+		a, err := inc.answer(context.Background(), from, q)
 		p.sleep(c.upTo(time.Millisecond))
 		if err == nil {
 			a.Incarnations, err = inc.syncBeforeReply()
 		}
 		if err != nil {
 			a = nil
+		} else {
+			a.Incarnations, a.Prior = c.slander(r, a.Incarnations), c.slander(r, a.Prior)
 		}
 		if a != nil && r == c.liar && c.fencing {
 			c.pretendFenced(a)
@@ -264,9 +253,6 @@ func (c *cluster) send(l *simLane) {
 				continue
 			}
 			l.streams[i] = &simStream{to: r.process}
-			if c.fencing {
-				l.streams[i].to = r.host
-			}
 		}
 		for batch := l.Next(i, c.now); batch != nil; batch = l.Next(i, c.now) {
 			c.deliver(l, r, l.streams[i], batch)
@@ -310,6 +296,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
+			ack.Incarnations = c.slander(r, ack.Incarnations)
 			if head, _ := parseHead(batch.Head); r == c.liar && c.fencing {
 				ack.Status, ack.Size = pick(c.world, pb.Ack_FENCED, pb.Ack_HELD, pb.Ack_LATER), head.Size+pick[uint64](c.world, 0, 1<<20)
 			} else if r == c.liar && ack.Incarnations != nil {

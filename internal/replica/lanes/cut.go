@@ -160,8 +160,8 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	return second, nil
 }
 
-// poll surveys the ready replicas until enough returns true for their replies, or no more come. It keeps stale replies
-// (see dropStale), which a liar could otherwise use to discredit all the honest ones. So it proves nothing about what is durable.
+// poll surveys the ready replicas until enough returns true for their replies, or no more come. It ignores incarnation numbers,
+// so it proves nothing about what is durable.
 func (inc *incarnation) poll(ctx context.Context, edges []Edge, timeout time.Duration, enough func([]reply) bool) (replies []reply) {
 	for r := range inc.ask(ctx, inc.everyone(), survey(0, edges), timeout) {
 		if !r.CaughtUp || len(r.Lanes) != len(edges) {

@@ -28,14 +28,14 @@
 //  1. No reply leaves a replica before everything that it reports is synced (answer.go).
 //  2. A replica takes part in no quorum until it is sure that it holds every confirmed write that it has
 //     ever acknowledged. The next section has the ways in which it becomes sure.
-//  3. Every reply lists the highest incarnation number that its sender knows for each replica. A reply does
-//     not count towards a quorum if another reply shows that its sender has since begun a later incarnation
+//  3. Every reply lists the latest incarnation number that its sender knows for each replica (numbers.go). Two replies do
+//     not count towards one quorum if either says that the other's sender has since begun a later incarnation
 //     (quorum.go, and lanewriter.Sender). So an acknowledgement cannot outlive the disk that it was about.
 //  4. A lane is closed at the highest head of a majority that has stopped taking its batches (cut.go).
 //
 // Rule 3 covers writes that are still in flight. Suppose that B acknowledges a batch, loses its disk, and
 // catches up from A and C before either has the batch. When C later acknowledges the batch, the tap has two
-// acknowledgements for a single copy. But C's acknowledgement carries B's new number, so the tap discards B's.
+// acknowledgements for a single copy. But C's acknowledgement carries B's new number, so the two do not count together.
 //
 // # How a replica comes back
 //
@@ -54,7 +54,7 @@
 //     incarnation number with the sources, and then copies what they hold. To see why that is enough, take a write
 //     that this replica once acknowledged. The write's quorum also includes a source that has kept the write. If
 //     that source stored the write before the registration, the write is copied. If the source stored it afterwards,
-//     the source's acknowledgement carries the new number, and by rule 3 the writer discards this replica's old one.
+//     the source's acknowledgement carries the new number, and by rule 3 does not count with this replica's old one.
 //
 //   - At a start that finds too few sources, it may resume from a clean stop (handover.go). When it stopped,
 //     some other replicas, the holders, each gave it a token and kept a copy in memory. It wrote the tokens to its
@@ -85,7 +85,8 @@
 // The rules above survive crashes. Two more things keep one lying replica from losing a confirmed record, if there are four
 // or six replicas. A seal's cut comes with the replicas' signed reports (reports.go). And no replica deletes or closes
 // anything on another's word (proved.go). Nor can a liar end a healthy lane, because each replica needs grounds of its own
-// for a fence (fence.go). A liar can still keep others from catching up.
+// for a fence (fence.go), or put another out of service (numbers.go). A source that withholds what it lists can still
+// keep a replica from catching up.
 //
 // # What is not detected
 //

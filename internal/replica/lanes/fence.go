@@ -103,7 +103,7 @@ func (inc *incarnation) isSuperseded(id audit.LaneID) bool {
 // lists has the lanes in each source's inventory.
 //
 // At least two of the sources acknowledged such a fence too, so one source's word is not enough. The exception is if
-// another source is a new process that has not caught up, since that one may have lost the fence with its disk.
+// another source has not caught up, since that one may have lost the fence with its disk.
 func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 	fences := make([]map[audit.LaneID]bool, len(sources))
 	for i, states := range lists {
@@ -115,27 +115,12 @@ func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 	for _, s := range slices.Concat(lists...) {
 		witnesses := 0
 		for i, r := range sources {
-			mayHaveLostIt := !r.CaughtUp && !r.RemembersFences
-			if fences[i][s.Head.Lane] || mayHaveLostIt && !inc.remembersFences {
+			if fences[i][s.Head.Lane] || !r.CaughtUp {
 				witnesses++
 			}
 		}
 		if s.Fenced && witnesses >= 2 {
 			inc.logStore.RaiseFlags(s.Head.Lane, logstore.Flags{Fenced: true})
-		}
-	}
-}
-
-// inheritFences takes the fences from the memory of this process's previous incarnation, which may be nil. A liar can
-// end incarnations at will, by announcing higher numbers. Without this, it could then use the exception in copyFences.
-func (inc *incarnation) inheritFences(previous *incarnation) {
-	if previous == nil || !inc.checksGrounds() || !previous.ready() && !previous.remembersFences {
-		return
-	}
-	inc.remembersFences = true
-	for _, id := range previous.logStore.Lanes() {
-		if previous.isFenced(id) {
-			inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: true})
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // TestSimulationWithALiarThatFences runs healthy taps beside a liar that does all it can to end their lanes. It asks for
-// fences, says to everybody that the lanes are silent and fenced, stalls commits, and ends the others' incarnations.
+// fences, says to everybody that the lanes are silent and fenced, stalls commits, and says that the others have restarted.
 // Meanwhile an honest replica restarts again and again, and one of six also stays down.
 func TestSimulationWithALiarThatFences(t *testing.T) {
 	runSchedules(t, evenKeys(t), longtest.Pick(4, 20), func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
@@ -27,13 +27,13 @@ func TestSimulationWithALiarThatFences(t *testing.T) {
 		if len(s.replicas) == 6 && s.chance(0.5) {
 			s.crash(s.replicas[5])
 		}
-		endsIncarnations := s.chance(0.5)
+		slanders := s.chance(0.5)
 		for end := s.now + 8*time.Second; s.now < end; s.run(s.upTo(300 * time.Millisecond)) {
 			for _, l := range s.lanes {
 				s.tellAll(survey(0, []Edge{{Previous: l.last(), Fence: true}}))
 				s.tellAll(survey(0, []Edge{{Previous: audit.Head{Lane: nextLane(l)}, Fence: true}}))
 			}
-			if endsIncarnations && s.chance(0.15) {
+			if slanders && s.chance(0.15) {
 				numbers := slices.Repeat([]uint64{uint64(s.now)}, len(s.replicas))
 				s.tellAll(&pb.Question{Starting: true, Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: numbers}}})
 			}
@@ -52,7 +52,7 @@ func nextLane(l *simLane) audit.LaneID {
 // tellAll puts the liar's question to every other replica.
 func (c *cluster) tellAll(q *pb.Question) {
 	for _, r := range c.replicas[1:] {
-		c.serve(r.index, q, func(*pb.Answer) {})
+		c.serve(0, r.index, q, func(*pb.Answer) {})
 	}
 }
 

@@ -56,7 +56,7 @@ func FuzzMessages(f *testing.F) {
 			inc.appendBatch("tap-0", batch)
 		}
 		if q := new(pb.Question); proto.Unmarshal(data, q) == nil {
-			r.spawn(func() { inc.answer(context.Background(), q) })
+			r.spawn(func() { inc.answer(context.Background(), 1, q) })
 		}
 		if ack := new(pb.Ack); proto.Unmarshal(data, ack) == nil {
 			l.Ack(0, ack, c.now)

@@ -50,9 +50,6 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 		}
 		inc.number.Store(inc.predecessor.number)
 	}
-	if inc.logStore.Metadata().Incarnations[inc.me] != inc.number.Load() {
-		return errors.New("another replica has heard of a later incarnation")
-	}
 	tokens := map[int]uint64{}
 	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID}}}
 	for r := range inc.ask(ctx, inc.others(), q, handover.Timeout) {
@@ -135,12 +132,11 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 		if err != nil {
 			return handover.ErrSilent
 		}
-		if !r.Redeemed {
+		if !r.Redeemed || r.Incarnations[inc.me] > inc.predecessor.number {
 			return handover.ErrVoid
 		}
-		inc.mergeIncarnations(r.Incarnations)
 	}
-	if inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number {
+	if inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number { // this run has tried to catch up
 		return handover.ErrVoid
 	}
 	return nil
@@ -149,10 +145,14 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 // serveHandover issues a token or redeems one. Only a replica that is ready issues tokens, because one that is
 // starting might not know the latest incarnation numbers. No check is needed here: a stopping replica's question
 // is not marked as Starting, and incarnation.answer refuses such questions until this replica is ready.
-func (inc *incarnation) serveHandover(q *pb.Handover, a *pb.Answer) {
-	if q.Token == 0 {
-		a.Token = inc.tokens.Issue(int(q.Replica), q.RunId)
-	} else {
-		a.Redeemed = inc.tokens.Redeem(int(q.Replica), q.RunId, q.Token)
+func (inc *incarnation) serveHandover(from int, q *pb.Handover, a *pb.Answer) error {
+	switch {
+	case int(q.Replica) != from:
+		return errors.New("a replica may not stop or start in another's name")
+	case q.Token == 0:
+		a.Token = inc.tokens.Issue(from, q.RunId)
+	default:
+		a.Redeemed = inc.tokens.Redeem(from, q.RunId, q.Token)
 	}
+	return nil
 }

@@ -60,7 +60,7 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
-		{"ignore a later incarnation number", "handover.go", "inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number", "false"},
+		{"ignore a later incarnation number", "handover.go", "r.Incarnations[inc.me] > inc.predecessor.number", "false"},
 		{"ignore damaged tiles", "handover.go", "len(inc.damagedTiles()) > 0", "false"},
 		{"leave the blobs out of the digest", "handover.go", "sha256.Sum256(data)", "sha256.Sum256(data[:len(lanes)])"},
 	} {

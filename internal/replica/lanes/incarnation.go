@@ -54,7 +54,6 @@ type environment struct {
 	log      *slog.Logger
 	behind   chan struct{} // signalled when there is something to copy from the others, which wakes anti-entropy
 	counters counters
-	latest   *incarnation // the last one that open returned, or nil; only open uses it
 }
 
 // counters are exported as metrics. metrics.go says what each counts.
@@ -81,8 +80,6 @@ type incarnation struct {
 
 	storing sleep.Mutex // held from checking that blobs fit on the disk until they are written
 
-	remembersFences bool // set by open if this process knows every fence that the replica has acknowledged (fence.go)
-
 	predecessor predecessor     // set by open, and then constant
 	tokens      handover.Keeper // the tokens given to other replicas when they stopped (handover.go)
 
@@ -90,12 +87,16 @@ type incarnation struct {
 	uptime    time.Duration                  // for how long it has been ready and not paused
 	lastHeard map[audit.LaneID]time.Duration // the uptime at which each watched lane's tap last sent a batch
 	damaged   map[tile.Damage]bool           // tiles that await a copy from another replica
+	raises    []uint64                       // for each replica, how often raiseNumber was called (numbers.go)
 }
 
 // open starts an incarnation, which is not yet ready. It recovers what the disk holds, and checks it.
 // The random number becomes the run id, and also makes this start's journal distinct (see logstore.Open).
 func (env *environment) open(random uint64) (*incarnation, error) {
-	inc := &incarnation{environment: env, runID: random, lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
+	inc := &incarnation{
+		environment: env, runID: random,
+		lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
+	}
 	var inLanes, inBlobs []error
 	var err error
 	if inc.logStore, inLanes, err = logstore.Open(env.disk, env.accord().ID(), env.journal, random); err != nil {
@@ -112,7 +113,9 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 		env.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}
 	// Give every replica an entry in the list of incarnation numbers, so that the list can be indexed.
-	inc.logStore.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, env.replicas)})
+	if len(inc.logStore.Metadata().Incarnations) < env.replicas {
+		inc.logStore.SetIncarnation(env.replicas-1, 0)
+	}
 	if err := inc.blobs.Drop(inc.logStore.Metadata().Dropped); err != nil {
 		return nil, err
 	}
@@ -131,8 +134,6 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 		}
 	}
 	inc.predecessor = inc.readPredecessor()
-	inc.inheritFences(env.latest)
-	env.latest = inc
 	return inc, inc.measureSpace()
 }
 

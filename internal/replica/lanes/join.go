@@ -48,26 +48,13 @@ func (inc *incarnation) join(ctx context.Context) error {
 		}
 		return nil
 	}
-	for _, r := range sources {
-		inc.mergeIncarnations(r.Incarnations)
-	}
-	incarnations := slices.Clone(inc.logStore.Metadata().Incarnations)
-	incarnations[inc.me]++
-	inc.mergeIncarnations(incarnations)
-	number := incarnations[inc.me]
-
-	register := &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: incarnations}}}
-	if sources, err = inc.askAgain(ctx, sources, register); err != nil {
+	number := max(inc.logStore.Metadata().Incarnations[inc.me], vouchedNumber(sources, inc.me)) + 1
+	inc.raiseNumber(inc.me, number)
+	if sources, err = inc.askAgain(ctx, sources, inc.registration(inc.me, number)); err != nil {
 		return err
 	}
-	for _, r := range sources {
-		inc.mergeIncarnations(r.Incarnations)
-		// Prior is what the source knew before the registration. If that includes this number, an earlier run of this
-		// replica may have registered it, so it cannot be used. The source may instead just have heard this attempt's
-		// number from another source. The two cases look the same, so the next attempt takes a higher number.
-		if len(r.Prior) != inc.replicas || r.Prior[inc.me] >= number {
-			return fmt.Errorf("incarnation number %d is taken", number)
-		}
+	if inc.isTaken(number, sources) {
+		return fmt.Errorf("incarnation number %d is taken", number)
 	}
 
 	if sources, err = inc.askAgain(ctx, sources, inventory); err != nil {
@@ -76,6 +63,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 	if inc.isMajority(inc.lostDisks(sources)) {
 		return ErrDisksLost
 	}
+	inc.learnNumbers(sources)
 	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
 	}
@@ -83,12 +71,21 @@ func (inc *incarnation) join(ctx context.Context) error {
 	if err := inc.logStore.Sync(); err != nil {
 		return err
 	}
-	if inc.logStore.Metadata().Incarnations[inc.me] != number {
-		return fmt.Errorf("incarnation number %d is taken", number)
-	}
 	handover.Discard(inc.disk)
 	inc.number.Store(number)
 	return nil
+}
+
+// isTaken reports whether an earlier run of this replica may have used a number, by the replies to its registration.
+// It has if two sources knew that number, or a higher one, beforehand (see vouchedNumber).
+func (inc *incarnation) isTaken(number uint64, sources []reply) bool {
+	knew := 0
+	for _, r := range sources {
+		if len(r.Prior) != inc.replicas || r.Prior[inc.me] >= number {
+			knew++
+		}
+	}
+	return knew >= 2
 }
 
 // inventory is the question that asks a replica for a list of all the lanes and blobs that it holds.

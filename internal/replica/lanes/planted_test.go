@@ -12,23 +12,29 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"commit at a minority", "../../tap/lanewriter/sender.go", "held[(len(held)-1)/2])", "held[len(held)/2+1])"},
-		{"keep an ack from an old incarnation", "../../tap/lanewriter/sender.go", "f.held > 0 && f.incarnation < id", "false && f.incarnation < id"},
-		{"count an answer from an old incarnation", "quorum.go", "r.Incarnations[r.from] < latest[r.from]", "false"},
+		{"commit at a minority", "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
+		{"keep an ack from an old incarnation", "../../tap/lanewriter/sender.go", "s.incarnations[i][i] != ack.Incarnations[i]", "false"},
+		{"count acks of two incarnations together", "../../tap/lanewriter/sender.go", "ack.Incarnations...)", "make([]uint64, len(s.replicas))...)\ns.incarnations[i][i] = ack.Incarnations[i]"},
+		{"count an answer from an old incarnation", "quorum.go", "incarnations[r.from] = r.Incarnations", "incarnations[r.from] = make([]uint64, inc.replicas)"},
 		{"reply before the sync", "answer.go", "return incarnations, inc.logStore.Sync()", "return incarnations, nil"},
 		{"acknowledge before catching up", "answer.go", "if !inc.ready() {", "if false {"},
 		{"skip catching up", "join.go", "sources, err := inc.findSources(ctx)", `var sources []reply
 			var err error
 			inc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})
 			for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
-				inc.mergeIncarnations(r.Incarnations) // it takes a new incarnation number, and nothing else
+				inc.raiseNumber(inc.me, r.Incarnations[inc.me]) // it takes a new incarnation number, and nothing else
+			}
+			inc.number.Store(inc.raiseNumber(inc.me, 0)[inc.me] + 1)
+			inc.raiseNumber(inc.me, inc.number.Load())
+			if true {
+				return nil
 			}`},
 		{"catch up from any majority", "join.go", "if r.CaughtUp {", "if true {"},
 		{"count oneself when catching up", "join.go", "inc.isMajority(len(caughtUp))", "inc.isMajority(len(caughtUp) + 1)"},
 		{"refuse only if all disks are lost", "join.go", "inc.isMajority(inc.lostDisks(sources))", "inc.lostDisks(sources) == inc.replicas"},
-		{"count as sound before copying", "join.go", "number := incarnations[inc.me]", "number := incarnations[inc.me]\ninc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})"},
+		{"count as sound before copying", "join.go", "inc.raiseNumber(inc.me, number)", "inc.raiseNumber(inc.me, number)\ninc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})"},
 		{"take a damaged journal for a sound one", "logstore/snapshot.go", "s.metadata.Genesis = false", "_ = s.metadata"},
-		{"register no incarnation number", "answer.go", "a.Prior = inc.mergeIncarnations(q.Hello.Incarnations)", "a.Prior = inc.mergeIncarnations(nil)"},
+		{"register no incarnation number", "numbers.go", "inc.raiseNumber(from, q.Incarnations[from])", "inc.raiseNumber(from, 0)"},
 		{"copy no blobs", "antientropy.go", "return inc.copyMissingBlobs(", "if !inc.ready() {\nreturn nil\n}\nreturn inc.copyMissingBlobs("},
 		{"leave an under-replicated bundle for later", "blobs.go", "inc.isMajority(holders[hash])", "inc.isMajority(holders[hash] + 1)"},
 		{"copy no fences", "antientropy.go", "inc.logStore.RaiseFlags(s.Head.Lane, s.Flags)", "inc.logStore.RaiseFlags(s.Head.Lane, logstore.Flags{End: s.End, Pruned: s.Pruned})"},
@@ -50,7 +56,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 
 func TestTheSimulationCatchesACommitByHalfOfTheReplicas(t *testing.T) {
 	longtest.Only(t)
-	longtest.WantCaught(t, "../../tap/lanewriter/sender.go", "held[(len(held)-1)/2])", "held[len(held)/2])", "-run=^TestSimulationOfEvenClusters$")
+	longtest.WantCaught(t, "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)", "-run=^TestSimulationOfEvenClusters$")
 }
 
 // TestTheLiarExploitsPlantedFaults breaks one defence at a time, and requires that the lying replica gets through.
@@ -78,12 +84,25 @@ func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 		{"believe one word of a fence", "fence.go", "fenced >= 2", "fenced >= 1"},
 		{"copy a fence from an inventory", "proved.go", "flags.Fenced && !inc.checksGrounds()", "flags.Fenced || false"},
 		{"catch up with one source's fence", "fence.go", "witnesses >= 2", "witnesses >= 1"},
-		{"forget fences between incarnations", "fence.go", "inc.remembersFences = true", "_ = inc"},
 		{"find a lane silent before it is opened", "fence.go", "inc.Claimed(id)", "true"},
 		{"give up a lane on one word", "../../tap/lanewriter/fence.go", "return f.fenced }) >= 2", "return f.fenced }) >= 1"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarThatFences$", fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}
+
+// TestFalseNumbersGetThroughPlantedFaults believes one replica about the others, in one place at a time.
+func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"catch up with one source's numbers", "numbers.go", "numbers[len(numbers)-2]", "numbers[len(numbers)-1]"},
+		{"give up a number on one word", "join.go", "knew >= 2", "knew >= 1"},
+		{"let a reply spoil sets that it is not in", "../../../proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarAboutIncarnations$", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -27,7 +26,7 @@ type network interface {
 	ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply]
 }
 
-// A reply is an answer and its sender. Its Incarnations holds the highest incarnation number that the sender
+// A reply is an answer and its sender. Its Incarnations holds the latest incarnation number that the sender
 // knows for each replica. The network has checked that the list has a number for every replica.
 type reply struct {
 	from int
@@ -61,38 +60,47 @@ func (inc *incarnation) askOne(ctx context.Context, to int, q *pb.Question, time
 	return reply{}, fmt.Errorf("replica %d did not answer", to)
 }
 
-// askMajority sends q to every replica, and returns as soon as it has a quorum of replies. Only replies from
-// ready replicas count, and only those that are not stale (see dropStale). If enough is not nil, askMajority
-// also waits until enough returns true for those replies. It asks up to three times, if stale replies spoil the quorum.
-// If there is no such quorum, askMajority returns the replies that do count, with ErrNoMajority.
+// askMajority sends q to every replica, and returns as soon as it has a quorum: the replies of a majority, all ready, that
+// count together (see [pb.ConsistentSets]). If enough is not nil, it must also return true for those replies.
+// It asks up to three times, if replies that do not count together spoil the quorum.
+// If there is no quorum, askMajority returns the most replies that do count together, with ErrNoMajority.
 func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) ([]reply, error) {
-	var valid []reply
+	var most []reply
 	for range 3 {
 		var all []reply
+		most = nil
 		for r := range inc.ask(ctx, inc.everyone(), q, timeout) {
 			if !r.CaughtUp {
 				continue
 			}
 			all = append(all, r)
-			valid = dropStale(all)
-			if inc.isMajority(len(valid)) && (enough == nil || enough(valid)) {
-				return valid, nil
+			for set := range inc.consistentSets(all) {
+				if inc.isMajority(len(set)) && set[len(set)-1] == r && (enough == nil || enough(set)) { // the others have been tried
+					return set, nil
+				}
+				if len(set) > len(most) {
+					most = set
+				}
 			}
 		}
-		if len(valid) == len(all) {
-			break // no reply was stale, so an immediate retry would not help
+		if len(most) == len(all) {
+			break // an immediate retry would not help
 		}
 	}
-	return valid, ErrNoMajority
+	return most, ErrNoMajority
 }
 
-// dropStale returns the replies that are not stale. A reply is stale if another reply shows that its sender has since
-// begun a later incarnation, and so may have lost what it reported. For example, B replies as incarnation 4,
-// and C's reply lists B at 5. Then B's reply is dropped. This is rule 3 in doc.go.
-func dropStale(replies []reply) []reply {
-	var latest []uint64
+// consistentSets yields each subset of the replies that count together, by rule 3 in doc.go. It keeps their order.
+func (inc *incarnation) consistentSets(replies []reply) iter.Seq[[]reply] {
+	incarnations := make([][]uint64, inc.replicas)
 	for _, r := range replies {
-		latest = logstore.MergeIncarnations(latest, r.Incarnations)
+		incarnations[r.from] = r.Incarnations
 	}
-	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return r.Incarnations[r.from] < latest[r.from] })
+	return func(yield func([]reply) bool) {
+		for set := range pb.ConsistentSets(incarnations) {
+			if !yield(slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return !set.Has(r.from) })) {
+				return
+			}
+		}
+	}
 }

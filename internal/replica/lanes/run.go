@@ -54,7 +54,9 @@ func (s *Store) connect() (disconnect func()) {
 	var conns []*grpc.ClientConn
 	for i, name := range s.accord().Names(audit.Replica) {
 		if i == s.me {
-			net[i] = service{store: s}.Ask
+			net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
+				return service{store: s}.answer(ctx, s.me, q)
+			}
 			continue
 		}
 		conn := s.self.RPC.DialNew(name) // not shared with the ledger, so that copying never holds up Raft's heartbeats

@@ -129,8 +129,8 @@ func TestABlobsAckDoesNotOutliveItsDisk(t *testing.T) {
 	s := newScript(t, 5)
 	// A's question to C is held up for longer than it takes B to answer, lose its disk and catch up.
 	r := s.replica(A)
-	r.inc.net = wire{r.process, A, func(to int, q *pb.Question, answer func(*pb.Answer)) {
-		s.cluster.in(map[int]time.Duration{C: time.Second}[to], func() { s.serve(to, q, answer) })
+	r.inc.net = wire{r.process, A, func(from, to int, q *pb.Question, answer func(*pb.Answer)) {
+		s.cluster.in(map[int]time.Duration{C: time.Second}[to], func() { s.serve(from, to, q, answer) })
 	}}
 	s.reach(A, B, C)
 	r.spawn(func() { s.putBlobs(r, 1) })

@@ -3,6 +3,7 @@ package lanes
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -57,8 +58,17 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 // maxQuestions bounds the questions in progress. A sync cannot be cancelled, so behind a hung disk they would pile up.
 const maxQuestions = 1024
 
-// Ask answers one question from a replica. This replica calls it directly for its questions to itself.
+// Ask answers one question from another replica.
 func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
+	from := slices.Index(s.store.accord().Names(audit.Replica), rpc.Caller(ctx).Name)
+	if from < 0 || from == s.store.me {
+		return nil, status.Error(codes.PermissionDenied, "only the other replicas may ask")
+	}
+	return s.answer(ctx, from, q)
+}
+
+// answer answers a question from any replica. This replica calls it directly for its questions to itself.
+func (s service) answer(ctx context.Context, from int, q *pb.Question) (*pb.Answer, error) {
 	defer s.store.questions.Add(-1)
 	if s.store.questions.Add(1) > maxQuestions {
 		return nil, status.Error(codes.Unavailable, "too many questions are waiting for this replica's disk")
@@ -67,7 +77,7 @@ func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 	if inc == nil {
 		return nil, status.Error(codes.Unavailable, ErrCatchingUp.Error())
 	}
-	a, err := inc.answer(ctx, q)
+	a, err := inc.answer(ctx, from, q)
 	if err == nil {
 		a.Incarnations, err = inc.syncBeforeReply()
 	}

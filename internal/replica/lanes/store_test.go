@@ -323,7 +323,7 @@ func TestQuestionsDoNotPileUpBehindAHungDisk(t *testing.T) {
 	var refused atomic.Int64
 	for range 2 * maxQuestions {
 		go func() {
-			service{store: s}.Ask(t.Context(), &pb.Question{Starting: true, Kind: &pb.Question_PutBlobs{PutBlobs: new(pb.PutBlobs)}})
+			service{store: s}.answer(t.Context(), s.me, &pb.Question{Starting: true, Kind: &pb.Question_PutBlobs{PutBlobs: new(pb.PutBlobs)}})
 			refused.Add(1)
 		}()
 	}

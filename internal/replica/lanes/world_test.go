@@ -193,7 +193,7 @@ func (p *process) kill() {
 type wire struct {
 	*process
 	from  int
-	serve func(to int, q *pb.Question, answer func(*pb.Answer)) // a nil answer is an error
+	serve func(from, to int, q *pb.Question, answer func(*pb.Answer)) // a nil answer is an error
 }
 
 func (w wire) ask(_ context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
@@ -220,7 +220,7 @@ func (w wire) ask(_ context.Context, to []int, q *pb.Question, timeout time.Dura
 			}
 			for first := true; first || w.chance(w.loss); first = false {
 				if d, ok := w.transit(w.from, i); ok {
-					w.world.in(d, func() { w.serve(i, proto.CloneOf(q), answer) })
+					w.world.in(d, func() { w.serve(w.from, i, proto.CloneOf(q), answer) })
 				}
 			}
 		}

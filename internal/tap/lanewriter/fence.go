@@ -49,8 +49,9 @@ func (s *Sender) noteLapse(now time.Duration) {
 //
 // A tap signs no more batches while it cannot commit, so such a replica would find it silent. That is right if the tap is cut
 // off from a majority. It is wrong if a majority answers but does not take the records, which a liar can bring about.
+// Asking again also replaces answers that do not count together, because a replica has restarted between them.
 func (s *Sender) owesKeepAlive(f *follower, now time.Duration) bool {
-	if !s.survivesALiar() || !f.idle() || now-f.answeredAt < keepAliveAfter || s.committed == s.signed() {
+	if !f.idle() || now-f.answeredAt < keepAliveAfter || s.committed == s.signed() {
 		return false
 	}
 	return s.isMajority(s.count(func(f *follower) bool { return f.idle() || now-f.answeredAt < 2*keepAliveAfter }))

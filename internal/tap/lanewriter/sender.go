@@ -59,9 +59,9 @@ type Sender struct {
 	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
 	measured        time.Duration // when latest was measured
 
-	// A replica takes a higher incarnation number each time it comes back into service. Its
-	// acknowledgements count only for the incarnation that made them; see mergeIncarnations.
-	incarnations []uint64 // each replica's highest known incarnation number
+	// A replica takes a higher incarnation number each time it comes back into service, perhaps with an older disk.
+	// incarnations[i] has the numbers that came with replicas[i].held, or nil. They decide which answers count together.
+	incarnations [][]uint64
 	replicas     []follower
 }
 
@@ -79,7 +79,7 @@ type batch struct {
 // After a broken stream or a refused batch, the sender does not know which records the replica has. It
 // then probes: it sends the latest head with no records, and the answer says where to go on from.
 type follower struct {
-	held, incarnation uint64 // the highest size that it has acknowledged, and its incarnation at the time
+	held uint64 // the highest size that its latest incarnation has acknowledged
 
 	next         uint64        // the first record not sent to it
 	probing      bool          // next is unknown, so probe once nothing is in flight
@@ -93,7 +93,7 @@ type follower struct {
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
 func NewSender(lane audit.LaneID, replicas int, sign func(audit.Statement), l Limits) *Sender {
-	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, incarnations: make([]uint64, replicas), replicas: make([]follower, replicas)}
+	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, incarnations: make([][]uint64, replicas), replicas: make([]follower, replicas)}
 }
 
 // Lane returns the lane that the sender writes.
@@ -209,12 +209,7 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status
 	s.noteLapse(now)
 	f.inFlight, f.waitingSince, f.answeredAt = max(f.inFlight-1, 0), now, now
-	current := false // whether the ack comes from the replica's latest known incarnation
-	if len(ack.Incarnations) == len(s.incarnations) {
-		s.mergeIncarnations(ack.Incarnations)
-		current = ack.Incarnations[i] == s.incarnations[i]
-	}
-	if status == pb.Ack_HELD && !current {
+	if status == pb.Ack_HELD && len(ack.Incarnations) != len(s.replicas) {
 		status = pb.Ack_LATER
 	}
 	if status == pb.Ack_FENCED || ack.Size > s.signed() { // a longer lane means that another process is writing with our key
@@ -230,7 +225,8 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	next, known := ack.Size, false
 	switch status {
 	case pb.Ack_HELD:
-		f.held, f.incarnation, known = max(f.held, ack.Size), ack.Incarnations[i], true
+		s.noteHeld(i, ack)
+		known = true
 		s.commit(now)
 	case pb.Ack_BEHIND:
 		f.probing, known = true, next < s.signed()
@@ -249,27 +245,35 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	}
 }
 
-// mergeIncarnations takes the incarnation numbers that one replica knows for all the replicas, and keeps
-// the highest seen for each. If that shows that a replica has restarted since it last acknowledged, what
-// it acknowledged no longer counts, because it may have come back with an older disk.
-func (s *Sender) mergeIncarnations(incarnations []uint64) {
-	for i, id := range incarnations {
-		s.incarnations[i] = max(s.incarnations[i], id)
-		if f := &s.replicas[i]; f.held > 0 && f.incarnation < id {
-			f.held, f.probing = 0, true
-		}
+// noteHeld records that replica i holds some records. Only such an answer's incarnation numbers are kept, since any
+// other may come from a replica that has not caught up, and that has forgotten some.
+func (s *Sender) noteHeld(i int, ack *pb.Ack) {
+	f := &s.replicas[i]
+	if f.held > 0 && s.incarnations[i][i] != ack.Incarnations[i] {
+		f.held = 0 // it has restarted
 	}
+	f.held, s.incarnations[i] = max(f.held, ack.Size), append(s.incarnations[i][:0], ack.Incarnations...)
 }
 
-// commit advances the committed size to what a majority holds, updates the
+// heldBy returns how many records every replica of a set has acknowledged.
+func (s *Sender) heldBy(set pb.Set) uint64 {
+	held := s.signed()
+	for i := range s.replicas {
+		if set.Has(i) {
+			held = min(held, s.replicas[i].held)
+		}
+	}
+	return held
+}
+
+// commit advances the committed size to what a majority holds whose answers count together, updates the
 // measured commit times, and frees the records that are no longer needed.
 func (s *Sender) commit(now time.Duration) {
-	held := make([]uint64, 0, 6)
-	for i := range s.replicas {
-		held = append(held, s.replicas[i].held)
+	for set := range pb.ConsistentSets(s.incarnations) {
+		if s.isMajority(set.Len()) {
+			s.committed = max(s.committed, s.heldBy(set))
+		}
 	}
-	slices.Sort(held)
-	s.committed = max(s.committed, held[(len(held)-1)/2]) // a majority holds at least this much
 	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
 		s.batches = slices.Delete(s.batches, 0, 1)
 		s.latest, s.fastest = now-s.batches[0].signed, s.fastest+(now-s.measured)/fastestDecay
@@ -278,8 +282,8 @@ func (s *Sender) commit(now time.Duration) {
 		}
 		s.measured = now
 	}
-	// Drop the records that every replica has, and any committed ones beyond the backlog.
-	base := max(s.base, held[0], s.committed-min(s.committed, s.limits.Backlog))
+	// Drop the committed records that every replica has, and any beyond the backlog.
+	base := max(s.base, min(s.heldBy(pb.Everyone), s.committed), s.committed-min(s.committed, s.limits.Backlog))
 	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
 	for i := range s.replicas {
 		if f := &s.replicas[i]; f.next < base {

@@ -36,7 +36,7 @@ type Metadata struct {
 	// Genesis means that the store can vouch for what the replica has acknowledged: it was
 	// made by Create or has caught up from other replicas, and no Open since then has found a loss.
 	Genesis bool
-	// Incarnations has the highest incarnation number known of each replica, by the replica's index. A replica takes
+	// Incarnations has the latest incarnation number known of each replica, by the replica's index. A replica takes
 	// a higher number each time it catches up (see package lanes). The slice is replaced, never changed in place.
 	Incarnations []uint64
 	// Dropped is the epoch up to which blobs have been deleted.
@@ -156,33 +156,29 @@ func (s *Store) Metadata() Metadata {
 	return s.metadata
 }
 
-// RaiseMetadata raises each field of the metadata to at least that of n, and returns the metadata as it was before.
-func (s *Store) RaiseMetadata(n Metadata) (was Metadata) {
+// RaiseMetadata raises Genesis and Dropped to at least those of n.
+func (s *Store) RaiseMetadata(n Metadata) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	was = s.metadata
-	n = Metadata{
-		Genesis:      was.Genesis || n.Genesis,
-		Incarnations: MergeIncarnations(was.Incarnations, n.Incarnations),
-		Dropped:      max(was.Dropped, n.Dropped),
+	if was := s.metadata; n.Genesis && !was.Genesis || n.Dropped > was.Dropped {
+		s.metadata.Genesis, s.metadata.Dropped = was.Genesis || n.Genesis, max(was.Dropped, n.Dropped)
+		s.journal.add(&entry{kind: metadataEntry, metadata: s.metadata})
 	}
-	if n.Genesis != was.Genesis || n.Dropped != was.Dropped || !slices.Equal(n.Incarnations, was.Incarnations) {
-		s.metadata = n
-		s.journal.add(&entry{kind: metadataEntry, metadata: n})
-	}
-	return was
 }
 
-// MergeIncarnations returns a new list with the higher of the two incarnation numbers for each replica.
-func MergeIncarnations(a, b []uint64) []uint64 {
-	if len(a) < len(b) {
-		a, b = b, a
+// SetIncarnation sets one replica's incarnation number. If the list is too short for that, it grows with zeros.
+func (s *Store) SetIncarnation(replica int, number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was := s.metadata.Incarnations
+	if replica < len(was) && was[replica] == number {
+		return
 	}
-	merged := slices.Clone(a)
-	for i, id := range b {
-		merged[i] = max(merged[i], id)
-	}
-	return merged
+	numbers := make([]uint64, max(len(was), replica+1))
+	copy(numbers, was)
+	numbers[replica] = number
+	s.metadata.Incarnations = numbers
+	s.journal.add(&entry{kind: metadataEntry, metadata: s.metadata})
 }
 
 // Touch journals an entry that changes nothing, so that the next Sync tests whether the disk can still be written.
