@@ -84,6 +84,9 @@ func (p *Piece) Extend(next *Piece) {
 // one that has hung.
 const HeartbeatInterval = 50 * time.Millisecond
 
+// SilenceLimit is how long a gateway may send nothing at all before a tap fails the requests that are on it.
+const SilenceLimit = 3 * time.Second
+
 // A tap takes at most FrameRate frames a second from each of its gateways, and FrameBurst more at once. Every frame gets
 // a record, whose time and sizes the operator chooses, so these bound what it can signal to someone who watches the
 // records leave. An honest gateway sends fewer, and the burst covers all that it can send while its tap stalls for

@@ -38,7 +38,7 @@ type Flags struct {
 	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
 	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM."`
+	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
 }
 
 // A Role does one node's work until ctx ends.

@@ -62,7 +62,9 @@ type Options struct {
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
 	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
 	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
-	Drain         time.Duration // how long calls in progress may continue once the server is stopping; default 0
+
+	Drain time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
+	Cut   func()        // called after that, to have the backend fail the calls that are still in progress
 }
 
 // A server holds the state that the short and the general path share. It is safe for concurrent use.
@@ -107,8 +109,8 @@ func newServer(backend Backend, o Options) *server {
 	return s
 }
 
-// Serve answers clients on l, a TCP listener, until ctx ends. It then refuses new calls, lets those
-// under way finish for up to o.Drain, closes l and every connection, and returns nil.
+// Serve answers clients on l, a TCP listener, until ctx ends. It then drains, closes l and every connection,
+// and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
 	var protocols http.Protocols
@@ -146,15 +148,31 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	return err
 }
 
-// drain refuses new calls, and returns when no call is in progress or Options.Drain has passed.
+// cutTimeout is how long a server waits for calls that were cut to get their errors.
+const cutTimeout = 250 * time.Millisecond
+
+// drain goes on serving until no call is in progress or Options.Drain has passed, and then cuts what is left.
+//
+// It takes new calls meanwhile. The next process cannot have the address until this one has gone, so to refuse them
+// would stop the link for the whole drain. A load balancer that has another link stops sending them by itself.
 func (s *server) drain(web *http.Server) {
+	s.awaitIdle(time.Now().Add(s.Drain))
 	s.stopping.Store(true)
-	ctx, cancel := context.WithTimeout(context.Background(), s.Drain)
-	defer cancel()
-	for s.calls.Load() > 0 && ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
+	end := time.Now().Add(cutTimeout)
+	if s.Cut != nil {
+		s.Cut()
 	}
+	s.awaitIdle(end)
+	ctx, cancel := context.WithDeadline(context.Background(), end)
+	defer cancel()
 	_ = web.Shutdown(ctx) // net/http sends the end of a response after its handler has returned
+}
+
+// awaitIdle returns once no call is in progress, or at the deadline.
+func (s *server) awaitIdle(deadline time.Time) {
+	for s.calls.Load() > 0 && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // A reservation is one call's share of the server's limits: one of MaxCalls, and some of MaxBytes. Its

@@ -2,6 +2,8 @@ package tap
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +42,7 @@ type conn struct {
 	committing chan *commit            // frames that wait for the replicas, in order
 
 	heard    atomic.Int64 // when the gateway last spoke, as time since the session started
+	awaited  atomic.Int64 // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
 	refusing atomic.Bool  // the gateway says that it cannot take requests now
 
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
@@ -130,9 +133,11 @@ func (c *conn) send(ctx context.Context) error {
 func (c *conn) receive(ctx context.Context) error {
 	for first := true; ; first = false {
 		msg := new(linkpb.Message)
+		c.awaited.Store(0)
 		if c.stream.RecvMsg(msg) != nil {
 			return errGone
 		}
+		c.awaited.Store(notListening)
 		c.heard.Store(int64(time.Since(c.session.started)))
 		c.refusing.Store(msg.Refusing)
 		if first {
@@ -150,6 +155,20 @@ func (c *conn) receive(ctx context.Context) error {
 			return err
 		}
 		c.committing <- m
+	}
+}
+
+// notListening is conn.awaited while receive is busy with a message. It never adds up to [link.SilenceLimit].
+const notListening = math.MinInt64
+
+// dropIfSilent closes the connection if clients are waiting on a gateway that has stopped speaking. Their requests fail,
+// and are not sent to another gateway, because one of them may be what stopped this one.
+//
+// It is called every heartbeatInterval, with session.mu held. Counting the calls, and not the time, keeps a pause of the
+// tap's own from being held against the gateway.
+func (c *conn) dropIfSilent() {
+	if time.Duration(c.awaited.Add(int64(heartbeatInterval))) > link.SilenceLimit && len(c.open) > len(c.seeds) {
+		c.drop(errors.New("the gateway has gone silent"))
 	}
 }
 

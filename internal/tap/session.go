@@ -271,6 +271,7 @@ func (s *session) maintain(ctx context.Context) error {
 		s.expire()
 		s.halted.Store(refusing != nil)
 		for _, c := range s.conns {
+			c.dropIfSilent()
 			c.renewSeeds()
 		}
 		s.mu.Unlock()

@@ -108,7 +108,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		return n
 	})
 
-	// The lane stays open until the HTTP server has drained, so that answers in flight can finish.
+	// The lane and the relay last until the HTTP server has drained, since it serves until then.
 	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var background sync.WaitGroup
 	background.Go(func() { t.openLanes(lanes) })
@@ -119,10 +119,12 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	go t.checkSeals(lanes)
 	policy := self.Accord().Policy
 	running, ctx := errgroup.WithContext(ctx)
-	running.Go(func() error { return t.relay.Run(ctx) })
+	running.Go(func() error { return t.relay.Run(lanes) })
 	running.Go(func() error {
+		defer stop()
 		return openai.Serve(ctx, listener, t, openai.Options{
-			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
+			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
+			Drain: self.Drain, Cut: t.cut,
 		})
 	})
 	return running.Wait()
@@ -154,6 +156,23 @@ func (t *tap) openLanes(ctx context.Context) {
 		drop()
 		s.connections.Wait()
 		t.self.Log.Info("lane ended", "lane", id, "why", err)
+	}
+}
+
+// cut ends every open exchange, because the tap is stopping. Each gets its record, with a reason that is the tap's and
+// not the operator's, and its client gets an error.
+func (t *tap) cut() {
+	s := t.session.Load()
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		for _, x := range c.open {
+			x.cancelLocked(audit.Uncommitted)
+		}
+		c.drop(errors.New("the tap is stopping"))
 	}
 }
 

@@ -67,18 +67,13 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 	for i, tap := range c.Nodes("tap") {
 		own, other := startTraffic(t, c.Links[i:i+1]), startTraffic(t, c.Links[1-i:2-i])
 		own.flow(t)
+		signalled := time.Now()
 		replace(tap.Name, later)
+		gone := time.Now()
 		c.WaitReady(tap.Name)
 		afterwards := startTraffic(t, c.Links[i:i+1])
 		afterwards.flow(t)
-		answers = slices.Concat(answers, afterwards.wantAllWhole(t), other.wantAllWhole(t))
-		for _, answer := range own.stop() {
-			if answer.Whole() {
-				answers = append(answers, answer)
-			} else if answer.Status != 0 && answer.Status != 503 {
-				t.Errorf("the restart of %s gave status %d and %q", tap.Name, answer.Status, answer.Response)
-			}
-		}
+		answers = slices.Concat(answers, afterwards.wantAllWhole(t), other.wantAllWhole(t), own.wantOnlyLateCuts(t, signalled, gone))
 	}
 	t.Logf("%d answers, %d challenges", len(answers), c.WantClean().Challenges)
 	c.WantSealed(answers...)

@@ -52,6 +52,7 @@ type rig struct {
 	cancelled    chan uint64
 	capacity     atomic.Uint32 // what the gateway tells the tap
 	refusing     atomic.Bool   // likewise
+	paused       atomic.Bool   // the gateway sends no heartbeats
 }
 
 // An exchange is a request as the gateway got it, with the connection on which to answer it.
@@ -102,7 +103,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 		return err
 	}
 	go func() {
-		for c.send(nil) == nil {
+		for r.paused.Load() && stream.Context().Err() == nil || c.send(nil) == nil {
 			time.Sleep(link.HeartbeatInterval)
 		}
 	}()

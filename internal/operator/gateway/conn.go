@@ -298,7 +298,7 @@ func (c *conn) send(ctx context.Context) error {
 		}
 		select {
 		case f := <-c.frames:
-			err := f.confirmed.Wait(ctx)
+			err := c.awaitVaults(ctx, f.confirmed)
 			c.retaining.Add(-1)
 			if err != nil {
 				return err
@@ -313,6 +313,23 @@ func (c *conn) send(ctx context.Context) error {
 			data = nil
 		case <-ctx.Done():
 			return nil
+		}
+	}
+}
+
+// awaitVaults waits for the outcome of a frame's write. Meanwhile it sends heartbeats just often enough that
+// the tap keeps the connection, and so seldom that the tap finds it quiet, and prefers another gateway for new requests.
+func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation) error {
+	for {
+		select {
+		case <-write.Done():
+			return write.Wait(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(link.SilenceLimit / 3):
+			if err := c.stream.Send(&linkpb.Message{Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {
+				return err
+			}
 		}
 	}
 }
