@@ -24,9 +24,16 @@ func (s *Seal) SampleCount(a *Accord) int { return s.answerSamples(a) + s.credit
 
 // answerSamples returns how many samples the epoch's answers get: none if it has no output, and otherwise the policy's
 // number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
+// See [Seal.baseSamples] for an epoch that ended early.
 func (s *Seal) answerSamples(a *Accord) int {
-	n, _ := a.At(s.Epoch).Policy.sampleCount(s.Length, s.Totals())
-	return int(n)
+	p, t := a.At(s.Epoch).Policy, s.Totals()
+	switch {
+	case !t.HasOutput():
+		return 0
+	case !p.DeclaresVolume():
+		return int(s.baseSamples(p))
+	}
+	return int(min(max(s.baseSamples(p), p.forVolume(t)), p.forLength(p.MaxSamples, s.Length)))
 }
 
 // creditSamples returns how many samples the epoch's credit gets: none if it has none, and otherwise the policy's number,
@@ -37,7 +44,7 @@ func (s *Seal) creditSamples(a *Accord) int {
 	if s.Totals().Credit == 0 {
 		return 0
 	}
-	return int(p.forLength(p.Samples, s.Length))
+	return int(s.baseSamples(p))
 }
 
 // forLength scales a number of samples up for an epoch that ran long.
@@ -49,22 +56,13 @@ func (p Policy) forLength(samples uint32, length time.Duration) uint64 {
 // Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
 // less likely to be drawn than the parties agreed.
 func (s *Summary) Diluted(a *Accord) bool {
-	_, capped := a.At(s.Epoch).Policy.sampleCount(s.Length, s.Totals)
-	return capped
+	p := a.At(s.Epoch).Policy
+	return p.DeclaresVolume() && p.forVolume(s.Totals) > p.forLength(p.MaxSamples, s.Length)
 }
 
-// sampleCount returns the samples of an epoch with the given length and traffic, and whether the ceiling held them down.
-func (p Policy) sampleCount(length time.Duration, t Totals) (n uint64, capped bool) {
-	if !t.HasOutput() {
-		return 0, false
-	}
-	n = p.forLength(p.Samples, length)
-	if !p.DeclaresVolume() {
-		return n, false
-	}
-	n = max(n, scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
-	ceiling := p.forLength(p.MaxSamples, length)
-	return min(n, ceiling), n > ceiling
+// forVolume returns how many samples some traffic calls for. The policy must declare a volume.
+func (p Policy) forVolume(t Totals) uint64 {
+	return max(scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
 }
 
 // scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.

@@ -12,6 +12,8 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -158,4 +160,31 @@ func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 	c.eventually("the gap has a finding", func() bool {
 		return c.replicas["replica-1"].local().HasSavedFinding(id, audit.TapSilent)
 	})
+}
+
+// The links open more lanes than one seal could list.
+func TestLinksThatRestartAgainAndAgainServeWithinAnEpochOfAnHour(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
+	var links sync.WaitGroup
+	for _, name := range c.Accord.Names(audit.Tap) {
+		links.Go(func() {
+			client := c.client(name)
+			for opened := 0; opened < 20 && c.ctx.Err() == nil; {
+				id, err := client.OpenLane(c.ctx)
+				if err != nil {
+					sleep.For(c.ctx, 250*time.Millisecond)
+					continue
+				}
+				tap := c.writer(id)
+				for tap.try(1) == lanewriter.ErrNoMajority && sleep.For(c.ctx, 100*time.Millisecond) {
+				}
+				tap.kill()
+				opened++
+			}
+		})
+	}
+	links.Wait()
+	must(t, c.ctx.Err())
+	c.await(func(s ledger.Status) bool { return s.Published > 0 })
 }

@@ -56,7 +56,7 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 	if refusal := *r.refusal.Load(); refusal != nil {
 		return refusal // no seal after a false one can be published
 	}
-	wait := state.OpenPolicy().Epoch.Duration - r.epochAge(state)
+	wait := state.DueAfter() - r.epochAge(state)
 	if !r.isCoordinator(state) {
 		wait += rules.SealTakeOver
 	}

@@ -226,7 +226,7 @@ var errNoGateway = errors.New("no gateway is serving")
 
 // ready returns why the session would refuse a new request now, or nil.
 func (s *session) ready() error {
-	if err := cmp.Or(s.seals.err(), s.writer.Err(), s.relay.Err()); err != nil {
+	if err := cmp.Or(s.seals.err(), s.writer.Reason(), s.relay.Err()); err != nil {
 		return err
 	}
 	s.mu.Lock()

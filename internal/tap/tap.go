@@ -29,6 +29,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -59,7 +60,8 @@ type tap struct {
 	limiter *rate.Limiter
 	quota   quota
 	shedder shedder
-	session atomic.Pointer[session] // nil between lanes
+	session atomic.Pointer[session]     // nil between lanes
+	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
 
 	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
@@ -130,6 +132,21 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	return running.Wait()
 }
 
+// A laneRefusal is the replicas' reason for not giving the tap a lane.
+type laneRefusal struct {
+	err error
+	at  time.Time
+}
+
+// whyNoLane says why there is no session. While the replicas refuse, they do so several times a second. So an old
+// refusal means that the tap is waiting for them to answer at all.
+func (t *tap) whyNoLane() error {
+	if r := t.noLane.Load(); r != nil && time.Since(r.at) < 2*time.Second {
+		return fmt.Errorf("no lane is open: %w", r.err)
+	}
+	return errors.New("no lane is open: waiting for a majority of the replicas to answer")
+}
+
 // openLanes runs one session after another until ctx ends, each on a new lane.
 func (t *tap) openLanes(ctx context.Context) {
 	client := ledger.New(t.self)
@@ -141,10 +158,12 @@ func (t *tap) openLanes(ctx context.Context) {
 			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
 		}
 		if err != nil {
+			t.noLane.Store(&laneRefusal{err, time.Now()})
 			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
 			time.Sleep(250 * time.Millisecond)
 			continue
 		}
+		t.noLane.Store(nil)
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
 		s := t.newSession(lane, id)
@@ -195,7 +214,7 @@ func (t *tap) ready() error {
 	}
 	s := t.session.Load()
 	if s == nil {
-		return errors.New("no lane is open: the replicas' ledger cannot be reached")
+		return t.whyNoLane()
 	}
 	err := s.ready()
 	if errors.Is(err, errNoGateway) && s.hidesLackOfGateway() {

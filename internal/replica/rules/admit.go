@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -20,9 +21,16 @@ const (
 	// gap.
 	maxDarkProbes = 100
 
-	// maxOpenLanes is how many lanes may be open at once, in equal shares for the taps. Only a seal closes a
-	// lane, and a seal is one transaction that lists every open lane. Too many would stop all sealing for good.
-	maxOpenLanes = 1024
+	// Only a seal closes a lane, and a seal is one transaction that lists every open lane. Too many would stop all sealing
+	// for good. So the taps have equal shares of reservedLanes, and a tap may go beyond its share only while fewer than
+	// commonLanes are open. The seal comes early before that, at [audit.CrowdedLanes].
+	reservedLanes = 400
+	commonLanes   = audit.CrowdedLanes + 128
+
+	// Beyond its share, which is at most largestShare, a tap may open one lane in each laneInterval. That bounds the
+	// findings and the early seals that it can cause.
+	largestShare = 100
+	laneInterval = time.Second
 )
 
 // An Offer is a fact that a node other than a replica wants written. Nothing in it is trusted but Caller.
@@ -121,8 +129,14 @@ func (s State) admitLane(claim *audit.LaneClaim) (*kv.Txn, error) {
 	if next := s.LatestLane(tap) + 1; claim.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", tap, next)
 	}
-	if share := max(2, maxOpenLanes/len(s.Accord.Names(audit.Tap))); openLanes.under(tap).count(s) >= share {
-		return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, share)
+	share := min(max(2, reservedLanes/len(s.Accord.Names(audit.Tap))), largestShare)
+	if own := openLanes.under(tap).count(s); own >= share {
+		if len(s.OpenLanes()) >= commonLanes {
+			return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, own)
+		}
+		if latest, _ := s.openedAt(audit.LaneID{Tap: tap, Number: s.LatestLane(tap)}); s.Now()-latest < laneInterval {
+			return nil, fmt.Errorf("%s has %d lanes open, and may open only one lane a second", tap, own)
+		}
 	}
 	t := create(factEntry(claim), openLanes.at(claim.Lane).entry(s.Now()))
 	return &t, nil

@@ -209,10 +209,21 @@ func (s State) sealOverdue(epoch uint64, age time.Duration) []*audit.Finding {
 	return []*audit.Finding{f}
 }
 
-// checkDue refuses a seal of an epoch that has not lasted for its intended length. Every epoch gets the full
-// number of samples, so a replica that sealed at will could swamp the vaults and the checkers.
+// DueAfter returns the age at which the open epoch is to be sealed: its usual length, unless ended lanes crowd it.
+func (s State) DueAfter() time.Duration {
+	closes := 0
+	for _, id := range s.OpenLanes() {
+		if s.HasGap(id) {
+			closes++
+		}
+	}
+	return s.Accord.LeastLength(s.LastSealed()+1, closes)
+}
+
+// checkDue refuses a seal of an epoch that has not lasted long enough. A replica that sealed at will could swamp the vaults
+// and the checkers with samples.
 func (s State) checkDue(seal *audit.Seal) error {
-	if seal.Length < s.policy(seal.Epoch).Epoch.Duration {
+	if seal.Premature(s.Accord) {
 		return fmt.Errorf("%w: by the replicas' reports, epoch %d has lasted only %v", ErrNotYet, seal.Epoch, seal.Length)
 	}
 	return nil

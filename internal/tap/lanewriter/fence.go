@@ -54,5 +54,10 @@ func (s *Sender) owesKeepAlive(f *follower, now time.Duration) bool {
 	if !f.idle() || now-f.answeredAt < keepAliveAfter || s.committed == s.signed() {
 		return false
 	}
+	return s.majorityAnswers(now)
+}
+
+// majorityAnswers reports whether a majority of the replicas has answered lately or owes no answer, whatever they said.
+func (s *Sender) majorityAnswers(now time.Duration) bool {
 	return s.isMajority(s.count(func(f *follower) bool { return f.idle() || now-f.answeredAt < 2*keepAliveAfter }))
 }

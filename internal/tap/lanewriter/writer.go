@@ -26,6 +26,8 @@ import (
 var (
 	// ErrNoMajority means that records have waited too long for a majority. They may still commit.
 	ErrNoMajority = errors.New("no majority of replicas is answering")
+	// ErrRefused explains an ErrNoMajority for which the network is not to blame. Only [Writer.Reason] returns it.
+	ErrRefused = errors.New("the replicas answer, but too few take records: they are catching up or full, or the audit is overdue")
 	// ErrFenced means that the lane takes no more records, so the tap must open its next lane. The
 	// replicas fence a lane, for example, when they have not heard from its tap for too long.
 	ErrFenced = errors.New("the lane is fenced")
@@ -116,6 +118,16 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 // majority for longer than refuseAfter. It is ErrFenced for good once the lane is fenced, and the
 // context's error once the writer's context has ended.
 func (w *Writer) Err() error { return *w.err.Load() }
+
+// Reason is Err, for people to read.
+func (w *Writer) Reason() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.Err() == ErrNoMajority && w.sender.majorityAnswers(time.Since(w.start)) {
+		return ErrRefused
+	}
+	return w.Err()
+}
 
 // Sizes returns how many records have been appended, and how many of them are committed.
 func (w *Writer) Sizes() (appended, committed uint64) {

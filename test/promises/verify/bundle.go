@@ -282,7 +282,19 @@ func (a *Accord) creditSamples(s Seal) uint64 {
 	if s.Totals().Credit == 0 {
 		return 0
 	}
-	t := a.at(s.Epoch)
+	return a.samplesForLength(s)
+}
+
+func (a *Accord) samplesForLength(s Seal) uint64 {
+	t, closed := a.at(s.Epoch), 0
+	for _, e := range s.Entries {
+		if e.Closed {
+			closed++
+		}
+	}
+	if t.volume != (Totals{}) && s.Length < t.epoch && closed >= 256 {
+		return min(scaled(t.samples, s.Length, t.epoch)+2, uint64(t.samples))
+	}
 	return scaled(t.samples, min(max(s.Length, t.epoch), 64*t.epoch), t.epoch)
 }
 
@@ -292,7 +304,7 @@ func (a *Accord) answerSamples(s Seal) uint64 {
 	}
 	t := a.at(s.Epoch)
 	length, all := min(max(s.Length, t.epoch), 64*t.epoch), s.Totals()
-	n := scaled(t.samples, length, t.epoch)
+	n := a.samplesForLength(s)
 	if t.volume == (Totals{}) {
 		return n
 	}

@@ -1,0 +1,170 @@
+package rules_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+func hourly(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }
+
+// tryLane claims a tap's next lane, and gives it an exchange.
+func tryLane(w *rulestest.World, tap string) error {
+	id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
+	err := w.Offer(&audit.LaneClaim{Lane: id}, tap, nil)
+	if err == nil {
+		w.Lanes[id] = new(rulestest.Lane)
+		w.Lanes[id].Add(1)
+	}
+	return err
+}
+
+// sealIfDue does what a replica's sealing task does.
+func sealIfDue(w *rulestest.World) {
+	state := w.State()
+	if age := state.Now() - state.SealedAt(state.LastSealed()); age >= state.DueAfter() {
+		w.Commit(w.ProposeSeal(age, 0))
+		w.Cosign(w.Accord.Names(audit.Replica)...)
+	}
+}
+
+func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
+	w := rulestest.New(t, 64, hourly)
+	for flap := range 30 {
+		for _, tap := range w.Accord.Names(audit.Tap) {
+			if err := tryLane(w, tap); err != nil {
+				t.Fatalf("after %d flaps: %v", flap, err)
+			}
+		}
+		w.Skip(time.Second)
+		w.Listen()
+		sealIfDue(w)
+	}
+	if n := w.State().LastSealed(); n != 7 {
+		t.Errorf("ending %d lanes took %d seals", 29*64, n)
+	}
+}
+
+// The names are the longest, and the tap that takes the common lanes goes first, so this is the largest seal.
+func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) {
+	w := rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: 64, audit.Replica: 6}, hourly, func(terms *audit.Terms) {
+		for i, n := range terms.Nodes {
+			if n.Role == audit.Tap {
+				terms.Nodes[i].Name += strings.Repeat("x", 63-len(n.Name))
+			}
+		}
+	}))
+	taps := w.Accord.Names(audit.Tap)
+	for second := range uint64(1000) {
+		for tryLane(w, taps[0]) == nil {
+		}
+		if opened := w.State().LatestLane(taps[0]); opened > 6+second {
+			t.Fatalf("a tap opened %d lanes in %d s", opened, second)
+		}
+		w.Skip(time.Second)
+	}
+	for _, tap := range taps[1:] {
+		for tryLane(w, tap) == nil {
+		}
+		if opened := w.State().LatestLane(tap); opened != 6 {
+			t.Fatalf("another tap got %d lanes", opened)
+		}
+	}
+	w.Listen()
+	txn, seal := w.ProposeSeal(time.Hour, 0), new(audit.Seal)
+	must(t, audit.Unmarshal(txn.Create[1].Value, seal))
+	size := txnBytes(txn) + (6-len(seal.Reports))*len(audit.Marshal(&seal.Reports[0])) // as if every replica had reported
+	t.Logf("a seal of %d lanes takes %d bytes", len(w.State().OpenLanes()), size)
+	if size > kv.MaxTxnBytes {
+		t.Fatal("no epoch can ever be sealed again")
+	}
+}
+
+// crowded returns a world in which so many lanes have ended.
+func crowded(t *testing.T, ended int, edits ...func(*audit.Terms)) *rulestest.World {
+	w := rulestest.New(t, 1, append(edits, hourly)...)
+	for range ended + 1 {
+		must(t, tryLane(w, "tap-0"))
+		w.Skip(time.Second)
+	}
+	w.Listen()
+	return w
+}
+
+func TestALiarCannotSealEarlyUnlessEndedLanesCrowdTheEpoch(t *testing.T) {
+	for name, c := range map[string]struct {
+		ended   int
+		length  time.Duration
+		refused bool
+	}{
+		"one lane too few": {audit.CrowdedLanes - 1, 59 * time.Minute, true},
+		"too short":        {audit.CrowdedLanes, 3 * time.Second, true},
+		"crowded":          {audit.CrowdedLanes, 4 * time.Second, false},
+	} {
+		w := crowded(t, c.ended)
+		txn := w.ProposeSeal(time.Hour, 0)
+		seal := new(audit.Seal)
+		must(t, audit.Unmarshal(txn.Create[1].Value, seal))
+		for i := range seal.Reports {
+			seal.Reports[i].Length = c.length
+			w.SignAs(&seal.Reports[i], seal.Reports[i].Signer)
+		}
+		seal.Derive(nil)
+		w.SignAs(seal, "replica-0")
+		txn.Create[1] = rules.FactEntry(seal)
+		w.Commit(txn)
+		if err := w.TryCosign("replica-1"); errors.Is(err, rules.ErrNotYet) != c.refused || (err != nil) != c.refused {
+			t.Errorf("%s: cosigning gives %v", name, err)
+		}
+	}
+}
+
+// An answer that was admitted before the model was withdrawn would be a mismatch, if the notice were cut short.
+func TestNoEarlySealShortensTheNoticeOfAModelsWithdrawal(t *testing.T) {
+	for _, spare := range []uint64{0, 1} {
+		w := rulestest.New(t, 1, hourly)
+		_, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest + spare })
+		from := amended.Amendments()[0].From
+		var least time.Duration
+		for epoch := uint64(2); epoch < from; epoch++ {
+			least += amended.LeastLength(epoch, audit.CrowdedLanes)
+		}
+		if p := w.Accord.Policy; least < p.MaxAge.Duration+audit.CancelTime+p.Silence.Duration {
+			t.Errorf("the notice can be as short as %v", least)
+		}
+		if got := amended.LeastLength(from, audit.CrowdedLanes); got >= time.Hour {
+			t.Errorf("once the model is withdrawn, an epoch must still last %v", got)
+		}
+	}
+}
+
+func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
+	const exchanges = audit.CrowdedLanes + 1
+	for name, c := range map[string]struct {
+		volume uint64
+		want   int
+	}{
+		"no declared volume":            {0, 3000},
+		"little traffic for its volume": {1e9, 3000/60 + 2},
+		"half of the volume":            {2 * exchanges, 1500},
+	} {
+		w := crowded(t, audit.CrowdedLanes, func(terms *audit.Terms) {
+			p := &terms.Policy
+			p.Samples, p.VolumeRequests = 3000, c.volume
+			if c.volume > 0 {
+				p.VolumeBytes, p.MaxSamples = 1e12, 30000
+			}
+		})
+		w.Commit(w.ProposeSeal(time.Minute, 0))
+		if got := w.State().Seal(1).SampleCount(w.Accord); got != c.want {
+			t.Errorf("%s: an epoch of a minute has %d samples, want %d", name, got, c.want)
+		}
+	}
+}
