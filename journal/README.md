@@ -37,6 +37,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
+| [restarts](restarts.md) | What should a flapping link, a tap's restart or a paused gateway cost? | No more than the fault: an early seal, a tap that serves while it drains, and a limit on silence |
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server |
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [full-replicas](full-replicas.md) | How does a full replica free its own disk, and outlive a failed write? | It refuses new work first, and writes again from memory |

@@ -569,4 +569,4 @@ Every change to an existing test from `7ca326a` to `67d8243` was read. No time l
 | The lanes' `cluster_test.go` and `liar_test.go` | The older checks are unchanged. A replica that answers between incarnations is what `service.Append` does, and only the test of false fences models it |
 
 That last model is incomplete. `TestSimulationWithALiarThatFences` runs seeds 0 to 199, and of the next 578, **seed 480 fails**: the tap gives up its lane. The taps' first streams are opened before `fencing` is set, so they still die with an incarnation, which real ones do not.
-With those streams tied to the host too, seeds 0 to 1,199 pass. So the fault is the test's. That correction has not been made in the repository.
+With those streams tied to the host too, seeds 0 to 1,199 pass. So the fault is the test's. That part of the model has [since been removed](old-disks.md#a-liars-numbers).

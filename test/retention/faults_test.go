@@ -157,7 +157,7 @@ func TestAStreamOutlastsAPauseOfTooManyVaults(t *testing.T) {
 	c := harness.Start(t, "--pace=50")
 	answered := make(chan harness.Answer)
 	go func() { answered <- harness.Post(c.Links[0], harness.Request("a long one", 200, true)) }()
-	harness.Eventually(t, "the stream to begin", func() bool { return total(c, "gateway", "tapseal_gateway_running_exchanges") > 0 })
+	harness.Eventually(t, "the stream to begin", func() bool { return total(c, "gateway", "gateway_running_exchanges") > 0 })
 	time.Sleep(500 * time.Millisecond)
 	c.Pause(vault(0), vault(4), vault(8))
 	time.Sleep(link.SilenceLimit + time.Second)
