@@ -122,9 +122,12 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 // realLength returns how much real time passed between two consecutive seals, of which the first may be nil.
 //
 // An epoch's Length would not do. It leaves out the time that the seal before it took to commit, and most of any outage of
-// the inspection, and the accelerators ran all the while. The seals' dates have no such gaps, but a wall clock can be set
-// back. So the longer of the two counts.
+// the inspection, and the accelerators ran all the while. A reader that has the replicas' watches knows the true time.
+// Any other has only the seals' dates. Those have no gaps, but a wall clock can be set back, so the longer of the two counts.
 func realLength(before, e *Summary) time.Duration {
+	if e.Elapsed > 0 {
+		return e.Elapsed
+	}
 	if before == nil || before.Time.IsZero() { // a reader has no date for an epoch that it could not verify
 		return e.Length
 	}

@@ -58,8 +58,11 @@ type CoverageClaim struct {
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	start, end   time.Time     // of the period, as it was asked for
-	firstEpoch   uint64        // by the replicas' watches, the period begins no later than this epoch
+	start, end   time.Time     // of the period, as it was asked for, but by the replicas' clocks
+	skew         time.Duration // as in [CoverageEvidence]
+	atStart      epochRange    // by the replicas' watches, the period's first epoch is one of these
+	justBefore   uint64        // the first epoch whose findings may have been made in the period
+	fastest      time.Time     // the latest date that any replica's clock had shown by the end of that epoch
 	firstCounted uint64        // the period's first epoch, which may not be sealed yet
 	ended        bool          // the period has an end, and all its epochs are sealed
 	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
@@ -116,12 +119,12 @@ func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	all := groupWatches(e.Watches)
-	c := CoverageClaim{Links: []LinkCoverage{}, start: e.From, end: e.To, firstEpoch: 1}
-	if !e.From.IsZero() {
-		c.firstEpoch = all.latestOpenEpoch(a, e.From.Add(-e.Skew))
-	}
-	doubts := c.measure(a, all, e)
-	c.findEnd(a, all, e)
+	spans := all.spans(a)
+	_, through := all.last(a)
+	c := CoverageClaim{Links: []LinkCoverage{}}
+	atEnd := c.place(spans, through.Add(e.Skew), e)
+	doubts := c.measure(a, spans, through, e)
+	c.findEnd(atEnd, e)
 	e.Epochs = c.epochsToEnd(e.Epochs)
 	if c.ended {
 		e.Reports = slices.DeleteFunc(slices.Clone(e.Reports), func(r *ProbeReport) bool { return c.isAfter(r.Epoch) })
@@ -155,13 +158,10 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 // EpochsSince returns the epochs in the claim's period, given all the published epochs and the period's
 // start t.
 //
-// The period normally starts with the first epoch that was sealed after t. But a seal's date is that of its
-// reports, which a replica could gather early, or choose from slow clocks. So if the replicas' watches show that an
-// earlier epoch was still open at t, the period starts with that earlier epoch. The date of an epoch that is
-// [Summary.Unverified] counts for nothing. period.go says where the period ends.
+// Those are the epoch that was open at t, and the later ones up to the period's end (period.go).
 func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	epochs = c.epochsToEnd(epochs)
-	i := slices.IndexFunc(epochs, func(e *Summary) bool { return !e.Unverified && e.Time.After(t) || e.Epoch == c.firstEpoch })
+	i := slices.IndexFunc(epochs, func(e *Summary) bool { return c.reaches(e, t) })
 	if i < 0 {
 		return nil
 	}
@@ -170,16 +170,14 @@ func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 
 // measure converts the replicas' timeline to the reader's clock, and fills in the claim's times and each
 // link's gaps and share. Spans have only lengths, so measure dates them by working back from the end of
-// the last span. It returns a sentence for each reason why the result may be unreliable.
-func (c *CoverageClaim) measure(a *Accord, all replicaWatches, e CoverageEvidence) (doubts []string) {
-	spans := all.spans(a)
+// the last span, which is wall by the replicas' clocks. It returns a sentence for each reason why the result may be unreliable.
+func (c *CoverageClaim) measure(a *Accord, spans []span, wall time.Time, e CoverageEvidence) (doubts []string) {
 	if len(spans) == 0 {
 		for _, tap := range a.Names(Tap) {
 			c.Links = append(c.Links, LinkCoverage{Tap: tap})
 		}
 		return []string{"The replicas have not yet reported any time in which a link was recording."}
 	}
-	_, wall := all.last(a)
 	c.Through = wall.Add(e.Skew).UTC()
 	if ahead := c.Through.Sub(e.Now); ahead > CoverageLag {
 		doubts = append(doubts, fmt.Sprintf("The replicas' clocks are %s ahead of this one, so it is not known how recent their reports are.", roundDuration(ahead)))

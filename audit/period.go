@@ -10,21 +10,48 @@ import (
 // An epoch is judged whole. A period therefore has every epoch that overlaps it, up to the one that was open at its end.
 // Two periods that meet share that epoch, and no epoch can fall between them. Time on the links is cut exactly.
 
-// findEnd looks for the epoch that was open at the end of the period. As in [CoverageClaim.EpochsSince], the seal's date and
-// a majority's watches must both say that no later epoch had begun. Without a verified seal, the watches alone decide. If that
-// epoch is not sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
-func (c *CoverageClaim) findEnd(a *Accord, all replicaWatches, e CoverageEvidence) {
+// An epochRange has the epochs from first to last.
+type epochRange struct{ first, last uint64 }
+
+// FindingLag is how long after an epoch's seal replicas may still give that epoch to a new finding about a lane.
+const FindingLag = 10 * time.Second
+
+// place finds the period on the timeline, whose spans end at through by the reader's clock. It notes which epochs may
+// have been open at the period's start, and returns those that may have been open at its end. Seals' dates choose
+// among those, so a wrong date can move either end of the period only to the epoch beside it, and only near a seal.
+func (c *CoverageClaim) place(spans []span, through time.Time, e CoverageEvidence) (atEnd epochRange) {
+	c.start, c.end, c.skew, c.atStart = e.From.Add(-e.Skew), e.To.Add(-e.Skew), e.Skew, epochRange{1, 1}
+	at := func(t time.Time) (first, last uint64) { return openAt(spans, through.Sub(t)) }
+	if !e.From.IsZero() {
+		c.justBefore, _ = at(e.From.Add(-FindingLag - sealLag))
+		c.atStart.first, _ = at(e.From.Add(-sealLag))
+		_, c.atStart.last = at(e.From)
+	}
+	for _, w := range e.Watches {
+		if w.Epoch <= c.justBefore {
+			c.fastest = later(c.fastest, later(w.End, w.Start.Add(w.Length)))
+		}
+	}
+	atEnd.first, _ = at(e.To.Add(-1)) // the moment of the end belongs to the next period
+	_, atEnd.last = at(e.To.Add(sealLag))
+	return atEnd
+}
+
+// reaches reports whether an epoch lasted beyond t, which is the start of the claim's period. The date of an epoch that
+// is [Summary.Unverified] counts for nothing.
+func (c *CoverageClaim) reaches(s *Summary, t time.Time) bool {
+	certainly := c.atStart.last > 0 && s.Epoch >= c.atStart.last
+	return certainly || s.Epoch >= c.atStart.first && !s.Unverified && s.Time.Add(c.skew).After(t)
+}
+
+// findEnd looks for the epoch that was open at the end of the period, which is one of atEnd. If that epoch is not
+// sealed yet, the period's epochs are all those that there are. The claim's times must have been measured.
+func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
 	if e.To.IsZero() || c.ended {
 		return
 	}
-	end := e.To.Add(-e.Skew)
-	lastMoment := end.Add(-1) // the moment of the end belongs to the next period
-	earliest, latest := all.openEpoch(a, lastMoment), all.latestOpenEpoch(a, lastMoment)
 	i := slices.IndexFunc(e.Epochs, func(s *Summary) bool {
-		if s.Unverified {
-			return s.Epoch >= max(earliest, latest)
-		}
-		return s.Epoch >= earliest && !s.Time.Before(end)
+		return s.Epoch >= atEnd.last || s.Epoch >= atEnd.first && !s.Unverified && !s.Time.Before(c.end)
 	})
 	if i < 0 {
 		return
@@ -46,18 +73,20 @@ func (c *CoverageClaim) epochsToEnd(epochs []*Summary) []*Summary {
 	return epochs
 }
 
-// Includes reports whether a finding with the given epoch and date belongs to the claim's period. A replica could misstate
-// either of them, so a finding is left out only if both say so.
+// Includes reports whether a finding with the given epoch and date belongs to the claim's period. It does if its epoch
+// is in the period. A date in the period is enough too, unless some replica's clock had already shown that date before the period.
 func (c *CoverageClaim) Includes(epoch uint64, date time.Time) bool {
 	return !c.foundBefore(epoch, date) && !c.foundAfter(epoch, date)
 }
 
 func (c *CoverageClaim) foundBefore(epoch uint64, date time.Time) bool {
-	return max(epoch, 1) < c.firstCounted && !date.After(c.start) // a replica may put any epoch on a finding, even 0
+	epoch = max(epoch, 1) // a replica may put any epoch on a finding, even 0
+	misdated := epoch < c.justBefore && !date.After(c.fastest.Add(FindingLag))
+	return epoch < c.firstCounted && (misdated || !date.After(c.start))
 }
 
 func (c *CoverageClaim) foundAfter(epoch uint64, date time.Time) bool {
-	return c.isAfter(epoch) && date.After(c.end)
+	return c.isAfter(epoch) && (date.After(c.end) || date.Before(c.start))
 }
 
 // earlierBypassDoubts returns a sentence if a bypass that was found before the period may have gone on during it.

@@ -253,7 +253,7 @@ func (e Evidence) withSalvaged(epochs []*Summary) []*Summary {
 	all := slices.Clone(epochs)
 	for _, epoch := range e.Salvaged {
 		counted := slices.ContainsFunc(epochs, func(d *Summary) bool { return d.Epoch == epoch.Epoch && d.Failures() > 0 })
-		if !counted && epoch.Time.After(e.From) && !e.Coverage.isAfter(epoch.Epoch) {
+		if !counted && e.Coverage.reaches(epoch, e.From) && !e.Coverage.isAfter(epoch.Epoch) {
 			all = append(all, epoch)
 		}
 	}
@@ -317,8 +317,8 @@ func Stalled(a *Accord, epochs []*Summary, now time.Time) string {
 	why := overdueVerdicts(a, epochs, now, 0)
 	if n := len(epochs); n > 0 {
 		last, p := epochs[n-1], a.At(epochs[n-1].Epoch+1).Policy
-		if now.Sub(last.Time) > p.Epoch.Duration+p.Overdue.Duration {
-			why = strings.TrimSpace(fmt.Sprintf("No epoch has been sealed since %s UTC. %s", last.Time.UTC().Format("2 Jan 2006, 15:04:05"), why))
+		if last.age(now) > p.Epoch.Duration+p.Overdue.Duration {
+			why = strings.TrimSpace(fmt.Sprintf("No epoch has been sealed since %s UTC. %s", last.Time.Add(last.Skew).UTC().Format("2 Jan 2006, 15:04:05"), why))
 		}
 	}
 	return why
@@ -341,7 +341,7 @@ func overdueVerdicts(a *Accord, epochs []*Summary, now time.Time, later time.Dur
 // in the future, so the epoch's age is taken to be at least later.
 func (s *Summary) overdue(a *Accord, now time.Time, later time.Duration) bool {
 	p := a.At(s.Epoch).Policy
-	return max(now.Sub(s.Time), later) > p.Deadline.Duration+p.Overdue.Duration
+	return max(s.age(now), later) > p.Deadline.Duration+p.Overdue.Duration
 }
 
 // saturatingAdd adds two durations that are not negative, and returns the largest duration if the sum

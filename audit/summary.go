@@ -146,6 +146,11 @@ type Summary struct {
 	// Unverified is neither encoded nor signed. A reader sets it if it could not get the epoch's seal. Time, Length and
 	// Totals are then one replica's word, which may be shown, but must not decide what a period includes.
 	Unverified bool
+
+	// Elapsed and Skew are neither encoded nor signed, and are zero unless a reader has set them with [TimeEpochs].
+	// Elapsed is the real time since the seal before, outages included. Skew is what must be added to Time to get the
+	// seal's date by the reader's clock. It is set only where lateness matters: for the last epoch, and for any not closed.
+	Elapsed, Skew time.Duration
 }
 
 func (*Summary) kind() string  { return "summary" }

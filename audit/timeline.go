@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -34,12 +33,15 @@ const (
 	longestSpan = 10 * 365 * 24 * time.Hour
 )
 
-// A span is a part of the timeline in which neither the terms nor the state of any link changed.
+// A span is a part of the timeline in which neither the epoch nor the state of any link was seen to change.
 type span struct {
 	length  time.Duration // in real time
 	terms   *Accord       // the terms in force, which say which taps had to be recording
 	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
 	silent  []string      // if watched, the taps that no majority saw recording
+
+	first, last uint64        // the epochs that may have been open; they differ only near a seal, or if nobody watched
+	doubtful    time.Duration // the part of length that only one replica's clock shows
 }
 
 // replicaWatches has one list for each replica: its watches, in order of ledger time and without
@@ -143,8 +145,8 @@ func lowerMedian[T cmp.Ordered](values []T) T {
 }
 
 // outage returns the real time that passed between two ledger times. A majority's watches must end at
-// from, and a majority's must resume at to.
-func (all replicaWatches) outage(from, to time.Duration) time.Duration {
+// from, and a majority's must resume at to. doubtful is the part of that time which rests on one clock.
+func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.Duration) {
 	var lengths []time.Duration
 	var stopped, resumed []time.Time // by replicas that saw only one end
 	for _, own := range all {
@@ -153,6 +155,8 @@ func (all replicaWatches) outage(from, to time.Duration) time.Duration {
 		sawStart := before != nil && from-before.To <= maxWatchDistance
 		sawEnd := after != nil && after.From-to <= maxWatchDistance
 		switch {
+		case sawStart && before == after: // It watched throughout, and its wall clock may have been set meanwhile.
+			lengths = append(lengths, before.realLength(to-from))
 		case sawStart && sawEnd:
 			lengths = append(lengths, after.wallAfter(to).Sub(before.wallBefore(from)))
 		case sawStart:
@@ -167,7 +171,12 @@ func (all replicaWatches) outage(from, to time.Duration) time.Duration {
 	if len(lengths) == 1 && len(stopped) > 0 && len(resumed) > 0 {
 		lengths = append(lengths, resumed[0].Sub(stopped[0]))
 	}
-	return min(max(upperMedian(lengths), to-from), longestSpan) // ledger time never runs faster than real time
+	bounded := func(d time.Duration) time.Duration { return min(max(d, to-from), longestSpan) } // ledger time never runs faster than real time
+	length = bounded(upperMedian(lengths))
+	if len(lengths) == 2 {
+		doubtful = length - bounded(lowerMedian(lengths))
+	}
+	return length, doubtful
 }
 
 // watchedSpan returns the span for a length of ledger time that a majority's watches all cover.
@@ -180,7 +189,8 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	// Take the lower median for recorded time. Overstating it would raise every link's recorded share,
 	// and would push earlier outages out of the period. If some link was silent, the span is a gap, and
 	// the loop below takes the upper median instead.
-	s := span{length: max(lowerMedian(lengths), 0), terms: a.At(upperMedian(epochs)), watched: true}
+	s := span{length: max(lowerMedian(lengths), 0), first: lowerMedian(epochs), last: upperMedian(epochs), watched: true}
+	s.terms = a.At(s.last)
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
@@ -211,55 +221,20 @@ func (all replicaWatches) spans(a *Accord) (spans []span) {
 		}
 		s := watchedSpan(a, edge-from, watches)
 		if len(spans) == 0 && from > 0 {
-			spans = append(spans, span{length: from, terms: a.At(1)})
+			spans = append(spans, span{length: from, terms: a.At(1), first: 1, last: s.last})
 		} else if from > watchedTo {
-			spans = append(spans, span{length: all.outage(watchedTo, from), terms: s.terms})
+			down := span{terms: s.terms, first: spans[len(spans)-1].first, last: s.last}
+			down.length, down.doubtful = all.outage(watchedTo, from)
+			spans = append(spans, down)
 		}
 		watchedTo = edge
-		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].terms == s.terms && slices.Equal(spans[n-1].silent, s.silent) {
+		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].first == s.first && spans[n-1].last == s.last && slices.Equal(spans[n-1].silent, s.silent) {
 			spans[n-1].length = saturatingAdd(spans[n-1].length, s.length)
 		} else {
 			spans = append(spans, s)
 		}
 	}
 	return spans
-}
-
-// openEpoch returns the epoch that was open at time t by the replicas' clocks, or an earlier one. It
-// takes the median of the epochs in the replicas' last watches before t, so that no single replica can
-// move the result to a later epoch.
-func (all replicaWatches) openEpoch(a *Accord, t time.Time) uint64 {
-	said := map[string]uint64{}
-	for _, own := range all {
-		for _, w := range own {
-			if w.Start.After(t) {
-				break
-			}
-			said[w.Signer] = w.Epoch
-		}
-	}
-	var epochs []uint64
-	for _, replica := range a.Names(Replica) {
-		epochs = append(epochs, max(said[replica], 1))
-	}
-	return lowerMedian(epochs)
-}
-
-// latestOpenEpoch returns the epoch that was open at time t by the replicas' clocks, or a later one. It takes the median
-// of the epochs in the replicas' first watches that end after t, so that no single replica can move the result to an
-// earlier epoch, not even by erasing watches. If too few have such a watch, the result is above every epoch.
-func (all replicaWatches) latestOpenEpoch(a *Accord, t time.Time) uint64 {
-	said := map[string]uint64{}
-	for _, own := range all {
-		if i := slices.IndexFunc(own, func(w *Watch) bool { return w.End.After(t) }); i >= 0 {
-			said[own[i].Signer] = own[i].Epoch
-		}
-	}
-	var epochs []uint64
-	for _, replica := range a.Names(Replica) {
-		epochs = append(epochs, cmp.Or(said[replica], math.MaxUint64))
-	}
-	return lowerMedian(epochs)
 }
 
 // LastWatched returns the last moment that a majority of replicas watched, both in ledger time and by

@@ -109,12 +109,15 @@ func (q *query) overview() (any, error) {
 		return nil, err
 	}
 	s := q.snapshot
-	// The findings are newest first, so those of the period are a prefix.
-	findings := s.findings
-	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
-		findings = findings[:i]
-	}
 	standing := q.console.assess(s, start, q.now)
+	var findings, earlier []*Finding
+	for _, f := range s.findings {
+		if standing.Claims.Coverage.Includes(f.Epoch, f.Time) {
+			findings = append(findings, f)
+		} else {
+			earlier = append(earlier, f)
+		}
+	}
 	epochs := standing.Claims.Coverage.EpochsSince(s.Epochs, start)
 	p.From, p.To = standing.Claims.Coverage.From, q.now
 	if p.From.IsZero() {
@@ -132,7 +135,7 @@ func (q *query) overview() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), groupFindings(findings), earlierViolations(s.findings[len(findings):]))...) // never null
+	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), groupFindings(findings), earlierViolations(earlier))...) // never null
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
 	if c := standing.Claims.Coverage; c.State == audit.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {

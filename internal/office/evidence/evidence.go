@@ -130,6 +130,8 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 			return nil, fmt.Errorf("epoch %d does not name the root of epoch %d", i+1, i)
 		}
 	}
+	o := &next.Observed
+	next.Epochs = audit.TimeEpochs(r.self.Accord(), audit.CoverageEvidence{Now: o.At, Skew: o.Skew, Watches: o.Watches, Epochs: next.Epochs})
 	for next.Archived < len(next.Epochs) && next.Epochs[next.Archived].Archived() {
 		next.Archived++
 	}

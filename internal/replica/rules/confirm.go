@@ -17,7 +17,7 @@ const (
 	// lengthSlack is how far a draft's duration may exceed the observer's, which looks only once a tick.
 	lengthSlack = time.Second
 	// dateSlack is how far a draft's date may be from the observer's.
-	dateSlack = 10 * time.Second
+	dateSlack = audit.FindingLag
 )
 
 // Confirms reports whether this replica has seen all that a verified draft says, and at that date.
@@ -225,23 +225,29 @@ func (o *Observer) gapsIn(epoch uint64, tap string, slack time.Duration) observe
 	return sum
 }
 
-// lasted returns how long a published epoch was open.
+// lasted returns how long a published epoch was open. No seal's date is used, since wall clocks can jump.
+//
+// The time between two seals' arrivals is not enough either: this replica may only have been cut off from the others.
+// So that time counts only as far as the lengths in the seals, which a majority measured, bear it out.
 func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 	seal, err := o.verifiedSeal(s, epoch)
 	if err != nil {
 		return 0
 	}
-	length := seal.Length
-	if previous := s.Seal(epoch - 1); previous != nil && previous.Root() == seal.Previous {
-		length = max(length, time.Duration(int64(seal.UnixMilli-previous.UnixMilli))*time.Millisecond)
+	e, previous := o.epochs[epoch], o.epochs[epoch-1]
+	if e == nil || previous == nil {
+		return seal.Length
+	}
+	seen := max(seal.Length, e.publishedReal-previous.publishedReal)
+	if seal.Length >= ServiceLimit(s.policy(epoch)) { // A seal's length stops rising there.
+		return seen
 	}
 	// A seal may also have been cut on time, and been slow to reach the ledger. The next epoch's length then includes that
-	// delay (see [State.servedAfterCut]). Without that, this replica may only have been cut off from the others.
-	next, err := o.verifiedSeal(s, epoch+1)
-	if e, previous := o.epochs[epoch], o.epochs[epoch-1]; e != nil && previous != nil && err == nil {
-		length = max(length, min(e.publishedReal-previous.publishedReal, seal.Length+next.Length))
+	// delay (see [State.servedAfterCut]).
+	if next, err := o.verifiedSeal(s, epoch+1); err == nil {
+		return min(seen, seal.Length+next.Length)
 	}
-	return length
+	return seal.Length
 }
 
 // sawDelay reports whether the epoch waited for as long as f says was too long, and lowers f's figures to the observer's.

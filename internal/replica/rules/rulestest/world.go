@@ -28,6 +28,8 @@ type World struct {
 	LastHeard rules.LastHeard
 	Proofs    map[uint64][]audit.Proof
 	Cosigned  map[string]rules.Cosigned // what each replica has on its own disk
+
+	Clock time.Duration // how far the wall clock has been moved from its fixed date
 }
 
 // A Lane is the content of one lane.
@@ -79,7 +81,7 @@ func (w *World) SignAs(s audit.Statement, name string) { audit.Sign(w.Accord, s,
 
 // As returns the present state, as the named replica reads it.
 func (w *World) As(replica string) rules.State {
-	return rules.State{View: w.View, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0)}
+	return rules.State{View: w.View, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
 }
 
 // State returns the present state, as replica-0 reads it.
