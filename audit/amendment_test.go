@@ -187,3 +187,20 @@ func TestARetiredVaultStaysUntilItsLongestAnswerIsSettled(t *testing.T) {
 		t.Error("the vault never leaves")
 	}
 }
+
+// A tap that let in more traffic before the stated epoch would dilute the draws that are still made under the old terms.
+func TestALargerVolumeIsLetInOnlyFromItsEpoch(t *testing.T) {
+	p := newParties(t)
+	volume := func(requests uint64) func(*audit.Terms) {
+		return func(t *audit.Terms) { t.Policy.VolumeRequests, t.Policy.VolumeBytes = requests, 1<<20 }
+	}
+	quota := func(sealed uint64) float64 {
+		return p.Accord.LinkQuota("tap-0", audit.ByRequest, &audit.Seal{Epoch: sealed})
+	}
+	p.amend(2, volume(100))
+	before := quota(5)
+	p.amend(10, volume(1000))
+	if quota(8) != before || quota(9) != 10*before {
+		t.Errorf("a quota of %v became %v in epoch 9, and %v in epoch 10", before, quota(8), quota(9))
+	}
+}

@@ -75,18 +75,39 @@ func scale(samples uint32, amount, per uint64) uint64 {
 	return n
 }
 
-// LinkQuota returns how many requests or padded bytes one link may add to an epoch of the policy's length. The links' quotas
-// add up to the traffic that the ceiling on samples covers. The policy must declare a volume.
+// covered returns how many requests or padded bytes the ceiling on samples covers in an epoch. The policy must declare a volume.
+func (p *Policy) covered(by Basis) float64 {
+	return float64(by.population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+}
+
+// VolumePolicy returns the policy that covers the least traffic in a second, among those of the epochs after a seal, or nil if
+// none declares a volume. So an amendment that raises the volume lets in no more traffic until it applies. last may be nil.
+func (a *Accord) VolumePolicy(by Basis, last *Seal) (least *Policy) {
+	rate := func(p *Policy) float64 { return p.covered(by) / p.Epoch.Seconds() }
+	for terms, oldest := a, a.At(epochAfter(last)); ; terms = terms.previous {
+		if p := &terms.Policy; p.DeclaresVolume() && (least == nil || rate(p) < rate(least)) {
+			least = p
+		}
+		if terms == oldest {
+			return least
+		}
+	}
+}
+
+func epochAfter(last *Seal) uint64 {
+	if last == nil {
+		return 1
+	}
+	return last.Epoch + 1
+}
+
+// LinkQuota returns how many requests or padded bytes one link may add to an epoch of [Accord.VolumePolicy], which must not be
+// nil. The links' quotas add up to the traffic that the ceiling on samples covers.
 //
 // Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
-	var sealed uint64
-	if last != nil {
-		sealed = last.Epoch
-	}
-	p, taps := &a.Policy, a.NamesSince(Tap, sealed+1)
-	covered := float64(by.population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+	covered, taps := a.VolumePolicy(by, last).covered(by), a.NamesSince(Tap, epochAfter(last))
 	var own, all float64
 	if last != nil {
 		for i := range last.Cut {
@@ -107,5 +128,7 @@ func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
 	return covered * (equal + own/all) / 2
 }
 
-// LeastQuota returns the [Accord.LinkQuota] of a link that had none of the last epoch's traffic.
-func (a *Accord) LeastQuota(by Basis) float64 { return a.LinkQuota("", by, nil) / 2 }
+// LeastQuota returns the [Accord.LinkQuota] of a link that had none of the last epoch's traffic, under the latest terms.
+func (a *Accord) LeastQuota(by Basis) float64 {
+	return a.Policy.covered(by) / float64(len(a.Names(Tap))) / 2
+}

@@ -41,13 +41,13 @@ func (q *quota) set(a *audit.Accord, tap string, last *audit.Seal) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for by := range q.buckets {
-		b := &q.buckets[by]
-		if !a.Policy.DeclaresVolume() {
+		b, policy := &q.buckets[by], a.VolumePolicy(audit.Basis(by), last)
+		if policy == nil {
 			*b = bucket{}
 			continue
 		}
 		allowed := a.LinkQuota(tap, audit.Basis(by), last)
-		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/a.Policy.Epoch.Seconds()
+		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
 }
 
