@@ -1,0 +1,3 @@
+// Package amendments tests every kind of amendment on a whole cluster under load, while any one node is dead, paused or
+// half cut off. The clusters run on a fake clock: see package bubble.
+package amendments

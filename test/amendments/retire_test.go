@@ -1,0 +1,99 @@
+package amendments
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
+	for _, k := range kinds {
+		if !strings.HasPrefix(k.name, "retire-") && k.name != "replace-all-gateways" && k.name != "replace-vault" {
+			continue
+		}
+		t.Run(k.name, func(t *testing.T) {
+			if k.name != "retire-tap" && k.name != "replace-all-gateways" {
+				longtest.Variant(t) // most of these must wait out the longest answer
+			}
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, k.flags...)
+				stop := c.StartLoad(bubble.Load{})
+				time.Sleep(3 * time.Second)
+				var history bubble.History
+				wantRecovery(t, c, c.Amend(k.changes(c)...), func() bubble.History { history = stop(); return history })
+				if failed := history.Failed(); len(failed) > 0 {
+					t.Errorf("%d requests failed, the first with %d %q", len(failed), failed[0].Status, failed[0].Response)
+				}
+				for _, f := range c.Findings() {
+					t.Errorf("%s: %s", f.Key(), f.Detail())
+				}
+				if s := c.Standing(); s.Overall != audit.Compliant {
+					t.Errorf("the whole life is %s: %s", s.Overall, s.Because)
+				}
+			})
+		})
+	}
+}
+
+// The link is declared until the stated epoch, so it must be served and probed until then, even by nodes that start meanwhile.
+func TestARetiringTapAndGatewayServeUntilTheirEpochThroughARestartOfEveryNode(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--epoch=20s")
+		all := c.Names()
+		from := c.Amend(c.Retire("tap-1"), c.Retire("gateway-0"), c.Retire("gateway-1"), c.Add("gateway-2"))
+		c.Kill("gateway-2")
+		time.Sleep(time.Second)
+		c.Restart(all...)
+		hello := bubble.Request("Hello", 10, true)
+		answers := []bubble.Answer{c.WaitAnswer("tap-0", hello), c.WaitAnswer("tap-1", hello)}
+
+		c.Restart("gateway-2")
+		c.WaitSealed(from - 1)
+		bubble.Eventually(t, "them to exit", func() bool { return c.Self("tap-1") == nil && c.Self("gateway-0") == nil && c.Self("gateway-1") == nil })
+		answers = append(answers, c.WaitAnswer("tap-0", hello))
+		c.WantClean()
+		c.WantSealed(answers...)
+		for _, l := range c.Standing().Claims.Coverage.Links {
+			if l.Share < 0.8 || l.Receipts < 10 {
+				t.Errorf("%s was recording for %.2f of its time, and gave probes %d receipts", l.Tap, l.Share, l.Receipts)
+			}
+		}
+	})
+}
+
+// Only --force gets such amendments signed. Four of each stripe's nine shards are then on retired vaults alone. The office is
+// stopped, so that nothing is drawn or pruned before the new vaults have to do without those.
+func TestVaultsThatAreRetiredInQuickSuccessionHandOverTheirShards(t *testing.T) {
+	for _, successors := range []string{"running", "down"} {
+		t.Run(successors, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--vaults=9", "--samples=40", "--policy=overdue=1h")
+				c.Stop("office-0")
+				answers := c.Chat(40)
+				var retired, added []string
+				for i := range 4 {
+					retired, added = append(retired, fmt.Sprint("vault-", i)), append(added, fmt.Sprint("vault-", 9+i))
+					if _, err := c.ForceAmend(c.Retire(retired[i]), c.Add(added[i])); err != nil {
+						t.Fatal(err)
+					}
+					c.Wipe(added[i])
+				}
+				if successors == "running" {
+					c.Restart(added...)
+					c.WaitReady("vault")
+					c.Wipe(retired...)
+				}
+				time.Sleep(time.Minute) // well past the stated epochs
+				c.Restart("office-0")
+				c.WantClean()
+				c.WantSealed(answers...)
+				bubble.Eventually(t, "the retired vaults to exit", func() bool { return c.Self(retired[3]) == nil })
+			})
+		})
+	}
+}
