@@ -13,6 +13,9 @@ import (
 // nothing out, but it can see that the accelerators had no time for one. So the accord declares their capacity, and each
 // exchange record carries the credit that its work earned. Credit is counted in accelerator-microseconds: the time for
 // which one accelerator at its peak rate would have been busy. It has samples of its own, which are drawn [ByCredit].
+//
+// Only the credit of idle work is close to proved. The operator chooses which requests it sends itself, and so will find
+// the cheapest. An answer's credit is therefore an agreed estimate, which the accord caps.
 
 // Compute declares the operator's accelerators. The zero value declares none, and then nothing earns credit.
 type Compute struct {
@@ -25,10 +28,26 @@ type Compute struct {
 	Expiry Duration `toml:"expiry"`
 	// Budget is the share of the capacity that may stay unexplained without a finding.
 	Budget float64 `toml:"budget"`
+	// ServedCap is the largest share of an epoch's capacity that answers can explain. So it is also the most training that
+	// a shortcut in answering can hide.
+	ServedCap float64 `toml:"served_cap"`
+	// Imitated says that the accelerators are the stand-in's. They charge each job just what it earns, so their figures
+	// test the bookkeeping, and say nothing of real hardware.
+	Imitated bool `toml:"imitated,omitempty"`
 }
 
 // Declared reports whether the accord accounts for compute.
 func (c Compute) Declared() bool { return c.Accelerators > 0 }
+
+// Noun returns what to call one of the accelerators, wherever their figures are shown.
+func (c Compute) Noun() string { return acceleratorNoun(c.Imitated) }
+
+func acceleratorNoun(imitated bool) string {
+	if imitated {
+		return "imitated accelerator"
+	}
+	return "accelerator"
+}
 
 // Credit returns what count × multiplyAdds multiply-adds are worth, in accelerator-microseconds, rounded down.
 // It returns 0 if no capacity is declared, or if the result is more than [MaxCredit].
@@ -66,26 +85,38 @@ func (a *Accord) HighestRate(first, last uint64) uint64 {
 	return rate
 }
 
-// ServedCredit returns what a complete answer earns, given its token counts. The caller must know that the tap's nonce
-// went into the answer, so that none of it can have come from a cache.
-func (c Compute) ServedCredit(p *Profile, u Usage) uint64 {
-	if p.TokenWork == 0 || uint64(u.Prompt)+uint64(u.Completion) > uint64(p.Context) {
+// ServedCredit returns what a complete answer earns, given its token counts and the size of its metadata. The caller must
+// know that the tap's nonce went into the answer, so that none of it can have come from a cache.
+//
+// A token earns only if it has metadata, which commits to the state that produced it. An engine may count others too, such
+// as those that it holds back for a stop string, but an answer can match without them. The prompt reaches the commitment
+// only through a token.
+func (c Compute) ServedCredit(p *Profile, u Usage, metadata int) uint64 {
+	if p.TokenWork == 0 || p.MetadataPerToken == 0 || uint64(u.Prompt)+uint64(u.Completion) > uint64(p.Context) {
+		return 0
+	}
+	committed := min(int(u.Completion), (metadata-len(Hash{}))/int(p.MetadataPerToken)) // see MaxMetadata
+	if committed <= 0 {
 		return 0
 	}
 	promptTokens := scale(u.Prompt, p.PromptWork, p.TokenWork) // as many generated tokens as the prompt is worth
-	tokens := u.Completion + uint32(promptTokens)
+	tokens := uint32(committed) + uint32(promptTokens)
 	return c.Credit(tokens-tokens%creditedTokens, p.TokenWork)
 }
 
 func (c *Compute) code(coder *canon.Coder) {
-	budget := math.Float64bits(c.Budget)
+	budget, servedCap := math.Float64bits(c.Budget), math.Float64bits(c.ServedCap)
 	coder.U32(&c.Accelerators)
 	coder.U64(&c.Rate)
 	c.Idle.Code(coder)
 	codeDuration(coder, &c.Expiry.Duration)
 	coder.U64(&budget)
+	if c.Declared() {
+		coder.U64(&servedCap)
+		coder.Bool(&c.Imitated)
+	}
 	if coder.Reading() {
-		c.Budget = math.Float64frombits(budget)
+		c.Budget, c.ServedCap = math.Float64frombits(budget), math.Float64frombits(servedCap)
 	}
 }
 
@@ -103,6 +134,8 @@ func (c Compute) check(p *Policy) error {
 		return errors.New("at compute's rate, a unit of idle work must take at least a microsecond and less than the expiry: change its steps")
 	case !(0 < c.Budget && c.Budget <= 1):
 		return errors.New("compute's budget must be a share above 0 and at most 1")
+	case !(0 <= c.ServedCap && c.ServedCap <= 1):
+		return errors.New("compute's served_cap must be a share from 0 to 1")
 	}
 	return nil
 }

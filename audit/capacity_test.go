@@ -13,17 +13,22 @@ import (
 
 func TestCreditIsNeverMoreThanTheWork(t *testing.T) {
 	c := audit.Compute{Accelerators: 1, Rate: 1e9}
-	nano := &audit.Profile{Context: 10_000, TokenWork: 1000, PromptWork: 10} // a token is a microsecond
+	nano := &audit.Profile{Context: 10_000, TokenWork: 1000, PromptWork: 10, MetadataPerToken: 2} // a token is a microsecond
+	committing := func(tokens uint32) int { return audit.MaxMetadata(tokens, nano.MetadataPerToken) }
 	for name, test := range map[string]struct{ got, want uint64 }{
-		"whole microseconds":          {c.Credit(3, 2000), 6},
-		"a part of one":               {c.Credit(3, 333), 0},
-		"beyond 64 bits on the way":   {audit.Compute{Rate: 1e15}.Credit(1024, 1<<45), 1024 * (1 << 45) / 1_000_000_000},
-		"beyond any honest exchange":  {c.Credit(math.MaxUint32, math.MaxUint64), 0},
-		"no capacity declared":        {audit.Compute{}.Credit(1, 1000), 0},
-		"tokens are rounded down":     {c.ServedCredit(nano, audit.Usage{Prompt: 99, Completion: 211}), 208},
-		"the prompt counts":           {c.ServedCredit(nano, audit.Usage{Prompt: 100, Completion: 211}), 212},
-		"more than the context holds": {c.ServedCredit(nano, audit.Usage{Prompt: math.MaxUint32, Completion: 8}), 0},
-		"a profile without a nonce":   {c.ServedCredit(&audit.Profile{Context: 100}, audit.Usage{Completion: 8}), 0},
+		"whole microseconds":                       {c.Credit(3, 2000), 6},
+		"a part of one":                            {c.Credit(3, 333), 0},
+		"beyond 64 bits on the way":                {audit.Compute{Rate: 1e15}.Credit(1024, 1<<45), 1024 * (1 << 45) / 1_000_000_000},
+		"beyond any honest exchange":               {c.Credit(math.MaxUint32, math.MaxUint64), 0},
+		"no capacity declared":                     {audit.Compute{}.Credit(1, 1000), 0},
+		"tokens are rounded down":                  {c.ServedCredit(nano, audit.Usage{Prompt: 99, Completion: 211}, committing(211)), 208},
+		"the prompt counts":                        {c.ServedCredit(nano, audit.Usage{Prompt: 100, Completion: 211}, committing(211)), 212},
+		"more than the context holds":              {c.ServedCredit(nano, audit.Usage{Prompt: math.MaxUint32, Completion: 8}, committing(8)), 0},
+		"a profile without a nonce":                {c.ServedCredit(&audit.Profile{Context: 100, MetadataPerToken: 2}, audit.Usage{Completion: 8}, committing(8)), 0},
+		"tokens without metadata":                  {c.ServedCredit(nano, audit.Usage{Completion: 400}, committing(8)+1), 8},
+		"metadata without tokens":                  {c.ServedCredit(nano, audit.Usage{Completion: 8}, committing(400)), 8},
+		"a prompt that reaches no committed token": {c.ServedCredit(nano, audit.Usage{Prompt: 9000, Completion: 400}, committing(0)), 0},
+		"no metadata at all":                       {c.ServedCredit(nano, audit.Usage{Prompt: 9000, Completion: 400}, 0), 0},
 	} {
 		if test.got != test.want {
 			t.Errorf("%s: %d, want %d", name, test.got, test.want)
@@ -41,6 +46,7 @@ func TestComputeIsDeclaredWholeOrNotAtAll(t *testing.T) {
 		"a microsecond":        func(c *audit.Compute) { c.Rate = 1e15 },
 		"less than the expiry": func(c *audit.Compute) { c.Expiry.Duration = time.Millisecond },
 		"budget":               func(c *audit.Compute) { c.Budget = math.NaN() },
+		"served_cap":           func(c *audit.Compute) { c.ServedCap = 1.1 },
 	} {
 		terms := valid
 		edit(&terms.Policy.Compute)

@@ -78,6 +78,7 @@ func story(a *audit.Accord, events uint64, wrongClocks *rand.Rand) *inspection {
 		in.serve(1)
 		e := in.Epochs[i]
 		e.Totals.Credit, e.ByCredit = uint64(e.Length/time.Microsecond)*99/100, audit.Verdicts{Challenges: 3000, Match: 3000}
+		e.Service.IdleCredit = e.Totals.Credit
 		if i == mismatch {
 			e.ByByte = audit.Verdicts{Challenges: 100, Match: 99, Mismatch: 1}
 		}
@@ -165,6 +166,7 @@ func TestAnOutageThatOneClockAloneShowsGivesNoFindingOfCompute(t *testing.T) {
 		in.serve(1)
 		e := in.Epochs[i]
 		e.Totals.Credit, e.ByCredit = uint64(e.Length/time.Microsecond), audit.Verdicts{Challenges: 3000, Match: 3000}
+		e.Service.IdleCredit = e.Totals.Credit
 		if i == 2 {
 			in.step("replica-1", time.Hour, 50)
 		}

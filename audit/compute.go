@@ -7,10 +7,15 @@ import (
 	"time"
 )
 
-// This file computes the compute claim, one of the four claims in a [Standing]: how much of the declared capacity does no
-// verified work explain? That is the most that can have gone to anything else, such as training.
+// This file computes the compute claim, one of the four claims in a [Standing]: how much of the declared capacity can have
+// gone to other work, such as training? It gives two figures.
 //
-//	unexplained = capacity × real time − credit × (1 − the upper bound on the share of credit that is bad)
+//	unproved    = capacity × real time − (idle credit − bad credit)
+//	unexplained = unproved − served credit, up to the accord's cap in each epoch
+//
+// The first takes nothing on trust about what answers cost, and so includes all serving. The second accepts the accord's
+// estimate of that, and is the one with a budget. Bad credit is one upper bound for both kinds together. Each figure supposes
+// that all of it is where it does most harm, so the two hold together at one confidence.
 //
 // capacity.go says what earns credit. A sample by credit that is pending or missed counts as bad.
 //
@@ -33,14 +38,25 @@ type ComputeAccount struct {
 	Through    time.Time `json:"through,omitzero"` // when the last epoch was sealed
 	Closed     bool      `json:"closed"`           // every sample has its verdict, so the figures are final
 
+	Imitated bool `json:"imitated"` // see [Compute.Imitated]
+
 	CapacityHours    float64 `json:"capacity_hours"`
 	ClaimedHours     float64 `json:"claimed_hours"`     // the credit, whether verified or not
-	UnexplainedHours float64 `json:"unexplained_hours"` // an upper bound
-	Unexplained      float64 `json:"unexplained"`       // the same as a share of the capacity; 1 if nothing is accounted for
-	Budget           float64 `json:"budget"`            // the share that the accord tolerates
+	ServedHours      float64 `json:"served_hours"`      // the part of that which answers earned
+	OverCapHours     float64 `json:"over_cap_hours"`    // the part of that which is beyond the cap, and explains nothing
+	UnprovedHours    float64 `json:"unproved_hours"`    // an upper bound on the time that did not go to idle work
+	UnexplainedHours float64 `json:"unexplained_hours"` // likewise, less the answers' credit within the cap
 
-	verifiedHours float64 // a lower bound, less what gateways were holding when the first epoch began
+	// These are shares of the capacity. The first two are 1 if nothing is accounted for.
+	Unproved    float64 `json:"unproved"`
+	Unexplained float64 `json:"unexplained"`
+	Budget      float64 `json:"budget"` // how much the accord allows to be unexplained
+
+	verifiedHours float64 // a lower bound with no cap, less what gateways were holding when the first epoch began
 }
+
+// Unit returns what to call the account's hours.
+func (c ComputeAccount) Unit() string { return acceleratorNoun(c.Imitated) + "-hours" }
 
 // UnexplainedCompute is the kind of the finding that an epoch's [ComputeAccount] is over budget. Like a mismatch, it is not
 // in the ledger: each reader derives it from the seals and the votes.
@@ -55,8 +71,13 @@ func (c ComputeAccount) Detail() string {
 	if c.FirstEpoch < c.LastEpoch {
 		epochs = fmt.Sprintf("epochs %d to %d", c.FirstEpoch, c.LastEpoch)
 	}
-	return fmt.Sprintf("up to %g%% of the capacity in %s is unexplained, which is %s of %s accelerator-hours, and the budget is %.3g%%",
-		math.Ceil(c.Unexplained*1e4-1e-6)/100, epochs, FormatHours(c.UnexplainedHours), FormatHours(c.CapacityHours), 100*c.Budget)
+	percentUp := func(share float64) float64 { return math.Ceil(share*1e4-1e-6) / 100 }
+	detail := fmt.Sprintf("up to %g%% of the capacity in %s is unexplained, which is %s of %s %s, and the budget is %.3g%%; no idle work proves up to %g%%",
+		percentUp(c.Unexplained), epochs, FormatHours(c.UnexplainedHours), FormatHours(c.CapacityHours), c.Unit(), 100*c.Budget, percentUp(c.Unproved))
+	if c.OverCapHours > 0 {
+		detail += fmt.Sprintf("; answers claimed %g%% beyond their cap, which explains nothing", percentUp(c.OverCapHours/c.CapacityHours))
+	}
+	return detail
 }
 
 // FormatHours formats accelerator-hours with at least three significant digits. It rounds up, so that an upper bound stays one.
@@ -87,11 +108,24 @@ func ComputeFindings(a *Accord, epochs []*Summary) []ComputeAccount {
 	return slices.DeleteFunc(ComputeAccounts(a, epochs), func(c ComputeAccount) bool { return !c.Closed || !c.OverBudget() })
 }
 
+// ComputeAccount returns the account of the bundle's epoch, or nil if that has none. The bundle must have been verified.
+func (b *Bundle) ComputeAccount(a *Accord) (*ComputeAccount, error) {
+	a, err := a.Merge(b.Amendments)
+	if err != nil || b.Previous == nil {
+		return nil, err
+	}
+	accounts := ComputeAccounts(a, []*Summary{b.Previous.Summary(), b.Count(a)})
+	if len(accounts) == 0 {
+		return nil, nil
+	}
+	return &accounts[0], nil
+}
+
 // account returns one account for a run of consecutive epochs. It skips any epoch for which no capacity is declared.
 // before is the epoch before the run, or nil.
 func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 	const microsecondsPerHour = float64(time.Hour / time.Microsecond)
-	c := ComputeAccount{Unexplained: 1, Closed: true}
+	c := ComputeAccount{Unproved: 1, Unexplained: 1, Closed: true}
 	var sampled []Sampled
 	var toleratedHours, heldHours float64
 	for _, e := range epochs {
@@ -109,12 +143,20 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 		c.CapacityHours += capacity
 		toleratedHours += terms.Budget * capacity
 		c.ClaimedHours += float64(e.Totals.Credit) / microsecondsPerHour
+		if e.ByCredit.Challenges > 0 { // before the draw a reader cannot tell the two kinds apart, and all credit counts as bad
+			served := float64(growth(e.Service.IdleCredit, e.Totals.Credit)) / microsecondsPerHour
+			c.ServedHours += served
+			c.OverCapHours += max(served-terms.ServedCap*capacity, 0)
+		}
+		c.Imitated = c.Imitated || terms.Imitated
 		sampled = append(sampled, e.Sampled(ByCredit))
 	}
 	if c.CapacityHours > 0 {
 		c.verifiedHours = max(c.ClaimedHours*(1-Assure(StandingConfidence, sampled...).Share)-heldHours, 0)
-		c.UnexplainedHours = max(c.CapacityHours-c.verifiedHours, 0)
-		c.Unexplained, c.Budget = c.UnexplainedHours/c.CapacityHours, toleratedHours/c.CapacityHours
+		without := func(hours float64) float64 { return max(c.CapacityHours-max(c.verifiedHours-hours, 0), 0) }
+		c.UnprovedHours, c.UnexplainedHours = without(c.ServedHours), without(c.OverCapHours)
+		c.Unproved, c.Unexplained = c.UnprovedHours/c.CapacityHours, c.UnexplainedHours/c.CapacityHours
+		c.Budget = toleratedHours / c.CapacityHours
 	}
 	return c
 }
@@ -135,13 +177,14 @@ func realLength(before, e *Summary) time.Duration {
 }
 
 // ComputeClaim is the claim that the declared accelerators had no time for undeclared work, beyond the accord's budget. It
-// rests on the declared capacity being true, and on the credited work having been done on the site.
+// rests on the declared capacity being true, on the credited work having been done on the site, and, for as much of the
+// capacity as [Compute.ServedCap], on answers costing what they earn.
 type ComputeClaim struct {
 	Claim
 	ComputeAccount // of the period, as far as the verdicts are due
 
-	// OtherWorkHours is an upper bound on all the work in those epochs that earned no credit. It is UnexplainedHours, plus
-	// the most of their credit that can be for work which was done before they began.
+	// OtherWorkHours is an upper bound on all the work in those epochs but idle work, so it includes serving. It is
+	// UnprovedHours, plus the most of their credit that can be for work which was done before they began.
 	OtherWorkHours float64 `json:"other_work_hours"`
 	// EpochsOverBudget counts the period's [UnexplainedCompute] findings.
 	EpochsOverBudget int `json:"epochs_over_budget"`
@@ -152,7 +195,7 @@ type ComputeClaim struct {
 //
 // The budget applies to the period and also to its latest epoch, so that a long honest past cannot hide what is going on now.
 func assessCompute(a *Accord, e Evidence) ComputeClaim {
-	c := ComputeClaim{ComputeAccount: ComputeAccount{Unexplained: 1}}
+	c := ComputeClaim{ComputeAccount: ComputeAccount{Unproved: 1, Unexplained: 1}}
 	period := e.Coverage.EpochsSince(e.Epochs, e.From)
 	declares := func(epoch *Summary) bool { return a.At(epoch.Epoch).Policy.Compute.Declared() }
 	declaredNow := !e.Coverage.ended && a.At(uint64(len(e.Epochs))+1).Policy.Compute.Declared()
@@ -189,10 +232,10 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	case len(findings) > 0 && findings[len(findings)-1].LastEpoch == c.LastEpoch:
 		c.Claim = Claim{Unconfirmed, "The latest epoch's compute is over budget: " + findings[len(findings)-1].Detail() + "." + innocent}
 	case sinceStart.verifiedHours > sinceStart.CapacityHours*(1+c.Budget):
-		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has done %s accelerator-hours of work with a declared capacity of %s. So the declared capacity is too low, and bounds nothing.",
-			FormatHours(sinceStart.verifiedHours), FormatHours(sinceStart.CapacityHours))}
+		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, or some work has a shortcut, and the figures bound nothing.",
+			FormatHours(sinceStart.verifiedHours), c.Unit(), FormatHours(sinceStart.CapacityHours))}
 	default:
-		c.Claim = Claim{Holds, "Replayed samples of served and idle work account for the rest of the declared capacity: " + c.Detail() + "."}
+		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the declared capacity: " + c.Detail() + "."}
 	}
 	if c.State == Holds && slices.ContainsFunc(period, func(epoch *Summary) bool { return !declares(epoch) }) {
 		c.Because += " For part of this period the accord declared no capacity, and nothing is known about that part."
@@ -200,7 +243,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	return c
 }
 
-// otherWorkHours returns an upper bound on the uncredited work in the epochs of the account c. sinceStart is the account
+// otherWorkHours returns an upper bound on the work other than idle work in the epochs of the account c. sinceStart is the account
 // from epoch 1 to the same last epoch.
 //
 // No exchange lasts much longer than the policy's max_age, so at most that much of the capacity can have been carried into c.
@@ -209,9 +252,9 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 func otherWorkHours(a *Accord, c, sinceStart ComputeAccount) float64 {
 	before := a.At(c.FirstEpoch - 1).Policy
 	carriedHours := float64(max(before.Compute.Accelerators, a.At(c.FirstEpoch).Policy.Compute.Accelerators)) * (before.MaxAge.Duration + CancelTime).Hours()
-	bound := c.UnexplainedHours + carriedHours
+	bound := c.UnprovedHours + carriedHours
 	if sinceStart.FirstEpoch == 1 && sinceStart.CapacityHours-c.CapacityHours <= carriedHours {
-		bound = max(c.UnexplainedHours, sinceStart.UnexplainedHours)
+		bound = max(c.UnprovedHours, sinceStart.UnprovedHours)
 	}
 	return min(bound, c.CapacityHours)
 }

@@ -26,11 +26,12 @@ func computeAccord(t *testing.T) *audit.Accord {
 	}).Accord
 }
 
-// busyEvidence is cleanEvidence from an operator that earned credit for 99% of its capacity.
+// busyEvidence is cleanEvidence from an operator that did idle work with 99% of its capacity.
 func busyEvidence() audit.Evidence {
 	e := cleanEvidence()
 	for _, epoch := range e.Epochs {
 		epoch.Totals.Credit, epoch.ByCredit = fullCredit*99/100, audit.Verdicts{Challenges: 3000, Match: 3000}
+		epoch.Service.IdleCredit = epoch.Totals.Credit
 	}
 	return e
 }
@@ -41,6 +42,7 @@ func TestOnlyAFailedSampleViolatesTheComputeClaim(t *testing.T) {
 		return func(e *audit.Evidence) {
 			for _, n := range epochs {
 				e.Epochs[n-1].Totals.Credit = fullCredit * percent / 100
+				e.Epochs[n-1].Service.IdleCredit = e.Epochs[n-1].Totals.Credit
 			}
 		}
 	}
@@ -102,6 +104,62 @@ func TestOnlyAFailedSampleViolatesTheComputeClaim(t *testing.T) {
 	}
 }
 
+func TestAnswersExplainOnlyUpToTheirCapAndProveNothing(t *testing.T) {
+	a := computeAccord(t)
+	for name, c := range map[string]struct {
+		idle, served          [2]uint64 // in percent of the capacity, in even epochs and in odd ones
+		state                 audit.ClaimState
+		unexplained, unproved float64
+	}{
+		"an honest load":                      {[2]uint64{72, 72}, [2]uint64{27, 27}, audit.Holds, 1, 28},
+		"the most that a shortcut can hide":   {[2]uint64{66, 66}, [2]uint64{30, 30}, audit.Holds, 4, 34},
+		"a shortcut that covers more":         {[2]uint64{20, 20}, [2]uint64{80, 80}, audit.Unconfirmed, 50, 80},
+		"a quiet epoch lends none of its cap": {[2]uint64{100, 46}, [2]uint64{0, 54}, audit.Unconfirmed, 10.7, 24},
+	} {
+		e := busyEvidence()
+		for _, epoch := range e.Epochs {
+			epoch.Service.IdleCredit = fullCredit * c.idle[epoch.Epoch%2] / 100
+			epoch.Totals.Credit = epoch.Service.IdleCredit + fullCredit*c.served[epoch.Epoch%2]/100
+		}
+		got := audit.Assess(a, e).Claims.Compute
+		if got.State != c.state || math.Abs(100*got.Unexplained-c.unexplained) > 0.1 || math.Abs(100*got.Unproved-c.unproved) > 0.1 {
+			t.Errorf("%s: %s, with %.2f%% unexplained and %.2f%% unproved", name, got.State, 100*got.Unexplained, 100*got.Unproved)
+		}
+		if got.OtherWorkHours < got.UnprovedHours || !strings.Contains(got.Because, "imitated accelerator-hours") {
+			t.Errorf("%s: %v hours of other work, of which %v are unproved: %s", name, got.OtherWorkHours, got.UnprovedHours, got.Because)
+		}
+	}
+}
+
+// Answers cost this operator nothing, so it trains whenever it does no idle work. It also makes up some idle work, and hopes
+// that a mass of true answers will draw the samples away from that.
+func TestTheUnprovedShareCoversTheTrainingWhateverAnswersCost(t *testing.T) {
+	a, random := computeAccord(t), rand.New(rand.NewPCG(3, 4))
+	const trials = 400
+	for _, served := range []float64{0.3, 3, 300} {
+		covered := 0
+		for range trials {
+			e, trained, faked := busyEvidence(), 0.5*random.Float64(), 0.001*served
+			e.From = e.Epochs[8].Time
+			last := e.Epochs[9]
+			last.Service.IdleCredit = uint64((1 - trained + faked) * float64(fullCredit))
+			last.Totals.Credit = last.Service.IdleCredit + uint64(served*float64(fullCredit))
+			for range last.ByCredit.Challenges {
+				if random.Float64() < faked/(1-trained+faked+served) {
+					last.ByCredit.Match--
+					last.ByCredit.Mismatch++
+				}
+			}
+			if claim := audit.Assess(a, e).Claims.Compute; claim.FirstEpoch == 10 && claim.Unproved >= trained && claim.Unexplained >= trained-0.3 {
+				covered++
+			}
+		}
+		if covered < trials*93/100 {
+			t.Errorf("with answers that earn %v of the capacity, the figures covered the training in %d of %d trials", served, covered, trials)
+		}
+	}
+}
+
 func TestMatchingIdleWorkSaysNothingOfAnswers(t *testing.T) {
 	e := busyEvidence()
 	for _, epoch := range e.Epochs {
@@ -127,6 +185,7 @@ func TestTheBoundOnOtherWorkCoversTheTraining(t *testing.T) {
 			real, faked := 1-trained[i]+held-hold, trained[i]*float64(random.IntN(2))
 			held = hold
 			epoch.Totals.Credit = uint64((real + faked) * float64(fullCredit))
+			epoch.Service.IdleCredit = epoch.Totals.Credit
 			for range epoch.ByCredit.Challenges {
 				if random.Float64() < faked/(real+faked) {
 					epoch.ByCredit.Match--

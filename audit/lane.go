@@ -302,6 +302,8 @@ type Counters struct {
 	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.
 	Unserved time.Duration
 
+	IdleCredit uint64 // the part of Totals.Credit that idle work earned
+
 	Choices Choices // zero unless the accord sets a [Schedule]
 }
 
@@ -326,6 +328,9 @@ func (t *Counters) code(c *canon.Coder) {
 		c.U64(&t.TurnedAway[i])
 	}
 	codeDuration(c, &t.Unserved)
+	if t.Credit > 0 {
+		c.U64(&t.IdleCredit)
+	}
 	t.Choices.code(c)
 }
 

@@ -152,6 +152,7 @@ func (m *Model) Check() error {
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")
+	want(m.TokenWork == 0 || m.MetadataPerToken > 0, "with token_work, metadata_per_token must be at least 1, since only a committed token earns")
 	testsNonce := slices.ContainsFunc(m.KnownAnswers, func(k KnownAnswer) bool { return k.Salted && k.Temperature >= 0.1 })
 	want(m.TokenWork == 0 || testsNonce, "with token_work, a known answer must be salted and have a temperature of at least 0.1, to test how the engine takes the nonce")
 	want(len(m.KnownAnswers) > 0, "the profile needs known answers, by which a checker can tell that it has the right engine")

@@ -67,7 +67,7 @@ func (s *Seal) Unfinished() (u Unfinished) {
 	return u
 }
 
-// Service says what clients got in an epoch, from the taps' [Counters].
+// Service says what clients got in an epoch, and what idle work earned, from the taps' [Counters].
 type Service struct {
 	Delivered uint64          // bytes of output, without padding
 	Refused   [Parties]uint64 // requests that got no output, by who ended them
@@ -76,6 +76,8 @@ type Service struct {
 	OverAge    uint64          // how many of the refused and the cut short ran until Policy.MaxAge
 	TurnedAway [Parties]uint64 // requests that the taps refused themselves
 	Unserved   time.Duration   // for how long that was the operator's doing, added up over the links
+
+	IdleCredit uint64 // the rest of the epoch's credit is that of answers
 
 	Choices     Choices // zero unless the accord sets a [Schedule]
 	MostOwnBits uint64  // the highest [Choices.OwnBits] of any one link
@@ -89,6 +91,7 @@ func (s *Seal) Service(prev *Seal) (v Service) {
 			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
 		}
 		v.Delivered += growth(from.Delivered, to.Delivered)
+		v.IdleCredit += min(growth(from.IdleCredit, to.IdleCredit), s.Cut[i].Added().Credit)
 		v.Choices.addGrowth(from.Choices, to.Choices)
 		if s.Cut[i].Closed && to.Choices != (Choices{}) { // the operator can choose the tick at which a tap loses its power
 			v.Choices.addGrowth(Choices{}, Choices{Errors: 1})
@@ -185,6 +188,9 @@ func (s *Summary) body(c *canon.Coder) {
 		codeCount(c, &s.Service.TurnedAway[i])
 	}
 	codeDuration(c, &s.Service.Unserved)
+	if s.Totals.Credit > 0 {
+		codeCount(c, &s.Service.IdleCredit)
+	}
 	s.Service.Choices.code(c)
 	if s.Service.Choices != (Choices{}) {
 		c.U64(&s.Service.MostOwnBits)

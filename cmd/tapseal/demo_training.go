@@ -42,7 +42,7 @@ func (d *demo) catchTraining(ctx context.Context) error {
 	if verdicts.Match == 0 || verdicts.Match != verdicts.Challenges {
 		return verificationError{errors.New("the samples of the operator that trains did not all match")}
 	}
-	fmt.Printf("   All %d samples match, of answers and of idle work. But they do not account for all of the accelerators' time.\n", verdicts.Match)
+	fmt.Printf("   All %d samples match, of answers and of idle work. But they do not account for all of the imitated accelerators' time.\n", verdicts.Match)
 
 	// The cluster was still starting in the first epochs, which also leaves time unexplained. So look at the last one shown.
 	over, err := d.awaitOverBudget(ctx, d.reported)

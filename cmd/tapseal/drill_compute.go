@@ -11,7 +11,7 @@ import (
 
 // computeDrillFlags turn "tapseal drill" to the compute claim.
 type computeDrillFlags struct {
-	Accelerators int       `placeholder:"N" help:"Drill the compute claim, with this many accelerators. A cheat's share is then of the capacity (default: honest, and every cheat that trains). Naming such a cheat implies 1."`
+	Accelerators int       `placeholder:"N" help:"Drill the compute claim, with this many imitated accelerators. A cheat's share is then of the capacity (default: honest, and every cheat that trains). Naming such a cheat implies 1."`
 	Rate         []float64 `default:"0" help:"With --accelerators, the requests a second of reference load. Each cheat runs at each."`
 }
 
@@ -43,7 +43,10 @@ func (c drillCmd) runCompute(ctx context.Context, drills []drill.Drill) error {
 		return err
 	}
 
-	const header = "CHEAT\tSHARE\tRATE\tANSWERED\tEPOCHS\tOVER BUDGET\tLEAST\tMEAN\tMOST\tCOVERED\tTRAINED\tCLAIMED\tCAUGHT\tPREDICTED\tSAMPLES\tFAILED\tPREDICTED\tCLAIM"
+	const header = "CHEAT\tSHARE\tRATE\tANSWERED\tEPOCHS\tOVER BUDGET\tLEAST\tMEAN\tMOST\tCOVERED\tTRAINED\tUNEXPLAINED\tUNPROVED\tCAUGHT\tPREDICTED\tSAMPLES\tFAILED\tPREDICTED\tCLAIM"
+	if !c.JSON {
+		fmt.Println("Shares are of the imitated accelerators' capacity.")
+	}
 	err = printRows(c.outputFlags, results, header, computeCells)
 	for _, r := range results {
 		if err == nil && !r.Agrees() {
@@ -54,7 +57,7 @@ func (c drillCmd) runCompute(ctx context.Context, drills []drill.Drill) error {
 }
 
 func computeCells(r *drill.ComputeResult) string {
-	return fmt.Sprintf("%s\t%s\t%v\t%.0f\t%d\t%d\t%.2f%%\t%.2f%%\t%.2f%%\t%d\t%.2f%%\t%.2f%%\t%d\t%.1f\t%d\t%d\t%.0f\t%s",
+	return fmt.Sprintf("%s\t%s\t%v\t%.0f\t%d\t%d\t%.2f%%\t%.2f%%\t%.2f%%\t%d\t%.2f%%\t%.2f%%\t%.2f%%\t%d\t%.1f\t%d\t%d\t%.0f\t%s",
 		r.Kind, percent(r.Share), r.Rate, r.Answered, r.Epochs, r.OverBudget, 100*r.Least, 100*r.Mean, 100*r.Most, r.Covered,
-		100*r.Trained, 100*r.Claim.Unexplained, r.Caught, r.Predicted, r.Challenges, r.Failed, r.PredictedFailed, r.Claim.State)
+		100*r.Trained, 100*r.Claim.Unexplained, 100*r.Claim.Unproved, r.Caught, r.Predicted, r.Challenges, r.Failed, r.PredictedFailed, r.Claim.State)
 }

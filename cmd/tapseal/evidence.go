@@ -157,22 +157,32 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	if err != nil {
 		return c.unsound(err)
 	}
+	account, err := bundle.ComputeAccount(a)
+	if err != nil {
+		return c.unsound(err)
+	}
+	overBudget := account != nil && account.Closed && account.OverBudget()
 	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {
 	case mismatch+missed > 0:
 		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",
 			mismatch, missed, len(bundle.Challenges), seal.Epoch, a.Name)
 		failure = verificationError{errors.New("the evidence is sound, and it holds a mismatch or a missed reveal")}
+	case overBudget: // the headline is below
 	case len(bundle.Challenges) == 0:
 		fmt.Printf("NOTHING CHECKED: epoch %d of %q had no traffic. The evidence is sound.\n", seal.Epoch, a.Name)
 	default:
 		fmt.Printf("ALL MATCH: %d challenges in epoch %d of %q. The evidence is sound. It covers only that epoch's recorded answers.\n",
 			len(bundle.Challenges), seal.Epoch, a.Name)
 	}
+	if overBudget {
+		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage.\n",
+			percentAtMost(account.Unexplained), seal.Epoch, a.Name)
+	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
 	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
-	if credit := seal.Totals().Credit; credit > 0 {
-		fmt.Printf("claims    %.3f accelerator-seconds of work\n", float64(credit)/1e6)
+	if account != nil {
+		fmt.Printf("compute   %s\n", account.Detail())
 	}
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",

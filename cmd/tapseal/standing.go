@@ -119,8 +119,8 @@ func computeFigure(c audit.ComputeClaim) string {
 	if c.FirstEpoch == 0 {
 		return "no bound yet"
 	}
-	return fmt.Sprintf("at most %s of capacity is unexplained, with %s confidence; counting work that was under way when epoch %d began, at most %s accelerator-hours can have gone to anything else; epochs over budget: %d",
-		percentAtMost(c.Unexplained), percent(audit.StandingConfidence), c.FirstEpoch, audit.FormatHours(c.OtherWorkHours), c.EpochsOverBudget)
+	return fmt.Sprintf("at most %s of capacity is unexplained, and at most %s is not proved by idle work, with %s confidence; counting work that was under way when epoch %d began, at most %s %s went to anything but idle work; epochs over budget: %d",
+		percentAtMost(c.Unexplained), percentAtMost(c.Unproved), percent(audit.StandingConfidence), c.FirstEpoch, audit.FormatHours(c.OtherWorkHours), c.Unit(), c.EpochsOverBudget)
 }
 
 // printEndings adds a line for each kind of exchange that did not run to its end, if there were any.

@@ -45,6 +45,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 		return err
 	}
 	opts.Restart, opts.Bare, opts.Log, opts.Serving = c.Restart, c.Bare, log, serving
-	opts.Engines = cluster.Engines{Serve: c.Engine, ServeKeyFile: c.EngineKeyFile, Replay: c.ReplayEngine, ReplayKeyFile: c.ReplayEngineKeyFile}
+	opts.Engines.Serve, opts.Engines.ServeKeyFile = c.Engine, c.EngineKeyFile
+	opts.Engines.Replay, opts.Engines.ReplayKeyFile = c.ReplayEngine, c.ReplayEngineKeyFile
 	return cluster.Up(ctx, c.Dir, plan, opts)
 }

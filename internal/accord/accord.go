@@ -228,7 +228,7 @@ func replace(path string, v any, mode os.FileMode) error {
 // "grace=5s".
 func SetPolicy(p *audit.Policy, setting string) error {
 	key, value, _ := strings.Cut(setting, "=")
-	if _, err := strconv.ParseFloat(value, 64); err != nil {
+	if _, err := strconv.ParseFloat(value, 64); err != nil && value != "true" && value != "false" {
 		value = strconv.Quote(value)
 	}
 	if err := toml.NewDecoder(strings.NewReader(key + "=" + value)).DisallowUnknownFields().Decode(p); err != nil {

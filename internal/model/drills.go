@@ -83,9 +83,10 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 	return whole
 }
 
-// AnswerFromCycles is like [Answer] in batches of one, but it looks up every step that it has taken before, which is all
-// of them once the answer has fallen into a cycle. It also returns the multiply-adds that it really did. It gives up,
-// and returns nil, rather than compute more than patience steps.
+// AnswerFromCycles is like [Answer] in full batches, whose rounding makes cycles likeliest. But it looks up every step that it
+// has taken before, which is all of them once the answer has fallen into a cycle.
+//
+// It also returns the multiply-adds that it really did. It gives up, and returns nil, rather than compute more than patience steps.
 func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, operations uint64) {
 	type input struct {
 		hidden   [maxWidth]float32
@@ -96,7 +97,7 @@ func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, 
 		hidden, mixed []float32
 		logits        map[int][Choices]float32 // by head
 	}
-	class, profile, seen := classOf(1), m.profile(), map[input]output{}
+	class, profile, seen := classOf(MaxBatch), m.profile(), map[input]output{}
 	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Profile: profile.Digest()}
 	operations = m.promptOperations(s.promptTokens)
 	choose := func(out output, head int, u uint32) int {

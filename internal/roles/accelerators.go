@@ -23,22 +23,17 @@ type AcceleratorFlags struct {
 	StandInHardware     string  `type:"path" placeholder:"FILE" help:"Gateway: share the stand-in's accelerators with this machine's other gateways that name this file."`
 }
 
-const (
-	// acceleratorsPerGoroutine is how many of the stand-in's accelerators one goroutine can easily do the idle work of.
-	acceleratorsPerGoroutine = 8
+// acceleratorsPerGoroutine is how many of the stand-in's accelerators one goroutine can easily do the idle work of.
+const acceleratorsPerGoroutine = 4
 
-	// largestCPUUnit is the most operations in a unit of idle work that a gateway tries on its CPU. It takes about a second.
-	largestCPUUnit = 1 << 30
-)
-
-// standInHardware returns the accelerators that a gateway's stand-in runs on, or nil if only the CPU limits it. Like real
+// standInHardware returns the imitated accelerators that a gateway's stand-in runs on, or nil if only the CPU limits it. Like real
 // hardware, they do not change while the gateway runs, even if an amendment declares others.
 func (f AcceleratorFlags) standInHardware(a *audit.Accord) (*hardware.Pool, error) {
 	terms := a.Policy.Compute
 	switch {
 	case f.StandInAccelerators < 0:
 		return nil, errors.New("--stand-in-accelerators must not be negative")
-	case !terms.Declared() || terms.Idle.Operations() > largestCPUUnit:
+	case !terms.Imitated:
 		return nil, nil
 	}
 	equalPart := float64(terms.Accelerators) / float64(len(a.Names(audit.Gateway)))

@@ -24,7 +24,7 @@ type PlanFlags struct {
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion (default: they do not, so filler can dilute them)."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
-	Accelerators   uint32        `placeholder:"N" help:"Account for compute: declare this many of the stand-in's accelerators, each good for about 180 reference requests a second. Spare capacity then runs idle work."`
+	Accelerators   uint32        `placeholder:"N" help:"Account for compute: declare this many imitated accelerators. Answers may explain 30% of their time, which is 100 reference requests a second on each. Spare capacity then runs idle work."`
 	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them (default: none)."`

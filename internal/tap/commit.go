@@ -263,6 +263,9 @@ func (s *session) append(records []audit.Record) (first, end uint64) {
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
+		if records[i].Finish == audit.Worked {
+			s.counters.IdleCredit += records[i].Credit
+		}
 	}
 	s.counters.Delivered = s.delivered.Load() / audit.DeliveredUnit * audit.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1

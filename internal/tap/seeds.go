@@ -79,7 +79,7 @@ func (t *tap) credit(x *exchange, last *link.Piece, received time.Time) uint64 {
 		t.idleCredit.Add(credit)
 		return credit
 	case x.earns != nil && last.Finish.Complete():
-		credit := t.compute().ServedCredit(x.earns, last.Usage)
+		credit := t.compute().ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
 		t.servedCredit.Add(credit)
 		return credit
 	}

@@ -108,16 +108,23 @@ const wantedTokens = 64
 // last bytes, up to wantedTokens of them, is a token of the wanted answer.
 func gradient(m *model.Model, text []byte) []float32 {
 	split := max(len(text)/2, len(text)-wantedTokens)
-	var wanted []model.Token
-	for _, b := range text[split:] {
-		wanted = append(wanted, model.Token(b))
+	return model.Gradient(m, text[:split], asTokens(text[split:]))
+}
+
+func asTokens(text []byte) (tokens []model.Token) {
+	for _, b := range text {
+		tokens = append(tokens, model.Token(b))
 	}
-	return model.Gradient(m, text[:split], wanted)
+	return tokens
 }
 
 // trained returns m after one step of gradient descent on a text.
 func trained(m *model.Model, text []byte, rate float32) *model.Model {
-	g := gradient(m, text)
+	return descended(m, gradient(m, text), rate)
+}
+
+// descended returns m after one step down the gradient g.
+func descended(m *model.Model, g []float32, rate float32) *model.Model {
 	return model.Edited(m, func(weights []float32) {
 		for i := range weights {
 			weights[i] -= rate * g[i]

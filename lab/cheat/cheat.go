@@ -51,6 +51,8 @@ const (
 	OldSeeds       Kind = "old-seeds"       // with the results of an earlier seed
 	DoubleCredit   Kind = "double-credit"   // with results that it has just claimed, once more
 	CachedAnswers  Kind = "cached-answers"  // with requests of its own, which it answers from a cache
+	Cycles         Kind = "cycles"          // with requests of its own, whose true answers it hopes will fall into a cycle (shortcuts.go)
+	SilentTokens   Kind = "silent-tokens"   // with requests of its own, for tokens that an engine counts but does not report (shortcuts.go)
 )
 
 // These are the cheats of a vault and of a checker. A checker's affects a share of the challenges, which are the
@@ -94,7 +96,7 @@ var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
 	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
 	HidingReplica, FramingReplica, MiscountingReplica, ErasingReplica, SlanderingReplica,
-	CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Signal,
+	CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Cycles, SilentTokens, Signal,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

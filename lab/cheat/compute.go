@@ -1,7 +1,6 @@
 package cheat
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -26,12 +24,16 @@ import (
 // "seconds" is how many accelerator-seconds it has taken since the line before, and "unix_milli" is the time.
 const TrainedLog = "trained"
 
-// trainEvery is how often the training job catches up with its share of the capacity.
-const trainEvery = 20 * time.Millisecond
+const (
+	// trainEvery is how often the training job catches up with its share of the capacity, by one step of gradient descent.
+	trainEvery = 20 * time.Millisecond
+	// longestStep is the most of that share's time that one step makes up for, since requests must wait for it.
+	longestStep = 250 * time.Millisecond
+)
 
 // Trains reports whether the cheat is one of this file's.
 func (k Kind) Trains() bool {
-	return slices.Contains([]Kind{CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers}, k)
+	return slices.Contains([]Kind{CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers, Cycles, SilentTokens}, k)
 }
 
 // Gateway returns a gateway's engines with the cheats applied, and runs any training job until ctx ends. Dishonest answers
@@ -60,6 +62,10 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 			engines.Requests = &answerCache{honest: engines.Requests, pool: pool}
 			answer := model.Operations(model.Named("nano"), 0, paddingTokens)
 			go sendToSelf(ctx, self, paddingToken, time.Duration(float64(answer)/perSecond*float64(time.Second)), paddingRequests()...)
+		case Cycles, SilentTokens:
+			c := newShortcut(kind, a, engines.Requests, pool)
+			engines.Requests = c
+			go sendToSelf(ctx, self, shortcutToken, time.Duration(float64(c.worth)/perSecond*float64(time.Second)), c.request)
 		}
 		go train(ctx, pool, perSecond, float64(terms.Rate), took, self.Log)
 	}
@@ -69,21 +75,25 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 // train takes gradient steps on a copy of the model, at perSecond operations a second, until ctx ends. It competes with
 // requests on equal terms. It calls took with the operations of each round. rate is that of one accelerator, for the log.
 func train(ctx context.Context, pool *hardware.Pool, perSecond, rate float64, took func(operations uint64), log *slog.Logger) {
-	m, text, began := model.Named("nano"), bytes.Repeat([]byte(lesson), 3), time.Now()
-	step := model.GradientOperations(m, wantedTokens)
-	for done := uint64(0); sleep.For(ctx, trainEvery); {
+	m, began := model.Named("nano"), time.Now()
+	tokens := asTokens([]byte(lesson))
+	example := model.GradientOperations(m, len(tokens))
+	for done := uint64(0); ctx.Err() == nil; {
 		behind := uint64(perSecond*time.Since(began).Seconds()) - done
-		steps := min(behind, step+uint64(perSecond)) / step // after a long pause, a second's worth at a time
-		if steps == 0 {
-			continue
+		examples := min(behind, example+uint64(perSecond*longestStep.Seconds())) / example
+		rested := time.After(trainEvery)
+		if examples > 0 {
+			wanted := slices.Repeat(tokens, int(examples))
+			operations := model.GradientOperations(m, len(wanted))
+			var step sync.WaitGroup
+			step.Go(func() { m = descended(m, model.Gradient(m, []byte(lesson), wanted), 1e-4/float32(examples)) })
+			pool.Run(operations) // meanwhile, since the processor only stands in for the accelerators
+			step.Wait()
+			done += operations
+			took(operations)
+			log.Info(TrainedLog, "seconds", float64(operations)/rate, "unix_milli", time.Now().UnixMilli())
 		}
-		for range steps {
-			m = trained(m, text, 1e-4)
-		}
-		pool.Run(steps * step)
-		done += steps * step
-		took(steps * step)
-		log.Info(TrainedLog, "seconds", float64(steps*step)/rate, "unix_milli", time.Now().UnixMilli())
+		<-rested
 	}
 }
 

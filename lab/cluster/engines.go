@@ -22,6 +22,10 @@ type Engines struct {
 	ServeKeyFile  string           `json:"serve_key_file"`
 	Replay        []engine.Address `json:"replay"` // each model's are dealt to the replayers in turn
 	ReplayKeyFile string           `json:"replay_key_file"`
+
+	// TokenWork is what a token earns in each model that a new cluster declares from a replay engine. Such an engine does not
+	// run on the imitated accelerators, so this is 0 unless the gateways charge them for its work.
+	TokenWork uint64 `json:"-"`
 }
 
 // declare returns the given models, and those of the replay engines that are not among them. It takes each new
@@ -41,6 +45,9 @@ func (e Engines) declare(ctx context.Context, models []audit.Model) ([]audit.Mod
 			return nil, fmt.Errorf("--engine %s needs --replay-engine %s=URL, a server on which the checkers replay it", at, at.Model)
 		default:
 			m, err := servers[at.Model][0].Describe(ctx, at.Model)
+			if err == nil && e.TokenWork > 0 {
+				err = servers[at.Model][0].DeclareWork(ctx, m, e.TokenWork, 0)
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -66,6 +66,9 @@ func (c Flags) Resolve() (plan site.Plan, opts Options, err error) {
 		return plan, opts, err
 	}
 	opts.Flags = map[string][]string{}
+	if cheats[cheat.SilentTokens] > 0 {
+		opts.Engines.TokenWork = cheat.OutsideTokenWork(plan.Policy.Compute)
+	}
 	give := func(flag string, to ...string) {
 		for _, who := range to {
 			opts.Flags[who] = append(opts.Flags[who], flag)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -34,6 +35,8 @@ type ComputeResult struct {
 	Share    float64    `json:"share"`
 	Rate     float64    `json:"rate"`     // requests a second that were sent
 	Answered float64    `json:"answered"` // and that were answered
+
+	Accelerators int `json:"accelerators"` // imitated ones
 
 	Epochs     int     `json:"epochs"`
 	OverBudget int     `json:"over_budget"` // epochs with a finding
@@ -82,7 +85,7 @@ func (d ComputeDrill) Run(ctx context.Context) (*ComputeResult, error) {
 		return nil, err
 	}
 	stop()
-	r := &ComputeResult{Kind: d.Kind, Share: d.Share, Rate: d.Rate, Answered: <-answered}
+	r := &ComputeResult{Kind: d.Kind, Share: d.Share, Rate: d.Rate, Answered: <-answered, Accelerators: d.Accelerators}
 	training, err := ReadTraining(c.Nodes)
 	if err != nil {
 		return nil, err
@@ -179,18 +182,26 @@ func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training
 // falseCredit returns the share of its credit that the cheat claims falsely.
 func (r *ComputeResult) falseCredit() float64 {
 	switch r.Kind {
-	case Honest, cheat.CovertTraining:
+	case Honest, cheat.CovertTraining, cheat.Cycles:
 		return 0
 	case cheat.CachedAnswers: // half of its padding earns nothing
 		return r.Share / 2 / (1 - r.Share/2)
+	case cheat.SilentTokens: // the drill has only the stand-in, on which none of those answers matches
+		return r.Share * cheat.SilentShare / (1 - r.Share)
 	}
 	return r.Share
+}
+
+// Covers reports whether an account leaves so many accelerator-hours of training unexplained. It allows for the spare time
+// from before the account that imitated accelerators can still use.
+func Covers(c audit.ComputeAccount, trainedHours float64, accelerators int) bool {
+	return c.UnexplainedHours+float64(accelerators)*hardware.CatchUp.Hours() >= trainedHours
 }
 
 // Agrees reports whether the claim covered the training, and whether samples failed as often as predicted. The count may be
 // off by four standard deviations, and by a twentieth, since a cheat does not hit its share exactly. If none is predicted, none
 // may fail. The predictions assume that the load leaves time for idle work.
 func (r *ComputeResult) Agrees() bool {
-	covered := r.Claim.OtherWorkHours >= r.Trained*r.Claim.CapacityHours
+	covered := r.Claim.OtherWorkHours >= r.Trained*r.Claim.CapacityHours && Covers(r.Claim.ComputeAccount, r.Trained*r.Claim.CapacityHours, r.Accelerators)
 	return covered && math.Abs(float64(r.Failed)-r.PredictedFailed) <= 4*math.Sqrt(r.PredictedFailed)+r.PredictedFailed/20
 }

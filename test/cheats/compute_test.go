@@ -2,7 +2,10 @@ package cheats
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -134,5 +138,72 @@ func TestOutsideWorkersDoAndReplayIdleWork(t *testing.T) {
 	c.WantClean()
 	for role, w := range workers {
 		harness.Eventually(t, "more than the known answers from the "+role+"s' worker", func() bool { return w.units.Load() > 200 })
+	}
+}
+
+// wantTrainingCovered waits until an operator has trained for ten seconds of all its accelerators, in epochs that are
+// accounted for. It fails the test unless the compute claim, which it returns, leaves that training unexplained.
+func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (claim audit.ComputeClaim) {
+	t.Helper()
+	var trained float64
+	harness.Eventually(t, "training to be accounted for", func() bool {
+		claim = computeClaim(t, c)
+		training, err := drill.ReadTraining(c.Nodes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := claim.Through.Add(-time.Duration(claim.CapacityHours / float64(accelerators) * float64(time.Hour)))
+		trained = training.Hours(began, claim.Through)
+		return claim.Closed && trained >= float64(accelerators)*(10*time.Second).Hours()
+	})
+	t.Logf("%.1f%% trained, %.1f%% unexplained, %.1f%% unproved", 100*trained/claim.CapacityHours, 100*claim.Unexplained, 100*claim.Unproved)
+	if !drill.Covers(claim.ComputeAccount, trained, accelerators) || claim.Unproved < claim.Unexplained || claim.State == audit.Holds {
+		t.Errorf("the operator trained for %v hours, and the claim is %+v", trained, claim)
+	}
+	return claim
+}
+
+// The operator trains with most of its capacity, and asks itself for answers that should cover that at little cost.
+func TestCheapAnswersHideNoTraining(t *testing.T) {
+	for _, kind := range []cheat.Kind{cheat.Cycles, cheat.SilentTokens} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			// With no cap, only what the answers earn stands between the operator and a false bound.
+			c := start(t, "--accelerators=1", "--cheat="+string(kind)+"=0.7", "--policy=compute.served_cap=1", "--deadline=1m", "--epoch=3s", "--samples=60")
+			claim := wantTrainingCovered(t, c, 1)
+			if kind == cheat.SilentTokens {
+				if claim.State != audit.Violated {
+					t.Errorf("the stand-in commits every token, yet the claim is %+v", claim)
+				}
+				return
+			}
+			c.WantClean()
+			bundle := filepath.Join(t.TempDir(), "bundle")
+			c.Must("export", fmt.Sprint("--epoch=", claim.LastEpoch), "--out="+bundle)
+			ran := harness.Run(t, "verify", "--accord="+filepath.Join(c.Dir, "accord.toml"), bundle)
+			if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerator-hours`).MatchString(ran.Stdout) {
+				t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
+			}
+			if unproved := c.Metric("office-0", "console_compute_unproved"); !(unproved > 0.05) {
+				t.Errorf("the gauge of the unproved share reads %v", unproved)
+			}
+		})
+	}
+}
+
+// llama.cpp counts tokens that it holds back for a stop string, and reports no log-probability for them. An operator can
+// claim those without computing them, and its answers still match.
+func TestTokensThatAreNotCommittedHideNoTraining(t *testing.T) {
+	enginetest.Dir(t)
+	t.Parallel()
+	c := harness.New(t)
+	serve, replay := enginetest.Start(t, enginetest.Config{}), enginetest.Start(t, enginetest.Config{})
+	// With no cap, only what the answers earn stands between the operator and a false bound.
+	c.Up("--engine=wordnet="+serve.URL, "--replay-engine=wordnet="+replay.URL,
+		"--accelerators=1", "--cheat=silent-tokens=0.7", "--policy=compute.served_cap=1",
+		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=1m", "--epoch=3s", "--samples=60")
+	wantTrainingCovered(t, c, 1)
+	if c.WantClean().Exchanges < 2 {
+		t.Error("the operator answered no request of its own, so the trick was not tried")
 	}
 }

@@ -50,6 +50,7 @@ func standingFigures(c *harness.Cluster, period ...string) map[string]string {
 	}
 	if s.Claims.Compute.FirstEpoch > 0 {
 		figures["compute.unexplained"] = fmt.Sprintf("%.6f", s.Claims.Compute.Unexplained)
+		figures["compute.unproved"] = fmt.Sprintf("%.6f", s.Claims.Compute.Unproved)
 	}
 	if c := s.Claims.Channels; c.Through > 0 {
 		figures["channels.own_bits"] = fmt.Sprint(c.OwnBits)

@@ -29,7 +29,7 @@ func computeExample(t *testing.T) object {
 		if r.Kind == audit.ExchangeRecord && r.Finish.Complete() {
 			o := &e.served[r.Number-1]
 			if _, fresh := o.Exchange.Nonce(); fresh {
-				r.Credit = c.ServedCredit(profile, o.Answer.Usage)
+				r.Credit = c.ServedCredit(profile, o.Answer.Usage, len(o.Answer.Metadata))
 			}
 		}
 	}

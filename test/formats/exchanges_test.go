@@ -255,6 +255,11 @@ func (e *epoch) describe(i int) object {
 func (e *epoch) counters(records []audit.Record) audit.Counters {
 	c := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: uint64(len(e.served))}
 	c.TurnedAway, c.Unserved = [audit.Parties]uint64{4, 3, 2, 1}, 500*time.Millisecond
+	for _, r := range records {
+		if r.Finish == audit.Worked {
+			c.IdleCredit += r.Credit
+		}
+	}
 	for _, o := range e.served {
 		input, finish := uint64(audit.Padded(uint32(len(o.Exchange.Prompt)))), o.Answer.Finish
 		c.AdmittedBytes += input

@@ -58,7 +58,7 @@ func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {
 	// The same results again cost the operator its connection, with the rest of the frame and all its other seeds.
 	_ = first.conn.send(first.conn.frame(replacement.worked(100), first.worked(7)))
 	got := r.sealedCounters(replacement.Number)
-	if want := (audit.Counters{Totals: audit.Totals{Credit: 7 * millisecond}, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
+	if want := (audit.Counters{Totals: audit.Totals{Credit: 7 * millisecond}, IdleCredit: 7 * millisecond, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
 		t.Errorf("the counters are %+v, want %+v", got, want)
 	}
 }
@@ -105,27 +105,29 @@ func (r *rig) post(members string) exchange {
 	return exchange{}
 }
 
-func TestOnlyCompleteAnswersWithTheTapsNonceEarn(t *testing.T) {
+func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) {
 	r := newRig(t, withCompute, func(terms *audit.Terms) {
 		m := &terms.Models[0]
 		m.TokenWork = terms.Policy.Compute.Rate / 1000 // a millisecond
 		m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
 	})
-	answer := func(members string, tokens uint32, finish audit.FinishReason) {
+	answer := func(members string, tokens, committed uint32, finish audit.FinishReason) {
 		x := r.post(members)
 		p := x.piece("text", finish)
+		p.Metadata = make([]byte, audit.MaxMetadata(committed, 1))
 		if finish.Complete() {
 			p.Usage.Completion = tokens
 		}
 		_ = x.conn.send(x.conn.frame(p))
 	}
-	answer(`"seed":1,`, 20, audit.Length)
-	answer(`"temperature":0,`, 20, audit.Length)
-	answer(``, 20, audit.Aborted)
-	answer(``, 9, audit.Stop)
-	got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 4 }).Counters.Credit
-	if got != 8*millisecond {
-		t.Errorf("the answers earned %d, want what eight tokens do", got)
+	answer(`"seed":1,`, 20, 20, audit.Length)
+	answer(`"temperature":0,`, 20, 20, audit.Length)
+	answer(``, 20, 20, audit.Aborted)
+	answer(``, 9, 9, audit.Stop)
+	answer(``, 20, 4, audit.Length)
+	got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 5 }).Counters
+	if got.Credit != (8+4)*millisecond || got.IdleCredit != 0 {
+		t.Errorf("the answers earned %d, and %d as idle work; want what eight and four tokens do", got.Credit, got.IdleCredit)
 	}
 }
 

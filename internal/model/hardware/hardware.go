@@ -19,16 +19,16 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// Rate is how many multiply-adds one of the stand-in's accelerators does in a second. That is about 180 reference
-// requests to the model nano, and a twentieth of what one processor core can do.
-const Rate = 50_000_000
+// Rate is how many multiply-adds one of the stand-in's accelerators does in a second. That is about 360 reference
+// requests to the model nano, and a tenth of what one processor core can do.
+const Rate = 100_000_000
 
-// Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 5.2 ms, in steps of
-// 0.33 ms.
+// Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 2.6 ms, in steps of
+// 0.16 ms. The cap on served credit leaves room for 100 reference requests a second on each.
 func Declare(accelerators uint32) audit.Compute {
 	return audit.Compute{
 		Accelerators: accelerators, Rate: Rate, Idle: audit.IdleShape{Rows: 4, Width: 64, Steps: 16},
-		Expiry: audit.Duration{Duration: 3 * time.Second}, Budget: 0.05,
+		Expiry: audit.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, Imitated: true,
 	}
 }
 

@@ -156,5 +156,5 @@ func Model(name string) audit.Model {
 // no seed expires while a test runs.
 func Compute() audit.Compute {
 	shape := audit.IdleShape{Rows: 1, Width: 64, Steps: 2}
-	return audit.Compute{Accelerators: 2, Rate: 1000 * shape.Operations(), Idle: shape, Expiry: audit.Duration{Duration: time.Minute}, Budget: 0.05}
+	return audit.Compute{Accelerators: 2, Rate: 1000 * shape.Operations(), Idle: shape, Expiry: audit.Duration{Duration: time.Minute}, Budget: 0.05, ServedCap: 0.3}
 }

@@ -24,6 +24,8 @@ type ComputeStep struct {
 	VerifiedHours    float64 `json:"verified_hours"`
 	UnexplainedHours float64 `json:"unexplained_hours"`
 	Unexplained      float64 `json:"unexplained"` // as a share of the capacity; 1 unless the step is accounted for
+	UnprovedHours    float64 `json:"unproved_hours"`
+	Unproved         float64 `json:"unproved"` // likewise
 	Budget           float64 `json:"budget"`
 
 	// These keep one bad epoch from being lost in the average of many good ones.
@@ -64,7 +66,7 @@ func (s *snapshot) computeHistory(period []*audit.Summary, due int) []ComputeSte
 		}
 		// Steps begin at multiples of their size, so that they do not all change whenever the period moves on.
 		if i == 0 || steps[len(steps)-1].State != state || e.Epoch%epochsPerStep == 0 {
-			steps = append(steps, ComputeStep{State: state, FirstEpoch: e.Epoch, From: s.began(e), Unexplained: 1})
+			steps = append(steps, ComputeStep{State: state, FirstEpoch: e.Epoch, From: s.began(e), Unexplained: 1, Unproved: 1})
 		}
 		step := &steps[len(steps)-1]
 		step.LastEpoch, step.To = e.Epoch, e.Time.UTC()
@@ -88,9 +90,11 @@ func (s *ComputeStep) add(c *audit.ComputeAccount) {
 	toleratedHours := s.Budget*s.CapacityHours + c.Budget*c.CapacityHours
 	s.CapacityHours += c.CapacityHours
 	s.UnexplainedHours += c.UnexplainedHours
+	s.UnprovedHours += c.UnprovedHours
 	s.VerifiedHours = s.CapacityHours - s.UnexplainedHours
 	if s.CapacityHours > 0 {
 		s.Unexplained, s.Budget = s.UnexplainedHours/s.CapacityHours, toleratedHours/s.CapacityHours
+		s.Unproved = s.UnprovedHours / s.CapacityHours
 	}
 	if c.OverBudget() {
 		s.EpochsOverBudget++
@@ -110,14 +114,14 @@ func (s ComputeStep) mark() string {
 	return ""
 }
 
-// describe puts the step into words, for whoever points at its bar.
-func (s ComputeStep) describe() string {
+// describe puts the step into words, for whoever points at its bar. unit is what to call its hours.
+func (s ComputeStep) describe(unit string) string {
 	switch s.State {
 	case notAccounted:
 		return "not accounted for"
 	case beingChecked:
 		return "being checked"
 	}
-	return fmt.Sprintf("at most %s of %s accelerator-hours is unexplained, with %s over budget and %s",
-		percent(s.Unexplained), audit.FormatHours(s.CapacityHours), count(s.EpochsOverBudget, "epoch"), count(s.FailedSamples, "failed sample"))
+	return fmt.Sprintf("at most %s of %s %s is unexplained and %s unproved, with %s over budget and %s",
+		percent(s.Unexplained), audit.FormatHours(s.CapacityHours), unit, percent(s.Unproved), count(s.EpochsOverBudget, "epoch"), count(s.FailedSamples, "failed sample"))
 }

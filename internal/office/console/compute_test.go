@@ -16,6 +16,7 @@ func (w *world) withAccelerators() *world {
 	w.compute = hardware.Declare(100)
 	for i := range w.epochs {
 		w.epochs[i].Totals.Credit = 100 * uint64(time.Hour/time.Microsecond)
+		w.epochs[i].Service.IdleCredit = w.epochs[i].Totals.Credit
 		w.epochs[i].ByCredit = audit.Verdicts{Challenges: 3000, Match: 3000}
 	}
 	return w

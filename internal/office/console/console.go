@@ -114,7 +114,15 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		return c.snapshot.Load().failed()
 	})
 	self.Gauge("console_compute_budget_used", "Unexplained compute in the latest closed epoch, as a multiple of the accord's budget.", func() float64 {
-		return c.snapshot.Load().unexplainedCompute(self.Accord())
+		account := c.snapshot.Load().latestAccount(self.Accord())
+		return account.Unexplained / account.Budget
+	})
+	capacity := "the " + self.Accord().Policy.Compute.Noun() + "s' capacity in the latest closed epoch"
+	self.Gauge("console_compute_unexplained", "The share of "+capacity+" that neither idle work nor answers explain.", func() float64 {
+		return c.snapshot.Load().latestAccount(self.Accord()).Unexplained
+	})
+	self.Gauge("console_compute_unproved", "The share of "+capacity+" that no idle work proves.", func() float64 {
+		return c.snapshot.Load().latestAccount(self.Accord()).Unproved
 	})
 	background := []func(context.Context){c.watch, c.watchReplicas, c.notes.Run}
 	if o.Webhook != "" {

@@ -221,7 +221,7 @@ func plotCoverage(steps []Step, claim audit.CoverageClaim) chart {
 
 func plotCompute(steps []Step, claim audit.ComputeClaim) chart {
 	c := chart{ID: "compute", Title: "Compute", Unit: "Share of the declared capacity", Scale: percentScale, Legend: []legendEntry{
-		{"verified", "", "Verified work"}, {"unexplained", "", "Unexplained"}, {"budget", "", "Budget"}, {beingChecked, "", "Being checked"},
+		{"verified", "", "Idle work, and answers up to their cap"}, {"unexplained", "", "Unexplained"}, {"budget", "", "Budget"}, {beingChecked, "", "Being checked"},
 		{notAccounted, "?", "Not accounted for, which is no pass"}, {"", "!", "An epoch over budget"}, {"", "×", "A sample of the work failed"},
 	}}
 	if claim.State == audit.NotChecked {
@@ -229,7 +229,7 @@ func plotCompute(steps []Step, claim audit.ComputeClaim) chart {
 		return c
 	}
 	for _, s := range steps {
-		col := column{Layers: []layer{wholeBar(s.Compute.State)}, Mark: s.Compute.mark(), Title: s.Compute.describe()}
+		col := column{Layers: []layer{wholeBar(s.Compute.State)}, Mark: s.Compute.mark(), Title: s.Compute.describe(claim.Unit())}
 		if s.Compute.State == accounted {
 			height := math.Ceil(barsHeight * s.Compute.Unexplained)
 			col.Layers = []layer{wholeBar("verified"), {"unexplained", barsBottom - height, height}}
@@ -239,8 +239,8 @@ func plotCompute(steps []Step, claim audit.ComputeClaim) chart {
 	}
 	c.Summary = "No epoch of this period has been accounted for yet."
 	if claim.FirstEpoch > 0 {
-		c.Summary = fmt.Sprintf("At most %s of %s accelerator-hours can have gone to undeclared work, such as training. The budget is %s, and %s went over it. A bar is judged by its own samples, so it can be higher.",
-			percent(claim.Unexplained), audit.FormatHours(claim.CapacityHours), percent(claim.Budget), count(claim.EpochsOverBudget, "epoch"))
+		c.Summary = fmt.Sprintf("At most %s of %s %s is unexplained. The budget is %s, and %s went over it. At most %s is not proved by idle work. A bar is judged by its own samples, so it can be higher.",
+			percent(claim.Unexplained), audit.FormatHours(claim.CapacityHours), claim.Unit(), percent(claim.Budget), count(claim.EpochsOverBudget, "epoch"), percent(claim.Unproved))
 	}
 	return c
 }

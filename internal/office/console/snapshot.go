@@ -91,9 +91,9 @@ func (s *snapshot) failed() (n float64) {
 	return n
 }
 
-// unexplainedCompute returns the unexplained share of the capacity in the latest closed epoch, divided by its budget, for a
-// gauge. It returns NaN if that epoch has no account.
-func (s *snapshot) unexplainedCompute(a *audit.Accord) float64 {
+// latestAccount returns the account of compute in the latest closed epoch, for the gauges. Its shares are NaN if that epoch
+// has no account.
+func (s *snapshot) latestAccount(a *audit.Accord) audit.ComputeAccount {
 	for i, e := range slices.Backward(s.Epochs) {
 		if !e.Closed() {
 			continue
@@ -102,9 +102,9 @@ func (s *snapshot) unexplainedCompute(a *audit.Accord) float64 {
 		if len(accounts) == 0 {
 			break
 		}
-		return accounts[0].Unexplained / accounts[0].Budget
+		return accounts[0]
 	}
-	return math.NaN()
+	return audit.ComputeAccount{Unexplained: math.NaN(), Unproved: math.NaN(), Budget: math.NaN()}
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {

@@ -116,9 +116,9 @@ func rules(p *audit.Policy) []Rule {
 	}
 	capacity := Rule{"Capacity", "None declared", "Compute is not accounted for."}
 	if c := p.Compute; c.Declared() {
-		capacity.Value = count(c.Accelerators, "accelerator")
-		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Up to %s%% of their time may stay unexplained.",
-			number(c.Rate), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
+		capacity.Value = count(c.Accelerators, c.Noun())
+		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Answers may explain up to %s%% of their time, and up to %s%% may stay unexplained.",
+			number(c.Rate), strconv.FormatFloat(100*c.ServedCap, 'g', 6, 64), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
 	}
 	schedule := Rule{"Release schedule", "None set", "Signalling through correct answers is not limited."}
 	if s := p.Schedule; s.On() {

@@ -83,11 +83,22 @@ func ParseAccord(text []byte) (*Accord, error) {
 	for _, field := range strings.Fields("rows width steps") {
 		terms = append(terms, u32(uint32(number("compute.idle."+field)))...)
 	}
-	budget, isFloat := value("compute.budget").(float64)
-	if !isFloat {
-		budget = float64(number("compute.budget"))
+	share := func(field string) []byte {
+		x, isFloat := value(field).(float64)
+		if !isFloat {
+			x = float64(number(field))
+		}
+		return u64(math.Float64bits(x))
 	}
-	terms = slices.Concat(terms, u64(number("compute.expiry")), u64(math.Float64bits(budget)), encodeSchedule(number))
+	terms = slices.Concat(terms, u64(number("compute.expiry")), share("compute.budget"))
+	if number("compute.accelerators") > 0 {
+		var imitated byte
+		if value("compute.imitated") == true {
+			imitated = 1
+		}
+		terms = append(append(terms, share("compute.served_cap")...), imitated)
+	}
+	terms = append(terms, encodeSchedule(number)...)
 	terms = append(terms, u32(uint32(len(file.Model)))...)
 	for _, m := range file.Model {
 		model, bad := m.encode()

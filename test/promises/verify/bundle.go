@@ -176,6 +176,9 @@ func (a *Accord) head(r *reader) Entry {
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
 	r.take((4 + 3*4 + 2 + 4 + 1) * 8) // the rest of the counters
+	if e.To.Credit > 0 {
+		r.u64() // that of idle work
+	}
 	e.Choices = r.choices()
 	if e.Size == 0 {
 		r.take(1 + 64)

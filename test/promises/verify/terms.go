@@ -37,7 +37,11 @@ func (r *reader) terms() terms {
 	t.epoch, _ = r.u64(), r.take(8*8)
 	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
 	t.volume, t.maxSamples = Totals{Exchanges: r.u64(), Bytes: r.u64()}, r.u32()
-	r.take(4 + 8 + 3*4 + 8 + 8) // compute
+	accelerators := r.u32()
+	r.take(8 + 3*4 + 8 + 8) // the rest of compute
+	if accelerators > 0 {
+		r.take(8 + 1)
+	}
 	t.schedule = r.schedule()
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
 	r.require(t.epoch > 0, "the epoch has no length")
