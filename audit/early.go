@@ -18,6 +18,12 @@ func (a *Accord) LeastLength(epoch uint64, closes int) time.Duration {
 	if closes < CrowdedLanes {
 		return usual
 	}
+	// A retired vault stays for some epochs, which give the answers that it holds time to end.
+	for _, r := range a.retirements {
+		if r.Role == Vault && r.From <= epoch && epoch <= r.lastHeld {
+			return usual
+		}
+	}
 	// The last epochs before a model is withdrawn give its answers time to end (see [Accord.Earliest]).
 	for ; a.amendment != nil; a = a.previous {
 		if m := a.amendment; m.From > epoch && m.From < a.previous.Earliest(&m.Terms, epoch-1) {

@@ -21,6 +21,7 @@ Each cosigner checks the count in the seal itself, so a lying replica cannot sea
 Two things depended on epochs being long, and we found both by reading what uses an epoch's length.
 
 - **A model's withdrawal** is announced a number of epochs ahead, so that its running answers can end. Early seals would have made honest answers into mismatches. So those last epochs, two by default, never end early.
+  Nor do the epochs for which a retired vault stays.
   If the taps use up all 384 common lanes and their shares just then, they wait, and say so.
 - **The samples.** With the full number for each short epoch, a flapping site would give the checkers 150 times their usual work. With a share by time, the operator could crowd its traffic into an epoch with few samples.
   So the share by time applies only if the accord declares a volume, which adds samples for traffic. Otherwise the epoch gets the full number, and verdicts may lag after such a storm.

@@ -5,10 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -148,21 +146,4 @@ func TestWithTooFewVaultsRequestsAreRefused(t *testing.T) {
 	c.Restart(vault(4))
 	harness.WaitAnswer(t, c.Links[0], request)
 	c.WantClean()
-}
-
-// A gateway that waits for its vaults is alive, so its tap must keep its streams.
-func TestAStreamOutlastsAPauseOfTooManyVaults(t *testing.T) {
-	longtest.Variant(t)
-	t.Parallel()
-	c := harness.Start(t, "--pace=50")
-	answered := make(chan harness.Answer)
-	go func() { answered <- harness.Post(c.Links[0], harness.Request("a long one", 200, true)) }()
-	harness.Eventually(t, "the stream to begin", func() bool { return total(c, "gateway", "gateway_running_exchanges") > 0 })
-	time.Sleep(500 * time.Millisecond)
-	c.Pause(vault(0), vault(4), vault(8))
-	time.Sleep(link.SilenceLimit + time.Second)
-	c.Resume(vault(0), vault(4), vault(8))
-	if a := <-answered; !a.Whole() {
-		t.Errorf("the stream got status %d, and ended with %q", a.Status, a.Response[max(0, len(a.Response)-200):])
-	}
 }

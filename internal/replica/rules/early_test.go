@@ -2,11 +2,13 @@ package rules_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -142,6 +144,23 @@ func TestNoEarlySealShortensTheNoticeOfAModelsWithdrawal(t *testing.T) {
 		if got := amended.LeastLength(from, audit.CrowdedLanes); got >= time.Hour {
 			t.Errorf("once the model is withdrawn, an epoch must still last %v", got)
 		}
+	}
+}
+
+func TestNoEarlySealSendsARetiredVaultAwayWhileItsAnswersMayRun(t *testing.T) {
+	nodes := nodetest.New(t, nodetest.Counts{audit.Vault: 10}, hourly)
+	m := &audit.Amendment{Number: 1, From: 2, Terms: nodes.Accord.Terms}
+	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n audit.Node) bool { return n.Name == "vault-9" })
+	m.Agree(nodes.Accord, nodes.Secrets[accord.OperatorName].SigningKey())
+	nodes.Sign(m, "office-0")
+	amended, err := nodes.Accord.Amend(m)
+	must(t, err)
+	var least time.Duration
+	for settled := m.From - 1; !amended.Retirements()[0].Done(audit.Progress{Sealed: settled, Settled: settled}); settled++ {
+		least += amended.LeastLength(settled+1, audit.CrowdedLanes)
+	}
+	if least < amended.Policy.MaxAge.Duration {
+		t.Errorf("the vault can be gone after %v", least)
 	}
 }
 

@@ -1,0 +1,174 @@
+package restarts
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+var short = bubble.Request("Anyone there?", 5, false)
+
+// twoSeconds returns the n-th of a load's requests, which streams for two seconds at a pace of 50.
+func twoSeconds(n int) string { return bubble.Request(fmt.Sprint("Question ", n), 100, true) }
+
+// startOneOfManyLinks declares 64 links and epochs of an hour, and runs only tap-0.
+func startOneOfManyLinks(t *testing.T) *bubble.Cluster {
+	c := bubble.New(t, "--taps=64", "--gateways=1", "--vaults=3", "--epoch=1h", "--deadline=10m", "--policy=silence=1s")
+	c.Restart("replica", "vault", "gateway", "office", "checker", "replayer", "tap-0")
+	c.WaitAnswer("tap-0", short)
+	return c
+}
+
+// wantServesWithin returns an answer from tap-0, and fails the test if it was sent later than the limit.
+func wantServesWithin(t *testing.T, c *bubble.Cluster, limit time.Duration) (a bubble.Answer) {
+	t.Helper()
+	served := bubble.Within(limit, func() bool {
+		a = c.Post("tap-0", short)
+		return a.Whole()
+	})
+	if !served {
+		t.Fatalf("after %v, the link is still down: %v", limit, c.Ready("tap-0"))
+	}
+	return a
+}
+
+func TestALinkThatFlapsServesAsSoonAsItIsHealed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startOneOfManyLinks(t)
+		for range 20 {
+			heal := c.Partition([]string{"tap-0"}, []string{"replica"})
+			time.Sleep(2 * time.Second)
+			if err := c.Ready("tap-0"); err == nil || !strings.Contains(err.Error(), "no majority of replicas is answering") {
+				t.Errorf("while it is cut off, the tap says: %v", err)
+			}
+			heal()
+			wantServesWithin(t, c, 2*time.Second)
+		}
+		if opened := strings.Count(c.Log("tap-0"), "lane opened"); opened < 20 {
+			t.Errorf("the tap opened only %d lanes", opened)
+		}
+	})
+}
+
+func TestATapThatKeepsCrashingServesEachTimeAndIsAudited(t *testing.T) {
+	longtest.Only(t) // packages rules and replica test early seals too
+	bubble.Test(t, func(t *testing.T) {
+		c := startOneOfManyLinks(t)
+		var answers []bubble.Answer
+		for range audit.CrowdedLanes + 10 {
+			c.Restart("tap-0")
+			answers = append(answers, wantServesWithin(t, c, 2*time.Second))
+		}
+		first := c.WaitClosed(1)[0]
+		if v := first.Verdicts(); first.Length >= time.Hour || v.Challenges == 0 || v.Match != v.Challenges {
+			t.Errorf("the first epoch lasted %v, with the verdicts %+v", first.Length, v)
+		}
+		c.WantSealed(answers[:audit.CrowdedLanes-1]...)
+	})
+}
+
+func TestATapSaysWhyTheReplicasRefuseIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startOneOfManyLinks(t)
+		says := func(reason string) func() bool {
+			return func() bool { return strings.Contains(fmt.Sprint(c.Ready("tap-0")), reason) }
+		}
+		bubble.Eventually(t, "the tap to say that its lanes are rationed", func() bool {
+			c.Restart("tap-0")
+			return bubble.Within(500*time.Millisecond, says("one lane a second"))
+		})
+		c.WaitAnswer("tap-0", short)
+		c.FillDisk("replica-0", "replica-1")
+		bubble.Eventually(t, "the tap to say that its records are refused", says("the replicas answer, but"))
+		c.Kill("replica")
+		bubble.Eventually(t, "the tap to say that the replicas are gone", says("no majority of replicas is answering"))
+		c.Restart("tap-0")
+		bubble.Eventually(t, "the tap to say that it waits for them", says("waiting for a majority"))
+	})
+}
+
+func TestATapsCleanRestartCostsItsLinkNoMoreThanACrash(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--pace=50", "--epoch=5s")
+		cost := func(end func(...string)) (failed bubble.History, signalled time.Time) {
+			stop := c.StartLoad(bubble.Load{Rate: 10, Body: twoSeconds})
+			time.Sleep(3 * time.Second)
+			signalled = time.Now()
+			end("tap-0")
+			c.Restart("tap-0")
+			time.Sleep(2 * time.Second)
+			return stop().Failed(), signalled
+		}
+		crash, _ := cost(c.Kill)
+		clean, signalled := cost(c.Stop)
+		t.Logf("a crash failed %d requests, and a clean restart %d", len(crash), len(clean))
+		if len(clean) > len(crash)+1 { // where the restart falls between two requests can make one of difference
+			t.Error("the clean restart failed more")
+		}
+		for _, a := range clean {
+			if a.Sent.Before(signalled) || a.Status == 200 && !bytes.Contains(a.Response, []byte(`"error"`)) {
+				t.Errorf("a request %v after the signal got status %d and %q", a.Sent.Sub(signalled), a.Status, a.Response)
+			}
+		}
+		c.WantClean()
+	})
+}
+
+func TestRequestsOnALostGatewayEndWithinSeconds(t *testing.T) {
+	for name, fault := range map[string]func(c *bubble.Cluster, gateway string){
+		"paused":             func(c *bubble.Cluster, gateway string) { c.Pause(gateway) },
+		"cut off":            func(c *bubble.Cluster, gateway string) { c.Isolate(gateway) },
+		"unheard by the tap": func(c *bubble.Cluster, gateway string) { c.Cut(gateway, "tap-0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--vaults=3", "--pace=50", "--epoch=2s")
+				gateway := c.Node("tap-0").Gateways[0]
+				stop := c.StartLoad(bubble.Load{Rate: 5, Body: twoSeconds})
+				time.Sleep(3 * time.Second)
+				lost := time.Now()
+				fault(c, gateway)
+				time.Sleep(8 * time.Second)
+				c.Heal()
+				c.Resume(gateway)
+				history := stop()
+				if len(history.Failed()) == 0 {
+					t.Error("no request was on the gateway")
+				}
+				for _, a := range history.Failed() {
+					if late := a.Ended.Sub(lost); late > link.SilenceLimit+500*time.Millisecond {
+						t.Errorf("a request failed %v after the fault", late)
+					}
+				}
+				c.WantClean()
+				c.WantSealed(history.Whole()...)
+				for _, f := range c.Findings() {
+					t.Errorf("finding: %v", f.Cause)
+				}
+			})
+		})
+	}
+}
+
+// A gateway that waits for its vaults is alive, so its tap must keep its streams.
+func TestAStreamOutlastsAPauseOfTooManyVaults(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--pace=50")
+		answered := make(chan bubble.Answer, 1)
+		go func() { answered <- c.Post("tap-0", twoSeconds(0)) }()
+		time.Sleep(time.Second)
+		c.Pause("vault-0", "vault-4", "vault-8")
+		time.Sleep(link.SilenceLimit + time.Second)
+		c.Resume("vault-0", "vault-4", "vault-8")
+		if a := <-answered; !a.Whole() {
+			t.Errorf("the stream got status %d, and ended with %q", a.Status, a.Response[max(0, len(a.Response)-200):])
+		}
+	})
+}
