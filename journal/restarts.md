@@ -41,6 +41,9 @@ After SIGTERM a tap refused requests while its streams finished, and the next pr
 | Start the new process beside the old | It cuts nothing, but a new lane supersedes the old one, and a supervisor does not start a second copy |
 | **Serve until idle, or until the drain ends** | Chosen. With steady traffic it cuts as many streams as a crash, but later ones, each with a record and an error event. Behind a load balancer that heeds `/readyz`, it cuts none |
 
+Our first test of this passed with the refusals put back. Its answers all took 2 s, so refusing for 2 s failed exactly as many requests as cutting the running ones. The gain is for
+the requests that are shorter than the longest. With a mix, on a fake clock (`go test -v ./test/restarts -run CleanRestart`), a crash fails 11 requests, and a clean restart 12, or 37 with the refusals.
+
 So the tests of a rolling restart no longer require that a tap cuts nothing. Only refusing could give that.
 
 ## A paused gateway

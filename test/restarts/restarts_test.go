@@ -98,7 +98,13 @@ func TestATapsCleanRestartCostsItsLinkNoMoreThanACrash(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--pace=50", "--epoch=5s")
 		cost := func(end func(...string)) (failed bubble.History, signalled time.Time) {
-			stop := c.StartLoad(bubble.Load{Rate: 10, Body: twoSeconds})
+			// Most requests are short. If all were as long as the drain, refusing would cost as many as cutting does.
+			stop := c.StartLoad(bubble.Load{Rate: 20, Body: func(n int) string {
+				if n%4 == 0 {
+					return twoSeconds(n)
+				}
+				return short
+			}})
 			time.Sleep(3 * time.Second)
 			signalled = time.Now()
 			end("tap-0")
@@ -109,7 +115,7 @@ func TestATapsCleanRestartCostsItsLinkNoMoreThanACrash(t *testing.T) {
 		crash, _ := cost(c.Kill)
 		clean, signalled := cost(c.Stop)
 		t.Logf("a crash failed %d requests, and a clean restart %d", len(crash), len(clean))
-		if len(clean) > len(crash)+1 { // where the restart falls between two requests can make one of difference
+		if len(clean) > len(crash)+2 { // where the restart falls can make a difference of one request of each kind
 			t.Error("the clean restart failed more")
 		}
 		for _, a := range clean {
