@@ -65,6 +65,7 @@ But then an operator with such a key could sign receipts for a bare server's ans
 and reports a bypass if the record is missing, or is said to be forgotten sooner than any can be. A thief gains nothing by that: it must also answer at the link's address.
 
 A checker also asked only one replica for the amendments before it accused, and that one could hide the tap whose receipt it held. It now asks a majority.
+Users' verifiers always took any tap's receipt, but `Prove` called one invalid if its tap was newer than their copy of the accord. It now fetches the amendments first.
 `TestOutputThatAnyTapRecordedIsNoBypass` has the cases.
 
 ## What it cannot show

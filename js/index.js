@@ -73,7 +73,13 @@ export class Verifier {
   }
 
   async prove(exchange) {
-    const { epoch, provedBy } = await this.check(exchange);
+    // Behind a load balancer, any tap may have answered, even one added since the last refresh.
+    const { epoch, provedBy } = await this.check(exchange).catch(async (error) => {
+      const known = this.#accord;
+      await this.refresh().catch(() => {});
+      if (this.#accord === known) throw error;
+      return this.check(exchange);
+    });
     if (provedBy) return { status: "sealed", epoch, provedBy, exchange };
     const { release } = parseReceipt(exchange.receipt);
     const { status, proof } = (await this.#call("receipts", { releases: [encodeRelease(release)], prove: true })).receipts?.[0] ?? {};

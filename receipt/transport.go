@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -99,7 +98,7 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 		return ErrMissing
 	}
 	_, err := t.Verifier.checkBodies(e.Request, e.Response, e.Receipt)
-	if err != nil && t.signerIsUnknown(e.Receipt) {
+	if err != nil && t.Verifier.signerIsUnknown(e.Receipt) {
 		refreshErr := t.Verifier.Refresh(ctx)
 		if _, err = t.Verifier.checkBodies(e.Request, e.Response, e.Receipt); err != nil {
 			err = errors.Join(err, refreshErr)
@@ -118,13 +117,6 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 		t.Verified(&Exchange{Request: bytes.Clone(e.Request), Response: bytes.Clone(e.Response), Receipt: e.Receipt})
 	}
 	return nil
-}
-
-// signerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
-func (t *Transport) signerIsUnknown(receipt string) bool {
-	r, err := audit.ParseReceipt(receipt)
-	a := t.Verifier.Accord()
-	return err == nil && a != nil && r.Release.Verify(a) != nil
 }
 
 // A failedBody stands in for an answer that is withheld.

@@ -162,6 +162,13 @@ func (v *Verifier) adopt(a *audit.Accord) (err error) {
 	return nil
 }
 
+// signerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
+func (v *Verifier) signerIsUnknown(receipt string) bool {
+	r, err := audit.ParseReceipt(receipt)
+	a := v.Accord()
+	return err == nil && a != nil && r.Release.Verify(a) != nil
+}
+
 // A Result is what [Verifier.Check] found in a valid exchange.
 type Result struct {
 	// Release is the part of the receipt that the tap signed. It says nothing about the text, so it is all that the
@@ -237,6 +244,11 @@ var errOffline = errors.New("only the office's console can make a proof of inclu
 //
 // A proof can be had from when the answer's epoch is published until the accord's receipt window ends.
 func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
+	if v.signerIsUnknown(e.Receipt) { // Behind a load balancer, any tap may have answered, even one added since the last refresh.
+		if err := v.Refresh(ctx); err != nil {
+			return Status{}, err
+		}
+	}
 	result, err := v.Check(e)
 	if err != nil {
 		return Status{}, err

@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { Accord } from "../accord.js";
 import { encodeText } from "../answer.js";
 import { hex } from "../bytes.js";
+import { Verifier } from "../index.js";
 import { checkCovers, parseReceipt, verifyProof, verifyRelease } from "../receipt.js";
 import { readRequest } from "../request.js";
 
@@ -47,6 +48,13 @@ test("an amendment adds a tap's new key, and its old receipts stay valid", async
   await assert.rejects(check(accord, exchange, vectors.accord.receipt_by_new_key), /lacks a valid signature/);
   await check(amended, exchange, vectors.accord.receipt_by_new_key);
   await check(amended, exchange, exchange.receipt);
+});
+
+test("before it calls a receipt invalid, prove fetches the amendments", async () => {
+  const versions = [vectors.accord.first, vectors.accord.amended].map((encoded) => Buffer.from(encoded, "hex").toString("base64"));
+  const verifier = await Verifier.create({ console: "https://office.example", fetch: async () => Response.json({ accord: versions.shift() }) });
+  await assert.rejects(verifier.prove({ request: "", response: "", receipt: vectors.accord.receipt_by_new_key }));
+  assert.equal(verifier.accord.amendments, 1);
 });
 
 test("invalid amendments fail", () => eachFails(vectors.accord.invalid, (v) => Accord.parse(bytes(v.accord))));
