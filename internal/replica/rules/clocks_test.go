@@ -18,7 +18,7 @@ func TestOnlyALateSealIsReportedWhateverTheClocksSay(t *testing.T) {
 			return sizes[random.IntN(len(sizes))] * time.Duration(1-2*random.IntN(2))
 		}
 		p, _ := newPanel(t)
-		late, policy := 2+random.Uint64N(3), p.Accord.Policy
+		late, policy := 1+seed%4, p.Accord.Policy
 		for epoch := uint64(1); epoch <= 5; epoch++ {
 			age := policy.Epoch.Duration
 			if epoch == late {
@@ -28,6 +28,9 @@ func TestOnlyALateSealIsReportedWhateverTheClocksSay(t *testing.T) {
 				m.skew = clockError()
 			}
 			p.realTime += age - 4*time.Second
+			if epoch == 1 {
+				p.realTime += 2 * time.Second // A new panel has run for only two seconds.
+			}
 			p.pass(rules.TickEvery)
 			p.Clock = p.realTime + clockError()
 			p.Commit(p.ProposeSeal(min(age, rules.ServiceLimit(policy)), 0)) // so that the coordinator reports nothing

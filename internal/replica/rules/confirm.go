@@ -235,6 +235,9 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 		return 0
 	}
 	e, previous := o.epochs[epoch], o.epochs[epoch-1]
+	if epoch == 1 {
+		previous = &observedEpoch{publishedReal: o.beganReal}
+	}
 	if e == nil || previous == nil {
 		return seal.Length
 	}

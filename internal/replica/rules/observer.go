@@ -30,6 +30,7 @@ type Observer struct {
 	credit     time.Duration // how much further it may advance
 	ledgerTime time.Duration // at the last look
 	realTime   time.Duration // at the last look
+	beganReal  time.Duration // the real time of the first look, or of the last one before ledger time began
 
 	listenedAt time.Duration // when a majority last said how long the lanes had been silent
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
@@ -160,7 +161,10 @@ func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCoun
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.epochs == nil {
-		o.epochs, o.ledgerTime, o.realTime = map[uint64]*observedEpoch{}, s.Now(), realTime
+		o.epochs, o.ledgerTime, o.realTime, o.beganReal = map[uint64]*observedEpoch{}, s.Now(), realTime, realTime
+	}
+	if s.Now() == 0 {
+		o.beganReal = realTime
 	}
 	o.credit = min(o.credit, clockCredit) + realTime - o.realTime
 	step := max(0, min(s.Now()-o.ledgerTime, o.credit))
