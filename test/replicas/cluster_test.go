@@ -234,7 +234,7 @@ func (c *testCluster) waitFinding(cause audit.Cause, subject string) (found audi
 		}
 		return i >= 0
 	})
-	if listed := (harness.Finding{Kind: found.Kind(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
+	if listed := (harness.Finding{Kind: found.Kind(), Cause: cause.String(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
 		c.t.Errorf("tapseal findings does not list %+v", listed)
 	}
 	return found
