@@ -65,7 +65,7 @@ func (c *checker) submitAttestation(ctx context.Context, t *audit.Attestation) {
 func (c *checker) servableModels() (names []string) {
 	a, known := c.self.Accord(), c.attestations.Load()
 	for _, m := range a.Models {
-		if known != nil && known.CheckServable(a, m.Name) == nil {
+		if known != nil && a.Serves(m.Name, c.self.Epoch()) && known.CheckServable(a, m.Name) == nil {
 			names = append(names, m.Name)
 		}
 	}
