@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -313,15 +314,15 @@ func samePlace(a, b audit.Node) bool {
 	return a.Key == b.Key && a.Addr == b.Addr && a.Public == b.Public
 }
 
-// supervise handles a process that has ended by itself. If an amendment has changed its entry, the node starts again,
-// and if one has retired it, it stays down. Any other end is a failure.
+// supervise handles a process that has ended by itself. If an amendment has changed its entry, or another node has
+// yet to leave its address, the node starts again. If one has retired it, it stays down. Any other end is a failure.
 func (c *Cluster) supervise(h *host, r *run, err error) {
 	time.Sleep(restartDelay)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch now, _ := lastEntry(c.latest(), h.name); {
 	case errors.Is(err, node.ErrRetired):
-	case samePlace(r.entry, now):
+	case samePlace(r.entry, now) && (r.self == nil || r.self.Current().Err() == nil) && !errors.Is(err, syscall.EADDRINUSE):
 		h.failed = fmt.Errorf("%s ended by itself: %w", h.name, err)
 	case h.run == r:
 		c.start(h)

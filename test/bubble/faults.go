@@ -3,7 +3,6 @@ package bubble
 import (
 	"errors"
 	"math/rand/v2"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -235,9 +234,7 @@ func (c *Cluster) Cut(sender, receiver string) (heal func()) {
 // are untouched. The address is a node's Addr or Public.
 func (c *Cluster) CutPort(addr string, who ...string) (heal func()) {
 	c.t.Helper()
-	if public, err := url.Parse(addr); err == nil && public.Host != "" {
-		addr = public.Host
-	}
+	addr = strings.TrimPrefix(addr, "http://")
 	callers := c.among(who...)
 	return c.addCut("cut "+strings.Join(who, " ")+" off from "+addr, func(from, to *machine, dialled string) bool {
 		caller := from
@@ -246,6 +243,18 @@ func (c *Cluster) CutPort(addr string, who ...string) (heal func()) {
 		}
 		return dialled == addr && callers(caller)
 	})
+}
+
+// Redirect sends new connections for one address to another, as a load balancer or a floating address does, until the
+// result is called.
+func (c *Cluster) Redirect(from, to string) (undo func()) {
+	from, to = strings.TrimPrefix(from, "http://"), strings.TrimPrefix(to, "http://")
+	c.Note("redirect %s to %s", from, to)
+	c.net.change(func() { c.net.redirects[from] = to })
+	return func() {
+		c.Note("undo: redirect %s", from)
+		c.net.change(func() { delete(c.net.redirects, from) })
+	}
 }
 
 // Heal undoes every cut of the network.

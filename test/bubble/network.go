@@ -1,6 +1,7 @@
 package bubble
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -25,6 +26,7 @@ type network struct {
 	owners    map[string]*machine // the last machine that listened at each address
 	conns     map[*conn]bool      // the open ones
 	cuts      []*cut
+	redirects map[string]string // from an address to the one that now gets its new connections
 	lastPort  int
 	lastAddr  int           // see Cluster.freeAddr
 	changed   chan struct{} // closed and replaced when a fault begins or ends
@@ -36,7 +38,7 @@ type cut func(from, to *machine, addr string) bool
 func newNetwork() *network {
 	return &network{
 		listeners: map[string]*listener{}, owners: map[string]*machine{}, conns: map[*conn]bool{},
-		lastPort: 20000, changed: make(chan struct{}),
+		redirects: map[string]string{}, lastPort: 20000, changed: make(chan struct{}),
 	}
 }
 
@@ -80,6 +82,7 @@ func (p *process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	n := p.net
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	addr = cmp.Or(n.redirects[addr], addr)
 	err := n.await(ctx, func() bool {
 		far := n.owners[addr]
 		return p.dead || !p.paused && (far == nil || n.passes(p.machine, far, addr) && n.passes(far, p.machine, addr))

@@ -2,8 +2,11 @@ package bubble
 
 import (
 	"fmt"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,6 +26,7 @@ const stuckAfter = time.Minute
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
+	collectLessOften()
 	var beats atomic.Int64
 	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
 	defer watch.Stop()
@@ -57,6 +61,13 @@ func Test(t *testing.T, test func(t *testing.T)) {
 		test(t)
 	})
 }
+
+// collectLessOften saves about a fifth of a test's time. Each collection scans the stacks of thousands of goroutines.
+var collectLessOften = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(300)
+	}
+})
 
 // busyGoroutines returns the stacks of the goroutines, in any bubble, that are not waiting in a way that lets time pass.
 func busyGoroutines() string {

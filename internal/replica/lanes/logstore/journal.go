@@ -58,10 +58,15 @@ func (j *journal) reserve() error {
 		if err != nil && disk.Classify(err) != disk.Absent {
 			return err
 		}
-		if have < j.size {
-			if err := errors.Join(j.disk.Write(file, have, make([]byte, j.size-have)), j.disk.Sync(file)); err != nil {
-				return err
-			}
+		if have >= j.size {
+			continue
+		}
+		zeros := make([]byte, min(j.size-have, 1<<20))
+		for err = nil; have < j.size && err == nil; have += int64(len(zeros)) {
+			err = j.disk.Write(file, have, zeros[:min(int64(len(zeros)), j.size-have)])
+		}
+		if err := errors.Join(err, j.disk.Sync(file)); err != nil {
+			return err
 		}
 	}
 	return nil
