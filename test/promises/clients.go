@@ -54,13 +54,13 @@ func (r *run) load(ctx context.Context) {
 
 // An exchange is what one client sent and got.
 type exchange struct {
-	link                      int
-	path                      string
-	body                      []byte
-	maxTokens                 int
-	stream, everyRelease, bad bool
-	showsUsage                bool
-	timeout                   time.Duration // when the client hangs up
+	link                        int
+	path                        string
+	body                        []byte
+	maxTokens                   int
+	stream, everyRelease, bad   bool
+	showsUsage, mayBeUndeclared bool
+	timeout                     time.Duration // when the client hangs up
 
 	sent      time.Time
 	request   []byte // in canonical form
@@ -104,16 +104,31 @@ func newExchange(rng, features *rand.Rand) *exchange {
 	return x
 }
 
-func (x *exchange) tap() string { return fmt.Sprint("tap-", x.link) }
+// anyLink is the link of an exchange whose address may lead to any tap.
+const anyLink = -1
+
+func (x *exchange) tap() string {
+	if x.link == anyLink {
+		return "some tap"
+	}
+	return fmt.Sprint("tap-", x.link)
+}
 
 func (x *exchange) String() string {
 	return fmt.Sprintf("the request sent to %s at %s", x.tap(), stamp(x.sent))
 }
 
 func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
+	if r.sendTo(ctx, client, r.rig.Links[x.link], x) {
+		r.served[x.link].set(x.sent)
+	}
+}
+
+// sendTo sends a request, checks what comes back, and reports whether that was a whole answer.
+func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *exchange) bool {
 	ctx, cancel := context.WithTimeout(ctx, x.timeout)
 	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, "POST", r.rig.Links[x.link]+x.path, bytes.NewReader(x.body))
+	request, _ := http.NewRequestWithContext(ctx, "POST", link+x.path, bytes.NewReader(x.body))
 	request.Header.Set("Authorization", "Bearer "+marker)
 	if x.everyRelease {
 		request.Header.Set("Tapseal-Receipts", "every-release")
@@ -131,7 +146,6 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	r.secrets.add(x.got.Bytes)
 	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.got.Bytes), "receipted", x.receipted, x.release.Lane, x.release.Index)
 	if ending == "whole" {
-		r.served[x.link].set(x.sent)
 		r.checkWhole(x)
 	}
 	if ending != "whole" && ending != "rejected" && x.timeout > time.Second {
@@ -143,6 +157,7 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	if x.receipt != "" && !x.stream {
 		r.history.keep(x)
 	}
+	return ending == "whole"
 }
 
 // receive reads a response, and says how it ended.
@@ -164,7 +179,8 @@ func (r *run) receive(x *exchange, response *http.Response) string {
 		return "whole"
 	case x.got.Failed && refusal:
 		return "refused"
-	case x.got.Failed && x.bad && (status == http.StatusBadRequest || status == http.StatusNotFound):
+	case x.got.Failed && x.bad && (status == http.StatusBadRequest || status == http.StatusNotFound),
+		x.got.Failed && x.mayBeUndeclared && status == http.StatusNotFound:
 		return "rejected"
 	}
 	r.violate("answers", "%v got status %d and %.200q", x, status, body)
@@ -230,7 +246,7 @@ func (r *run) gotData(x *exchange, data []byte) bool {
 
 func (r *run) gotReceipt(x *exchange, text string) {
 	receipt, err := r.accord.Receipt(text, x.request, x.got.Bytes)
-	if err != nil || receipt.Lane.Tap != x.tap() {
+	if err != nil || receipt.Lane.Tap != x.tap() && x.link != anyLink {
 		r.violate("receipts", "%v got a receipt of lane %v, and: %v", x, receipt.Lane, err)
 		return
 	}

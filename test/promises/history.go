@@ -437,7 +437,10 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 }
 
 // unexplained returns an error unless every lane that was closed has become an outage.
-func (h *history) unexplained() error {
+func (h *history) unexplained() error { return h.unexplainedBut(nil) }
+
+// unexplainedBut is like unexplained, but allows one lane of each retired tap to have ended without an outage.
+func (h *history) unexplainedBut(retired []string) error {
 	defer h.lock()()
 	gaps := map[string]int{}
 	for id, l := range h.lanes {
@@ -450,6 +453,6 @@ func (h *history) unexplained() error {
 			gaps[f.Subject]--
 		}
 	}
-	maps.DeleteFunc(gaps, func(_ string, n int) bool { return n == 0 })
+	maps.DeleteFunc(gaps, func(tap string, n int) bool { return n == 0 || n == 1 && slices.Contains(retired, tap) })
 	return unless(len(gaps) == 0, "closed lanes less outages are %v", gaps)
 }

@@ -266,12 +266,19 @@ func (r *run) audit(ctx context.Context, n uint64) bool {
 		return false
 	}
 	data, _ := os.ReadFile(file)
+	if r.checkBundle(asked, n, file, data) {
+		os.Remove(file)
+	}
+	return true
+}
+
+// checkBundle takes the bundle of a closed epoch, and reports whether it is sound.
+func (r *run) checkBundle(asked time.Time, n uint64, file string, data []byte) bool {
 	r.checkText(file, data)
 	b, err := r.accord.Bundle(data)
 	if err == nil && b.Epoch == n {
 		r.checkOpenings(b)
 		r.history.sawBundle(asked, b)
-		os.Remove(file)
 		return true
 	}
 	promise := "P2"
@@ -282,7 +289,7 @@ func (r *run) audit(ctx context.Context, n uint64) bool {
 	}
 	r.violate(promise, "%s: %v", file, err)
 	r.history.skip(n)
-	return true
+	return false
 }
 
 // checkOldEvidence checks, in a calm, that receipts and some old bundles can still be had and have not changed.
