@@ -17,7 +17,7 @@ import (
 
 // A conn is a connection on the short path, which is this package's own minimal HTTP/1.1 server
 // (see the package comment). The client has sent only simple requests so far, as [parseSimpleHead] defines
-// them. At its first other request, the connection is handed to net/http for good.
+// them. At its first other request, or its first large one, the connection is handed to net/http for good.
 //
 // The connection's goroutine reads requests, and writes only refusals. Answers are written by the server's
 // shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
@@ -42,7 +42,10 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 	if s.TLS != nil {
 		secure := tls.Server(socket, s.TLS)
 		_ = socket.SetDeadline(time.Now().Add(s.ClientTimeout))
-		if secure.HandshakeContext(ctx) != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
+		socket.handshaking = true
+		err := secure.HandshakeContext(ctx)
+		socket.handshaking = false
+		if err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
 			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
 		}
 		c.Conn = secure
@@ -63,7 +66,7 @@ func (c *conn) run(ctx context.Context) net.Conn {
 		}
 		h, body, simple := parseSimpleHead(buf[:n])
 		pipelined := len(body) > h.length
-		if !simple || h.length > c.server.MaxBody || pipelined {
+		if !simple || h.length > min(c.server.MaxBody, largestStep) || pipelined {
 			if c.socket.flush() != nil {
 				break
 			}
@@ -169,6 +172,9 @@ func (c *conn) serve(h head, body []byte) bool {
 		missing, c.deadlineSet = rest.N, time.Time{}
 	}
 	r := newReply(c, reserved)
+	if len(body) > smallStep {
+		s.turns.wait(costlyStep)
+	}
 	if e == nil {
 		r.call, e = s.start(h.dialect, body, h.authorization, h.receipts, r.wake)
 	}

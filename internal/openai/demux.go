@@ -27,6 +27,7 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 		for ctx.Err() == nil {
 			conn, err := l.Accept()
 			if err == nil {
+				s.turns.wait(connectingStep)
 				running.Go(func() { d.route(conn) })
 				continue
 			}
@@ -48,7 +49,7 @@ func (d *demuxListener) route(accepted net.Conn) {
 		d.handOver(accepted)
 		return
 	}
-	socket, err := newSocket(accepted, d.server.ClientTimeout)
+	socket, err := newSocket(accepted, d.server)
 	if err != nil {
 		accepted.Close()
 		return

@@ -19,6 +19,7 @@ const maxDrain = 8 * MaxBody
 // ServeHTTP is the general path, on net/http. It serves HTTP/2, and every request that the short path
 // ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.turns.wait(cheapStep) // one read can bring hundreds of requests
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
 	wasPreflight := allowOrigin(w, r)
@@ -65,7 +66,7 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, e := s.start(d, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
+	call, e := s.startInTurn(d, body, r, func() {
 		select {
 		case woken <- struct{}{}:
 		default:
@@ -80,6 +81,7 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 	for begun := false; !out.last; {
 		select {
 		case <-woken:
+			s.turns.wait(cheapStep) // one frame can wake thousands of handlers
 		case <-r.Context().Done():
 			panic(http.ErrAbortHandler) // returning would send an empty 200 to a client that has only half closed
 		}
@@ -115,6 +117,23 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 		}
 	}
 	return nil
+}
+
+// startInTurn waits until the request may be parsed, and then starts it, unless its client has left by then.
+func (s *server) startInTurn(d dialect, body []byte, r *http.Request, wake func()) (*Call, *Error) {
+	if len(body) > largestStep {
+		select {
+		case s.large <- struct{}{}:
+			defer func() { <-s.large }()
+		case <-r.Context().Done():
+		}
+	} else if len(body) > smallStep {
+		s.turns.wait(costlyStep)
+	}
+	if r.Context().Err() != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return s.start(d, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), wake)
 }
 
 // refuse answers a request for an answer with an error at once, and then discards what is left of the

@@ -9,7 +9,8 @@
 //     that a link.Request cannot hold, causes an error. It is never silently dropped.
 //   - Every byte of a response except the answer's text and its receipts is written by this package, so a
 //     backend has no other way to send data to a client.
-//   - No client can make the backend wait, or make the server's memory grow without bound.
+//   - No client can make the backend wait, starve it of processor time (turns.go), or make the server's memory
+//     grow without bound. A request costs at most a fixed time for each of its bytes.
 //
 // Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
 // shutdown. A dialect (dialect.go) translates requests and responses, and prompt.go writes the canonical
@@ -31,8 +32,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +62,7 @@ type Options struct {
 
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
+	MaxConns      int           // the most open connections; default: see maxConns
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
 	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
 	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
@@ -72,7 +76,14 @@ type server struct {
 	Options
 	backend Backend
 	writers writers
+	turns   turns
 
+	// large is a semaphore for parsing and hashing a request of more than largestStep bytes, which can take a few tenths
+	// of a second. It has places for half of the threads. Such requests take the general path, which notices if their
+	// clients leave while they wait.
+	large chan struct{}
+
+	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	stopping     atomic.Bool
 	rejected     *prometheus.CounterVec
@@ -83,6 +94,7 @@ type server struct {
 func newServer(backend Backend, o Options) *server {
 	o.MaxBody = cmp.Or(o.MaxBody, MaxBody)
 	o.MaxTokens = cmp.Or(o.MaxTokens, MaxTokens)
+	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
@@ -92,11 +104,14 @@ func newServer(backend Backend, o Options) *server {
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
 	}
 	s := &server{Options: o, backend: backend, writers: writers{limit: maxWriters()}}
+	s.large = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 	metrics := promauto.With(o.Metrics)
 	gauge := func(name, help string, value func() int64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
+	gauge("tapseal_http_connections", "Open connections of clients.", s.conns.Load)
+	gauge("tapseal_http_waiting_steps", "Clients' work that is held back because the process is behind.", s.turns.queued)
 	gauge("tapseal_http_calls", "Requests being uploaded or answered.", s.calls.Load)
 	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
 	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
@@ -107,6 +122,17 @@ func newServer(backend Backend, o Options) *server {
 	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "tapseal_http_cancelled_total", Help: "Calls cancelled because their client left or read too slowly."}, []string{"finish_reason"})
 	return s
+}
+
+// maxConns returns how many connections clients may have. That leaves the process some files, without which it could not
+// connect to a replica again, and bounds the memory that idle connections take.
+func maxConns() int {
+	const most, spare = 1 << 17, 1024
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return most
+	}
+	return int(min(files.Cur-min(files.Cur/2, spare), most))
 }
 
 // Serve answers clients on l, a TCP listener, until ctx ends. It then drains, closes l and every connection,

@@ -18,13 +18,17 @@ import (
 // waits for the same, since a client can make TLS write by sending it a key update.
 type socket struct {
 	halfCloser
-	raw     syscall.RawConn
-	timeout time.Duration // for sending a backlog
+	raw    syscall.RawConn
+	server *server
+	closed sync.Once
 
 	// ordinary makes the socket behave like any other connection, for the TLS handshake and for net/http. It
 	// changes only while nobody else uses the socket, and there is no backlog.
 	ordinary bool
-	reading  readMode // owned by the goroutine that reads
+
+	// Owned by the goroutine that reads.
+	reading     readMode
+	handshaking bool
 
 	mu      sync.Mutex
 	out     []byte           // during Write, the bytes that the kernel has not taken
@@ -47,22 +51,46 @@ const (
 // crypto/tls can carry on after one.
 var errWouldBlock = os.ErrDeadlineExceeded
 
-// newSocket returns a socket that starts out ordinary.
-func newSocket(conn net.Conn, timeout time.Duration) (*socket, error) {
+// newSocket returns a socket that starts out ordinary. It fails if the server already has [Options.MaxConns].
+func newSocket(conn net.Conn, server *server) (*socket, error) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return nil, errors.ErrUnsupported
 	}
 	raw, err := tcp.SyscallConn()
-	s := &socket{halfCloser: tcp, raw: raw, timeout: timeout, ordinary: true}
+	if err != nil {
+		return nil, err
+	}
+	if server.conns.Add(1) > int64(server.MaxConns) {
+		server.conns.Add(-1)
+		return nil, ErrOverloaded
+	}
+	s := &socket{halfCloser: tcp, raw: raw, server: server, ordinary: true}
 	s.send = func(fd uintptr) {
 		n, _ := syscall.Write(int(fd), s.out) // sendBacklog will meet the same error
 		s.out = s.out[max(n, 0):]
 	}
-	return s, err
+	return s, nil
 }
 
-func (s *socket) Read(b []byte) (n int, err error) {
+func (s *socket) Close() error {
+	s.closed.Do(func() { s.server.conns.Add(-1) })
+	return s.halfCloser.Close()
+}
+
+// Read returns bytes only when it is their turn to be handled. Whatever a client makes the server do, in TLS, in HTTP/2 or
+// on the short path, begins here.
+func (s *socket) Read(b []byte) (int, error) {
+	n, err := s.read(b)
+	if n > 0 && s.handshaking {
+		s.server.turns.wait(connectingStep)
+	} else if n > 0 {
+		s.server.turns.wait(stepOf(n))
+	}
+	return n, err
+}
+
+func (s *socket) read(b []byte) (n int, err error) {
 	if s.reading == readNothing {
 		return 0, errWouldBlock
 	}
@@ -114,7 +142,7 @@ func (s *socket) Write(b []byte) (int, error) {
 
 // sendBacklog writes until the backlog is empty, or the timeout has passed.
 func (s *socket) sendBacklog() {
-	_ = s.SetWriteDeadline(time.Now().Add(s.timeout))
+	_ = s.SetWriteDeadline(time.Now().Add(s.server.ClientTimeout))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.backlog) > 0 && s.err == nil {
