@@ -45,6 +45,9 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 		socket.handshaking = true
 		err := secure.HandshakeContext(ctx)
 		socket.handshaking = false
+		if err != nil {
+			s.awaitTick()
+		}
 		if err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
 			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
 		}
@@ -72,7 +75,7 @@ func (c *conn) run(ctx context.Context) net.Conn {
 			}
 			c.socket.ordinary = true
 			_ = c.SetDeadline(time.Time{})
-			return &replayConn{c.Conn.(halfCloser), bytes.Clone(buf[:n])}
+			return c.server.newGeneralConn(c.Conn.(halfCloser), bytes.Clone(buf[:n]))
 		}
 		open = c.serve(h, body)
 		buffers.Put(buf)
@@ -191,6 +194,7 @@ func (c *conn) serve(h head, body []byte) bool {
 // reports whether the connection can carry another request.
 func (c *conn) refuse(e *Error, missing int64) bool {
 	c.server.rejected.WithLabelValues(e.Code).Inc()
+	c.server.awaitTick()
 	_ = c.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
 	c.deadlineSet = time.Time{}
 	_, err := c.Write(e.appendHTTP(make([]byte, 0, 512)))

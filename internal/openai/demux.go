@@ -1,10 +1,12 @@
 package openai
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // A demuxListener divides connections between the short path, which is this package's own minimal
@@ -88,27 +90,62 @@ func (d *demuxListener) Accept() (net.Conn, error) {
 	}
 }
 
-// A replayConn is a connection whose Read first returns the bytes that the short path had already read.
-type replayConn struct {
+// A generalConn is a connection that has left the short path for net/http.
+type generalConn struct {
 	halfCloser
-	unread []byte
+	server  *server
+	unread  []byte // what the short path had already read
+	http2   bool   // the client began with the preface of HTTP/2, in which lengths do not divide requests
+	lengths lengthCheck
+
+	// handled says that a handler has the current request. Until then, whatever is written is one of net/http's own refusals.
+	handled atomic.Bool
 }
 
 // halfCloser is the part of a TCP or TLS connection that net/http needs. It hides methods such as WriteTo, which
-// would read from the socket directly and skip a replayConn's unread bytes.
+// would read from the socket directly and skip a generalConn's unread bytes.
 type halfCloser interface {
 	net.Conn
 	CloseWrite() error
 }
 
-func (c *replayConn) Read(b []byte) (int, error) {
-	if c.unread == nil {
-		return c.halfCloser.Read(b)
+func (s *server) newGeneralConn(conn halfCloser, unread []byte) *generalConn {
+	return &generalConn{halfCloser: conn, server: s, unread: unread, http2: bytes.HasPrefix(unread, []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"))}
+}
+
+// Read fails within the head of a request that has two lengths. net/http then refuses it, and closes the connection.
+func (c *generalConn) Read(b []byte) (n int, err error) {
+	if c.lengths.err() != nil {
+		return 0, c.lengths.err()
 	}
-	n := copy(b, c.unread)
-	c.unread = c.unread[n:]
+	if c.unread == nil {
+		n, err = c.halfCloser.Read(b)
+	} else {
+		n = copy(b, c.unread)
+		c.unread = c.unread[n:]
+	}
 	if len(c.unread) == 0 {
 		c.unread = nil
 	}
-	return n, nil
+	if c.http2 {
+		return n, err
+	}
+	return c.lengths.scan(b[:n]), err
+}
+
+func (c *generalConn) Write(b []byte) (int, error) {
+	if !c.http2 && !c.handled.Load() {
+		c.server.awaitTick()
+	}
+	return c.halfCloser.Write(b)
+}
+
+// connKey is the key under which a request's context has its connection.
+type connKey struct{}
+
+// setHandled sets [generalConn.handled], if conn is one.
+func setHandled(conn any, handled bool) {
+	if c, ok := conn.(*generalConn); ok {
+		c.handled.Store(handled)
+	}
 }

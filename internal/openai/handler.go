@@ -20,6 +20,15 @@ const maxDrain = 8 * MaxBody
 // ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.turns.wait(cheapStep) // one read can bring hundreds of requests
+	setHandled(r.Context().Value(connKey{}), true)
+	if !r.ProtoAtLeast(1, 1) { // net/http ignores such a request's Transfer-Encoding, and a proxy might not
+		w.Header().Set("Connection", "close")
+	}
+	d := dialectAt(r)
+	wantsAnswer := d != nil && r.Method == http.MethodPost
+	if !wantsAnswer || r.Header.Get("Expect") != "" { // "100 Continue" is a response too
+		s.awaitTick()
+	}
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
 	wasPreflight := allowOrigin(w, r)
@@ -27,9 +36,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
-	switch d := dialectAt(r); {
-	case d != nil && r.Method == http.MethodPost:
+	switch {
+	case wantsAnswer:
 		if e := s.complete(d, w, r, control); e != nil {
+			s.awaitTick()
 			s.refuse(w, r, control, e)
 		}
 	case strings.HasPrefix(r.URL.Path, responsesPath+"/") || strings.HasPrefix(r.URL.Path, "/v1/conversations"):
@@ -87,7 +97,8 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 		}
 		out = call.take(out.body)
 		if out.refusal != nil {
-			return out.refusal
+			s.refuse(w, r, control, out.refusal) // the backend has chosen its moment
+			return nil
 		} else if len(out.body) == 0 {
 			continue
 		}
@@ -136,7 +147,7 @@ func (s *server) startInTurn(d dialect, body []byte, r *http.Request, wake func(
 	return s.start(d, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), wake)
 }
 
-// refuse answers a request for an answer with an error at once, and then discards what is left of the
+// refuse answers a request for an answer with an error, and then discards what is left of the
 // request's body.
 func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
 	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))

@@ -60,6 +60,11 @@ type Options struct {
 	TLS     *tls.Config // if set, the server speaks TLS
 	Metrics prometheus.Registerer
 
+	// UntilTick, if it is set, returns the time until the next tick of the backend's release schedule. Every response that the
+	// backend does not make then waits for one. A prompt refusal would tell a client how busy the process is, which the
+	// operator can change at will.
+	UntilTick func() time.Duration
+
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
 	MaxConns      int           // the most open connections; default: see maxConns
@@ -153,7 +158,12 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		WriteTimeout:      s.ClientTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
-		ErrorLog:          log.New(io.Discard, "", 0), // net/http's log could quote what clients send
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:         func(c net.Conn, _ http.ConnState) { setHandled(c, false) }, // it changes only between handlers
+
+		DisableGeneralOptionsHandler: true,
+
+		ErrorLog: log.New(io.Discard, "", 0), // net/http's log could quote what clients send
 	}
 	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -198,6 +208,14 @@ func (s *server) drain(web *http.Server) {
 func (s *server) awaitIdle(deadline time.Time) {
 	for s.calls.Load() > 0 && time.Now().Before(deadline) {
 		time.Sleep(time.Millisecond)
+	}
+}
+
+// awaitTick waits for the next tick, if there is a release schedule.
+func (s *server) awaitTick() {
+	if s.UntilTick != nil {
+		time.Sleep(s.UntilTick())
+		s.turns.wait(cheapStep) // thousands may wake at once
 	}
 }
 

@@ -64,6 +64,8 @@ type tap struct {
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
 
+	firstTick time.Time // of a release schedule; see ticks.go
+
 	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
 
 	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
@@ -86,7 +88,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 			return err
 		}
 	}
-	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0)}
+	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0), firstTick: time.Now()}
 	if opts.MaxRate > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
 	}
@@ -120,13 +122,17 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	defer func() { stop(); background.Wait() }()
 	go t.checkSeals(lanes)
 	policy := self.Accord().Policy
+	var untilTick func() time.Duration
+	if policy.Schedule.On() {
+		untilTick = t.untilTick
+	}
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return t.relay.Run(lanes) })
 	running.Go(func() error {
 		defer stop()
 		return openai.Serve(ctx, listener, t, openai.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Cut: t.cut,
+			Drain: self.Drain, Cut: t.cut, UntilTick: untilTick,
 		})
 	})
 	return running.Wait()

@@ -84,12 +84,20 @@ func (s *session) hidesLackOfGateway() bool {
 	return s.ticker != nil && time.Since(s.ticker.served) < readyWithoutGateway
 }
 
-// runTicks releases answers on the schedule until ctx ends, and then fails those that are left.
+// tickAfter returns the first tick after a moment. Ticks are counted from the tap's start, so they go on between lanes.
+func (t *tap) tickAfter(moment time.Time) time.Time {
+	period := t.self.Accord().Policy.Schedule.Tick.Duration
+	return moment.Add(period - moment.Sub(t.firstTick)%period)
+}
+
+func (t *tap) untilTick() time.Duration { return time.Until(t.tickAfter(time.Now())) }
+
+// runTicks releases answers on the schedule until ctx ends, and at the next tick fails those that are left.
 func (s *session) runTicks(ctx context.Context) {
 	period, lead := s.ticker.Tick.Duration, s.ticker.Lead.Duration
 	var committing []*commit
-	previous := s.started
-	for at := s.started.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
+	previous := s.tickAfter(s.started)
+	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
 		// Make up for ticks that were skipped, or every stream would stay behind by that much.
 		for range min(int(at.Sub(previous)/period), maxCatchUp) {
 			if m := s.tick(); m != nil {
@@ -103,6 +111,7 @@ func (s *session) runTicks(ctx context.Context) {
 			committing = s.releaseCommitted(committing)
 		}
 	}
+	time.Sleep(s.untilTick())
 	for _, m := range committing {
 		s.handOver(m, ctx.Err())
 	}

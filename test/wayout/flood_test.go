@@ -90,7 +90,7 @@ func resetStreams(n int) (b []byte) {
 	return b
 }
 
-// run floods an address until ctx ends, and returns how many messages it sent.
+// run floods an address until ctx ends, and returns how many bytes it sent.
 func (f flood) run(ctx context.Context, address string) int64 {
 	var sent atomic.Int64
 	connect := func() {
@@ -107,10 +107,11 @@ func (f flood) run(ctx context.Context, address string) int64 {
 		}
 		go io.Copy(io.Discard, conn)
 		for n := range f.messages {
-			if _, err := conn.Write(f.message(n)); err != nil {
+			written, err := conn.Write(f.message(n))
+			sent.Add(int64(written))
+			if err != nil {
 				return
 			}
-			sent.Add(1)
 		}
 		sleep.For(ctx, f.stay)
 	}
