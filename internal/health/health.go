@@ -99,12 +99,21 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if err != nil && self.RPC.KeyReplaced(ctx) {
 		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", ledger.KeyReplacedAdvice}}
 	}
-	nodes := self.Accord().Nodes
+	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
+	nodes, reached := slices.Clone(self.Accord().Nodes), audit.Progress{Sealed: progress.Sealed, Settled: progress.Settled}
+	for _, r := range self.Accord().Retirements() {
+		if err == nil && r.Role != audit.Vault && !r.Done(reached) {
+			nodes = append(nodes, r.Node)
+		}
+	}
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
 	data := Line{Name: storedData, State: NotChecked}
 	if inside != nil {
 		inside.SetAccord(self.Accord())
+		if err == nil {
+			inside.Advance(reached)
+		}
 		wg.Go(func() { data = surveyData(ctx, inside) })
 	}
 	for i, n := range nodes {

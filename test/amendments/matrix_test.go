@@ -133,7 +133,8 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	// If the victim makes the amendment unsafe, that is refused. But it could as well have failed just after the check.
 	edits := k.changes(c)
 	from, err := c.TryAmend(edits...)
-	if err != nil && strings.Contains(err.Error(), "cannot spare") {
+	refusal := fmt.Sprint(err)
+	if strings.Contains(refusal, "cannot spare") {
 		from, err = c.ForceAmend(edits...)
 	}
 	if err != nil {
@@ -149,7 +150,8 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 
 	wantRecovery(t, c, from, stop)
 	for _, found := range c.Findings() {
-		if !follows(found, victim, first, c.Accord()) {
+		noMajority := found.Cause == audit.SealOverdue && strings.Contains(refusal, "the ledger cannot spare")
+		if !noMajority && !follows(found, victim, first, c.Accord()) {
 			t.Errorf("%s: %s", found.Key(), found.Detail())
 		}
 	}
@@ -163,6 +165,8 @@ func follows(f *audit.Finding, victim string, before, after *audit.Accord) bool 
 	switch f.Cause {
 	case audit.TapSilent, audit.TapReturned, audit.TapRetired, audit.GapsOverBudget, audit.DrawOverdue:
 		return disturbed
+	case audit.RevealsOverdue:
+		return slices.Equal(after.Names(audit.Tap), []string{victim}) // no other tap was left to take the openings
 	case audit.CheckerAbsent:
 		return disturbed || victim == "replayer-0" && f.Subject == "checker-0"
 	}

@@ -2,11 +2,13 @@ package amendments
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -52,7 +54,14 @@ func TestARetiringTapAndGatewayServeUntilTheirEpochThroughARestartOfEveryNode(t 
 		hello := bubble.Request("Hello", 10, true)
 		answers := []bubble.Answer{c.WaitAnswer("tap-0", hello), c.WaitAnswer("tap-1", hello)}
 
-		c.Restart("gateway-2")
+		c.Kill("gateway-0")
+		down := func(l health.Line) bool { return l.Name == "gateway-0" && l.State == health.Down }
+		working := func(l health.Line) bool { return l.Name == "tap-1" && l.State == health.OK }
+		if lines := c.Status(); !slices.ContainsFunc(lines, down) || !slices.ContainsFunc(lines, working) {
+			t.Errorf("the status leaves out retiring nodes: %+v", lines)
+		}
+
+		c.Restart("gateway-0", "gateway-2")
 		c.WaitSealed(from - 1)
 		bubble.Eventually(t, "them to exit", func() bool { return c.Self("tap-1") == nil && c.Self("gateway-0") == nil && c.Self("gateway-1") == nil })
 		answers = append(answers, c.WaitAnswer("tap-0", hello))

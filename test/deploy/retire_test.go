@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// A retired node's process must end in a way that its supervisor can tell from a crash. Package bubble tests the rest of
+// A retired node's process must end in a way that its supervisor can tell from a crash. Package amendments tests the rest of
 // retirement, for every role.
 func TestARetiredTapExitsAndIsNotStartedAgain(t *testing.T) {
 	t.Parallel()
