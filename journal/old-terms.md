@@ -45,6 +45,9 @@ It cannot be told from the honest operator who was cut off, and P7 decides that 
 
 A vault already asks a tap which challenges are revealed, four times a second, and only once it has verified the draw. So that call is the sign, and vaults did not change. The replicas tell the taps when none of them is being asked.
 
+**We got one case wrong.** `TestAFloodNeitherPutsOffAMissNorStarvesTheClients` failed on the first version. The flood used up the vaults' own quota at the tap, so they never fetched the draws, and misses came after 13 s instead of 3.
+A vault that is over its quota now counts as in touch.
+
 **The price.** A miss comes about a second later. Each standby carries a bit that the operator chooses, so the tap samples it once a second: at most 64 bits a second for 64 taps, which only a replica can read.
 
 ## Limits

@@ -68,6 +68,9 @@ func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
 	}
 	logSometimes := rate.Sometimes{Interval: time.Minute}
 	throttled := func() {
+		if caller.Role == audit.Vault {
+			e.vaultThrottled.Store(true)
+		}
 		if caller.Role.Inside() {
 			return // A tap's log and metrics may leave the site, so the operator must not be able to write to them.
 		}

@@ -68,6 +68,8 @@ type Endpoint struct {
 	versions  versionChecks
 	ahead     sync.Map // from a peer's name to an accordVersion that it stated, and this node lacked; see Behind
 
+	vaultThrottled atomic.Bool // see VaultThrottled
+
 	mu     sync.Mutex
 	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name
 }
@@ -92,6 +94,10 @@ func (e *Endpoint) node() audit.Node {
 
 // Throttled returns how many times a caller has been held to its quota.
 func (e *Endpoint) Throttled() int64 { return e.throttled.Load() }
+
+// VaultThrottled reports whether a vault has been held to its quota since the last call. The operator decides that, so it
+// belongs in no log or metric.
+func (e *Endpoint) VaultThrottled() bool { return e.vaultThrottled.Swap(false) }
 
 // CloseRetired closes every connection whose peer's key is replaced, or whose peer is no longer admitted. Call it
 // when either may have changed, because a stream's caller is checked only when the stream opens, and a stream can last for days.

@@ -209,9 +209,15 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 
 // watchVaults notes, once a second, whether a vault has asked about the oldest unsettled draw. The standbys say so, and
 // that is the operator's choice, so it must not change more often.
+//
+// A vault that is over its quota counts as asking. It plainly reaches the tap, and has only itself to blame if its
+// questions do not get through.
 func (r *Relay) watchVaults(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		r.mu.Lock()
+		if r.self.RPC.VaultThrottled() {
+			r.asked = r.status.Settled + 1
+		}
 		r.fetched, r.asked = r.asked, 0
 		r.mu.Unlock()
 	}

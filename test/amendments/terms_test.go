@@ -1,0 +1,118 @@
+package amendments
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// These tests keep the operator's nodes from hearing of amendments, or of draws, in the usual way (P7).
+
+var hello = bubble.Request("Hello", 20, true)
+
+// cutFromTaps keeps some nodes from dialling the taps, which can still dial them.
+func cutFromTaps(c *bubble.Cluster, who ...string) {
+	for _, tap := range c.Names("tap") {
+		c.CutPort(c.Node(tap).Addr, who...)
+	}
+}
+
+func TestTheVaultsFindTapsThatAllMovedWhileTheyWereAway(t *testing.T) {
+	for _, rekey := range []bool{false, true} {
+		t.Run(fmt.Sprint("new keys ", rekey), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=2", "--vaults=3", "--deadline=3s")
+				answers := c.Chat(10)
+				c.Kill("vault", "gateway")
+				changes := []bubble.Change{c.Move("tap")}
+				if rekey {
+					changes = append(changes, c.NewKey("tap"))
+				}
+				c.Amend(changes...)
+				time.Sleep(8 * time.Second)
+				c.Restart("vault", "gateway")
+				answers = append(answers, c.WaitAnswer("tap-0", hello), c.WaitAnswer("tap-1", hello))
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
+// The vaults have fetched a draw when the cut comes, and have yet to hand in all of its openings.
+func TestVaultsThatReachNoTapCostServiceAndNoVerdict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=3s", "--deadline=3s")
+		stop := c.StartLoad(bubble.Load{Rate: 5})
+		for c.Metric("vault-0", "vault_openings_pending") == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		cutFromTaps(c, "vault")
+		time.Sleep(40 * time.Second)
+		for _, tap := range c.Names("tap") {
+			if err := c.Ready(tap); err == nil || !strings.Contains(err.Error(), "no vault is fetching") || c.Post(tap, hello).Whole() {
+				t.Errorf("%s serves, or does not say why not: %v", tap, err)
+			}
+		}
+		c.Heal()
+		c.WaitAnswer("tap-0", hello)
+		answers := stop().Whole()
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+func TestATapThatTheVaultsDoNotUseGoesOnServing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=3s", "--deadline=8s", "--policy=overdue=3s", "--cheat=withhold")
+		c.CutPort(c.Node("tap-1").Addr, "vault")
+		stop := c.StartLoad(bubble.Load{Rate: 5})
+		time.Sleep(12 * time.Second) // Each draw stays unsettled for longer than the policy's overdue.
+		if failed := stop().Failed(); len(failed) > 0 {
+			t.Errorf("%d requests failed, such as %+v", len(failed), failed[0])
+		}
+		if sum := c.Settle(); sum.Challenges == 0 || sum.RevealMissed != sum.Challenges {
+			t.Errorf("an operator that opens nothing got %+v", sum)
+		}
+	})
+}
+
+// The gateways hear of each amendment only on the connections of the requests' path, while those are in use.
+func TestVaultsAreReplacedUnderGatewaysThatCannotAskAndNoRequestFails(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--pace=50")
+		cutFromTaps(c, "gateway")
+		stop := c.StartLoad(bubble.Load{Rate: 10})
+		for i := range 4 {
+			c.WaitSealed(c.Amend(c.Retire(fmt.Sprint("vault-", i)), c.Add(fmt.Sprint("vault-", 10+i))))
+			c.WaitReady("vault")
+			time.Sleep(2 * time.Second) // until each vault has heard that the others are ready
+		}
+		answers := stop()
+		if failed := answers.Failed(); len(failed) > 0 {
+			t.Errorf("%d requests failed, such as %+v", len(failed), failed[0])
+		}
+		c.WantClean()
+		c.WantSealed(answers.Whole()...)
+	})
+}
+
+func TestStatusNamesANodeThatLacksAnAmendment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--gateways=2")
+		behind := func() bool {
+			return slices.ContainsFunc(c.Status(), func(l health.Line) bool { return l.Name == "gateway-1" && l.Detail == "it lacks amendment 1" })
+		}
+		c.Isolate("gateway-1")
+		c.Amend(c.SetPolicy("samples=5"))
+		bubble.Eventually(t, "status to name the gateway", behind)
+		bubble.Eventually(t, "the gateway not to be ready", func() bool { return c.Ready("gateway-1") != nil })
+		c.Heal()
+		bubble.Eventually(t, "the gateway to catch up", func() bool { return !behind() && c.Ready("gateway-1") == nil })
+	})
+}
