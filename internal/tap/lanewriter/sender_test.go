@@ -100,3 +100,33 @@ func TestBatchesDoNotQueueAtBusyReplicas(t *testing.T) {
 		t.Error("a record should wait for the batch before it and its own, and no others")
 	}
 }
+
+func TestOnlyAcknowledgementsThatAgreeOnIncarnationsCountTogether(t *testing.T) {
+	type ack struct {
+		from    int
+		status  pb.Ack_Status
+		size    uint64
+		numbers []uint64
+	}
+	const held, later = pb.Ack_HELD, pb.Ack_LATER
+	for name, c := range map[string]struct {
+		acks []ack
+		want uint64
+	}{
+		"two agree":                  {[]ack{{0, held, 2, []uint64{1, 1, 1}}, {1, held, 2, []uint64{1, 1, 1}}}, 2},
+		"one doubts the other":       {[]ack{{0, held, 2, []uint64{1, 1, 1}}, {1, held, 2, []uint64{2, 1, 1}}}, 0},
+		"a third doubts them both":   {[]ack{{2, held, 2, []uint64{9, 9, 1}}, {0, held, 2, []uint64{1, 1, 1}}, {1, held, 2, []uint64{1, 1, 1}}}, 2},
+		"one comes back with less":   {[]ack{{0, held, 2, []uint64{1, 1, 1}}, {0, held, 1, []uint64{2, 1, 1}}, {1, held, 2, []uint64{2, 1, 1}}}, 1},
+		"the doubter loses its disk": {[]ack{{1, held, 2, []uint64{2, 1, 1}}, {1, later, 0, []uint64{1, 1, 1}}, {0, held, 2, []uint64{1, 1, 1}}}, 0},
+	} {
+		s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, Limits{Batch: 1})
+		s.Add(make([]audit.Record, 1), audit.Counters{}, 0)
+		s.Add(make([]audit.Record, 1), audit.Counters{}, 0)
+		for _, a := range c.acks {
+			s.Ack(a.from, &pb.Ack{Status: a.status, Size: a.size, Incarnations: a.numbers}, 0)
+		}
+		if got := s.Committed(); got != c.want {
+			t.Errorf("%s: %d records are committed, want %d", name, got, c.want)
+		}
+	}
+}
