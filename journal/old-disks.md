@@ -60,6 +60,7 @@ The last may lower a number. Without it, one honest replica that had heard of a 
 Our first version kept the numbers of any acknowledgement. But a refusal can come from a replica that has just started on an old disk, and would have erased its earlier doubt. We saw that by reading, and not by a test.
 
 `TestSimulationWithALiarAboutIncarnations` runs the usual faults, lost disks included, with such a liar that never stops. Before the change, the first two seeds each committed nothing on a lane.
+After it, 1,000 schedules pass (`-schedules 12000`). Our first liar told the truth a quarter of the time, which was enough to let two planted faults heal.
 
 Seed 480 of `TestSimulationWithALiarThatFences` used to fail, and the model was at fault: the taps' first streams died with an incarnation, which real ones do not. With only that corrected,
 the earlier code passed seeds 0 to 1,499. Since a liar can no longer end an incarnation, that part of the model is now gone.

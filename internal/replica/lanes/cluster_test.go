@@ -46,8 +46,10 @@ type cluster struct {
 	sceptical bool
 	liar      *replica
 	fencing   bool          // the liar's aim is to end lanes, and not to lose records; see fence_test.go
-	slanderer *replica      // it overstates the others' incarnation numbers, and is otherwise honest; see slander_test.go
 	silence   time.Duration // how long a tap may go unheard
+
+	slanderer     *replica // it overstates the others' incarnation numbers, and is otherwise honest; see slander_test.go
+	slanderPauses float64  // the chance that it leaves a number as it is
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed

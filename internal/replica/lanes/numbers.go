@@ -55,7 +55,7 @@ func vouchedNumber(sources []reply, replica int) uint64 {
 		numbers[i] = r.Incarnations[replica]
 	}
 	slices.Sort(numbers)
-	return numbers[len(numbers)-2]
+	return numbers[max(0, len(numbers)-2)]
 }
 
 // numberCorrector returns a function to call with each reply to a question that is asked afterwards.

@@ -96,7 +96,7 @@ func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"catch up with one source's numbers", "numbers.go", "numbers[len(numbers)-2]", "numbers[len(numbers)-1]"},
+		{"catch up with one source's numbers", "numbers.go", "len(numbers)-2", "len(numbers)-1"},
 		{"give up a number on one word", "join.go", "knew >= 2", "knew >= 1"},
 		{"let a reply spoil sets that it is not in", "../../../proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
 	} {

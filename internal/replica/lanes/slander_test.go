@@ -16,7 +16,7 @@ import (
 func TestSimulationWithALiarAboutIncarnations(t *testing.T) {
 	runSchedules(t, evenKeys(t), 12, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
 		s := startSchedule(t, keys, seed, logf, true)
-		s.slanderer = s.replicas[0]
+		s.slanderer, s.slanderPauses = s.replicas[0], pick(s.world, 0, 0, 0.5)
 		s.keepSlandering()
 		return s.play(seed)
 	})
@@ -31,23 +31,18 @@ func (c *cluster) keepSlandering() {
 	c.in(c.upTo(500*time.Millisecond), c.keepSlandering)
 }
 
-// slander returns a replica's list of incarnation numbers. If it is the slanderer's, some of the others' are raised.
+// slander returns a replica's list of incarnation numbers. If it is the slanderer's, the others' are raised.
 func (c *cluster) slander(r *replica, numbers []uint64) []uint64 {
 	if r != c.slanderer {
 		return numbers
 	}
 	numbers = slices.Clone(numbers)
 	for i := range numbers {
-		if i != r.index {
-			numbers[i] = c.overstate(numbers[i])
+		if i != r.index && !c.chance(c.slanderPauses) {
+			numbers[i] = pick(c.world, numbers[i]+1, numbers[i]+uint64(c.now), ^uint64(0))
 		}
 	}
 	return numbers
-}
-
-// overstate returns a number that is at least n: the same, a plausible one, or the largest.
-func (c *cluster) overstate(n uint64) uint64 {
-	return pick(c.world, n, n+1, n+uint64(c.now), ^uint64(0))
 }
 
 func TestOneReplicasWordThatOthersHaveRestartedCostsNoTime(t *testing.T) {
