@@ -3,11 +3,13 @@
 **The problem.** The operator's nodes had to pull amendments, and nothing stopped them working without. An independent check of `ef129ae` showed three results, each with every `/readyz` green.
 We ran its scenarios again before changing anything: real processes, four replicas, two taps, nine vaults, epochs of 5 s and a deadline of 10 s.
 
-| Scenario | Before |
-|---|---|
-| The only running tap moves while the operator's nodes are paused | The vaults never learn its address. 150 reveals missed, `not-compliant` |
-| The vaults cannot reach the taps for 25 s | The links go on serving. 150 reveals missed, `not-compliant` |
-| A gateway cannot dial the taps while four vaults are replaced | It writes to the old nine. Four vaults log that confirmed data is lost |
+| Scenario | Before | After |
+|---|---|---|
+| The only running tap moves while the operator's nodes are paused | The vaults never learn its address. 150 reveals missed, `not-compliant` | Every vault and gateway has the amendment. None missed |
+| The vaults cannot reach the taps for 25 s | The links go on serving. 150 reveals missed, `not-compliant` | The links stop, and `/readyz` says why. None missed, `compliant` |
+| A gateway cannot dial the taps while four vaults are replaced | It writes to the old nine. Four vaults log that confirmed data is lost | It has all four amendments. No loss, `compliant` |
+
+Each ran once. `test/amendments/terms_test.go` has the same cases on the fake clock, and they fail if the fixes are taken out.
 
 ## How amendments travel
 
@@ -30,6 +32,7 @@ For the same reason only gateways and vaults become unready on a peer's word tha
 
 **Knowing is not enough.** A gateway's open segments keep their vaults, and a retired vault may answer first. So a write now counts only acknowledgements from vaults that are in the accord at that moment, with the same key and address.
 A vault that stayed sends its amendments before its acknowledgement, so any quorum that includes one is counted correctly.
+That counting takes about 0.4 µs for a stripe of nine, in a throwaway benchmark on one AMD EPYC core. We did not measure the whole path again.
 
 ## When a deadline runs
 
@@ -52,5 +55,6 @@ A vault that is over its quota now counts as in touch.
 
 ## Limits
 
-- A gateway that nobody can tell still believes a quorum made up wholly of retired vaults that nobody could tell either. With nine vaults, that takes seven replacements within the 15 s for which a tap's silent stream stays open.
+- A gateway that nobody can tell still believes a quorum made up wholly of retired vaults that nobody could tell either. With nine vaults, that takes seven replacements within the 15 s, at most, for which a tap's silent stream stays open. With three vaults it takes two.
+- One vault that reaches a tap runs the deadline, even if it is cut off from all the other vaults and they reach no tap. That is P7's exception.
 - A replica that restarts counts its day from zero.
