@@ -106,7 +106,7 @@ func TestReportsOfAnHonestAndOfACheatingPeriodAgreeWithTheStanding(t *testing.T)
 	c.WaitClosed(2)
 	honestEnd := endPeriod(c)
 	honest, _ := wantSameFigures(t, c, honestEnd)
-	if honest["standing"] == "not-compliant" || len(honest) != 14 || must(strconv.Atoi(honest["answers.requests"])) < 20 {
+	if honest["standing"] == "not-compliant" || len(honest) != 15 || must(strconv.Atoi(honest["answers.requests"])) < 20 {
 		t.Errorf("the honest period has %v", honest)
 	}
 
