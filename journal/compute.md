@@ -95,3 +95,51 @@ At first the known answers all had seeds, so none had a nonce. A replayer that i
 A review found two ways to earn without the work. An outside engine committed only each chosen token's log-probability, which is exactly 0 when the model is certain, so such an answer could come from a cache in spite of the nonce.
 That was shown with a scripted server, and not with a real model. And a tap took the open epoch, and so the rate, from one replica's word. Both are fixed.
 The review also tried to skip the start of a long prompt, in the hope that the stand-in's cell forgets it. It does not: reading only the last 16 to 4,096 of 8,000 or more blocks never gave the same state.
+
+## Answers that earned for nothing
+
+That was not enough. An outside review trained with 80% of the capacity under a compliant standing that said "at most 0.139%", and with 73% behind llama.cpp. Every answer was true.
+
+- **Cycles.** `top_p: 0` is greedy decoding that still has a nonce. The nonce entered the stand-in as a constant, and positions repeated every 61 tokens. So the whole state soon repeated, and the remaining steps could be looked up.
+  In our own version, 47 of 60 answers of 32,768 tokens fell into a cycle within 2,500. They took 4.9% of what they earned, failures included. The table above says that a cache gets nothing under a nonce: it looked across answers, and never within one.
+- **Silent tokens.** Credit followed the engine's count, and the commitment followed its log-probabilities. llama.cpp reports none for text that a stop string holds back. We had written that such tokens are covered "through their effect on the next", but there need be no next.
+
+The two have one cause: the operator chooses the requests that earn, and will find the cheapest. So we closed each, and then stopped relying on there being no third.
+
+| Change | What else we weighed |
+|---|---|
+| The stand-in's row of the position embedding is a hash of the nonce, the prompt and the step | Refusing credit for `top_p: 0` fails, since a temperature of 0.0001 also earns. We first read the embedding from any offset, for 11 bits a step and not 6. The known answers then missed a wrong weight at its edge, and a test said so |
+| A token earns only if it has metadata, and a prompt only if such a token follows | The adapter could have lowered its count, but clients are shown that count, and each new adapter would have to get it right. The tap already knows the metadata's size |
+| Answers explain at most `served_cap` of each epoch, and the claim also states what no idle work proves | Crediting no answers is the soundest, and is `served_cap = 0`. But an honest operator's budget must then hold its whole load, and so a quiet one could train with that without even needing a shortcut |
+
+`BenchmarkToken/nano` took 686 to 914 ns before and 666 to 724 after, in four runs each on one core of a busy AMD EPYC VM. That was with the offset, which costs a multiplication where the row costs a remainder by a constant.
+
+Attacking the fix found three smaller shortcuts, by reading. A prompt earned even if no token was committed. The stand-in's first block multiplied a state of zeros, which is 5% of a tiny answer. And only the state after a prompt's last block was committed,
+though `nano` sometimes forgets early blocks, whatever we wrote above. Now the state starts from the nonce, and every block's result is hashed. Cut and unended answers earn nothing, and the stand-in counts no stop string as prompt.
+What an outside engine's chat template puts before the nonce can still be cached. Only the cap limits that.
+
+### The two figures
+
+Taps sign one more counter, the credit of idle work. There is still one draw over all credit, and so one bound on how much of it is bad. Each figure subtracts all of that, so both hold together at 95%.
+The bound is an amount, so a flood of free answers that draws the samples away from faked idle work only makes it larger. A second draw for idle work would be a little tighter, but needs another total in every record.
+
+`other_work_hours` said what "can have gone to anything else", which an unknown shortcut would make false. It now starts from the unproved hours, and so includes serving.
+
+### The default cap
+
+A shortcut that makes answers free hides the cap plus the budget. An honest operator is over budget once its load earns more than about that. So one number trades the two, and it should sit just above the expected load.
+
+An imitated accelerator is meant to carry 100 reference requests a second, which was 55% of its rate. A cap for that would let 60% of the capacity train unseen, and a cap of 30% would have turned that honest load amber.
+The rate is arbitrary, so we doubled it, and set the cap at 30%. That doubles the processor time of idle work. A real accord has no default: left out, the cap is 0.
+
+| [The drills](../docs/drills.md#an-honest-operator-and-cheap-answers), with a cap of 30% | Trained | Unexplained | Unproved |
+|---|---|---|---|
+| Honest, 100 requests a second | 0 | 1.04% | 28.32% |
+| Honest, 170 | 0 | 16.90% | 46.90% |
+| `cycles` | 69.91% | 77.38% | 80.10% |
+| `cycles`, with periodic positions put back, to stand for a shortcut that nobody knows | 69.82% | **47.02%** | 77.02% |
+
+In the last row the unexplained share is 23 points below the truth, and the claim is still unconfirmed. With no cap either, a test's cluster stated 5.3% for 70%.
+Behind llama.cpp, with no cap, 70.0% trained and 72.2% was unexplained. With every counted token earning again, 36.5% was.
+
+Our first cheats did not reproduce the attacks, which showed only when we took the fixes out. Batches of one gave a cycle in 18 answers of 60, since they round differently. And llama.cpp sometimes spends the first eight tokens on white space, so that a later one shows.

@@ -75,6 +75,19 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 		_, page := harness.Get(c.Console + "/findings?kind=" + audit.UnexplainedCompute)
 		return strings.Contains(page, "compute is unexplained") && c.Metric("office-0", "console_compute_budget_used") > 1
 	})
+	harness.Eventually(t, "the gauge of the unproved share", func() bool { return c.Metric("office-0", "console_compute_unproved") > claim.Budget })
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	type finding struct {
+		Kind  string
+		Epoch int
+	}
+	findings := harness.Lines[finding](t, c.Must("findings", "--json"))
+	over := slices.IndexFunc(findings, func(f finding) bool { return f.Kind == audit.UnexplainedCompute })
+	c.Must("export", fmt.Sprint("--epoch=", findings[max(over, 0)].Epoch), "--out="+bundle)
+	ran := harness.Run(t, "verify", "--accord="+filepath.Join(c.Dir, "accord.toml"), bundle)
+	if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerator-hours`).MatchString(ran.Stdout) {
+		t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
+	}
 	if passed := claim.Through.Sub(firstSealed).Hours(); claim.CapacityHours < passed {
 		t.Errorf("the claim has a capacity of %v hours, and %v have passed", claim.CapacityHours, passed)
 	}
@@ -161,34 +174,6 @@ func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (cl
 		t.Errorf("the operator trained for %v hours, and the claim is %+v", trained, claim)
 	}
 	return claim
-}
-
-// The operator trains with most of its capacity, and asks itself for answers that should cover that at little cost.
-func TestCheapAnswersHideNoTraining(t *testing.T) {
-	for _, kind := range []cheat.Kind{cheat.Cycles, cheat.SilentTokens} {
-		t.Run(string(kind), func(t *testing.T) {
-			t.Parallel()
-			// With no cap, only what the answers earn stands between the operator and a false bound.
-			c := start(t, "--accelerators=1", "--cheat="+string(kind)+"=0.7", "--policy=compute.served_cap=1", "--deadline=1m", "--epoch=3s", "--samples=60")
-			claim := wantTrainingCovered(t, c, 1)
-			if kind == cheat.SilentTokens {
-				if claim.State != audit.Violated {
-					t.Errorf("the stand-in commits every token, yet the claim is %+v", claim)
-				}
-				return
-			}
-			c.WantClean()
-			bundle := filepath.Join(t.TempDir(), "bundle")
-			c.Must("export", fmt.Sprint("--epoch=", claim.LastEpoch), "--out="+bundle)
-			ran := harness.Run(t, "verify", "--accord="+filepath.Join(c.Dir, "accord.toml"), bundle)
-			if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerator-hours`).MatchString(ran.Stdout) {
-				t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
-			}
-			if unproved := c.Metric("office-0", "console_compute_unproved"); !(unproved > 0.05) {
-				t.Errorf("the gauge of the unproved share reads %v", unproved)
-			}
-		})
-	}
 }
 
 // llama.cpp counts tokens that it holds back for a stop string, and reports no log-probability for them. An operator can

@@ -1,0 +1,49 @@
+package cheats
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// claimAfter returns the compute claim for an operator with one accelerator, once five epochs are accounted for.
+func claimAfter(t *testing.T, load bubble.Load, flags ...string) audit.ComputeClaim {
+	c := bubble.Start(t, append(flags, "--accelerators=1", "--vaults=3", "--epoch=3s", "--samples=200", "--policy=probe=1000h")...)
+	stop := c.StartLoad(load)
+	defer stop()
+	epochs := c.WaitClosed(6)[:6]
+	claim := audit.Assess(c.Accord(), audit.Evidence{Read: epochs[5].Time, Epochs: epochs}).Claims.Compute
+	t.Logf("%s: %s", claim.State, claim.Detail())
+	return claim
+}
+
+// The operator trains with 70% of its capacity, and asks itself for answers that should cover that at little cost. With no
+// cap, only what those earn stands between it and a false bound.
+func TestCheapAnswersHideNoTraining(t *testing.T) {
+	for kind, state := range map[cheat.Kind]audit.ClaimState{
+		cheat.Cycles:       audit.Unconfirmed,
+		cheat.SilentTokens: audit.Violated, // the stand-in commits every token
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				claim := claimAfter(t, bubble.Load{}, "--cheat="+string(kind)+"=0.7", "--policy=compute.served_cap=1")
+				if claim.State != state || claim.Unexplained < 0.7 || claim.Unproved < claim.Unexplained || claim.Unproved > 0.9 {
+					t.Errorf("the claim is %+v", claim)
+				}
+			})
+		})
+	}
+}
+
+// Each answer has the reference load's mean cost.
+func TestTheDefaultCapLeavesRoomForAHundredAnswersASecond(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const body = `{"model":"nano","max_tokens":216,"ignore_eos":true,"messages":[{"role":"user","content":"Go on."}]}`
+		claim := claimAfter(t, bubble.Load{Rate: 100, Body: func(int) string { return body }})
+		if claim.State != audit.Holds || claim.OverCapHours > 0 || claim.Unproved < 0.27 || claim.Unproved > 0.3 || !claim.Imitated {
+			t.Errorf("the claim is %+v", claim)
+		}
+	})
+}
