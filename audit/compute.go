@@ -72,7 +72,7 @@ func (c ComputeAccount) Detail() string {
 		epochs = fmt.Sprintf("epochs %d to %d", c.FirstEpoch, c.LastEpoch)
 	}
 	percentUp := func(share float64) float64 { return math.Ceil(share*1e4-1e-6) / 100 }
-	detail := fmt.Sprintf("up to %g%% of the capacity in %s is unexplained, which is %s of %s %s, and the budget is %.3g%%; no idle work proves up to %g%%",
+	detail := fmt.Sprintf("up to %g%% of the capacity in %s is unexplained, which is %s of %s %s, and the budget is %.3g%%; up to %g%% is not proved by idle work",
 		percentUp(c.Unexplained), epochs, FormatHours(c.UnexplainedHours), FormatHours(c.CapacityHours), c.Unit(), 100*c.Budget, percentUp(c.Unproved))
 	if c.OverCapHours > 0 {
 		detail += fmt.Sprintf("; answers claimed %g%% beyond their cap, which explains nothing", percentUp(c.OverCapHours/c.CapacityHours))
