@@ -75,6 +75,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [batch-invariance](batch-invariance.md) | And on a server that is not ours? | Require that its bits do not depend on the batch, which costs a third of its throughput |
 | [engine-soak](engine-soak.md) | Can a client or a failing engine get an honest operator accused? | Not in any run. But two kinds of schema hung llama.cpp, and are now rejected |
+| [client-faults](client-faults.md) | What of a client's doing can end in one of the operator's budgets? | Hang-ups, queues, crashes, silence and full vaults did. They are now blamed on the input, and a failed request goes to no second engine |
 | [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |

@@ -1,8 +1,15 @@
 package engines
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"log"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,6 +47,28 @@ func TestEngineCheckPassesTheRecipeAndFailsTheStockFlags(t *testing.T) {
 
 	serve.Kill()
 	wantResult(t, check(serve, replay), 2, "the serving engine")
+}
+
+func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.T) {
+	newCluster(t) // only to wait for a turn
+	sound := enginetest.Start(t, recipe(4))
+	target, _ := url.Parse(sound.URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // it reports each stream that is cut
+	dropping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte("(1.0)")) { // the first request of seed 1
+			panic(http.ErrAbortHandler)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(w, r)
+	}))
+	defer dropping.Close()
+	check := func(serve, replay string) harness.Result {
+		return harness.Run(t, "engine", "check", "--serve", serve, "--replay", replay, "--requests=4", "--seed=1")
+	}
+	wantResult(t, check(dropping.URL, sound.URL), 2, "INCOMPLETE: no answer differed", "1 requests failed on the serving engine", "closed the connection")
+	wantResult(t, check(sound.URL, dropping.URL), 1, "no answer differed, but the replay engine failed on 1")
 }
 
 func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
