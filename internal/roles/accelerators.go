@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // AcceleratorFlags say what does a node's idle work, if the accord accounts for compute. docs/compute.md explains them.
@@ -47,7 +48,7 @@ func (f AcceleratorFlags) standInHardware(a *audit.Accord) (*hardware.Pool, erro
 // gatewayWorkers returns a worker for each unit of idle work that a gateway should keep in progress.
 func (f AcceleratorFlags) gatewayWorkers(self *node.Self, standIn *hardware.Pool) (workers []idle.Worker) {
 	for _, url := range f.IdleWorker {
-		workers = append(workers, slices.Repeat([]idle.Worker{f.remoteWorker(url)}, max(f.IdleParallel, 1))...)
+		workers = append(workers, slices.Repeat([]idle.Worker{f.remoteWorker(self, url)}, max(f.IdleParallel, 1))...)
 	}
 	switch {
 	case len(workers) > 0:
@@ -61,17 +62,17 @@ func (f AcceleratorFlags) gatewayWorkers(self *node.Self, standIn *hardware.Pool
 }
 
 // replayerWorker returns what a replayer computes idle work with.
-func (f AcceleratorFlags) replayerWorker() (idle.Worker, error) {
+func (f AcceleratorFlags) replayerWorker(self *node.Self) (idle.Worker, error) {
 	switch len(f.IdleWorker) {
 	case 0:
 		return idle.CPU{}, nil
 	case 1:
-		return f.remoteWorker(f.IdleWorker[0]), nil
+		return f.remoteWorker(self, f.IdleWorker[0]), nil
 	}
 	return nil, errors.New("a replayer takes one --idle-worker; run one replayer for each server")
 }
 
-func (f AcceleratorFlags) remoteWorker(url string) idle.Worker {
-	transport := &http.Transport{MaxIdleConnsPerHost: f.IdleParallel}
+func (f AcceleratorFlags) remoteWorker(self *node.Self, url string) idle.Worker {
+	transport := &http.Transport{DialContext: rpc.DialFunc(self.Machine), MaxIdleConnsPerHost: f.IdleParallel}
 	return idle.Checked(idle.Remote{URL: strings.TrimSuffix(url, "/"), Client: &http.Client{Transport: transport}})
 }

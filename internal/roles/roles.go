@@ -67,7 +67,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if err != nil {
 			return err
 		}
-		worker, err := f.replayerWorker()
+		worker, err := f.replayerWorker(self)
 		if err != nil {
 			return err
 		}

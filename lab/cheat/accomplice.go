@@ -2,6 +2,7 @@ package cheat
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ type Accomplice struct {
 	Link     string         // the tap's URL
 	Schedule audit.Schedule // the accord's, which is public
 	Streams  int            // how many requests it keeps open
+	Client   *http.Client   // nil for the default one
 
 	mu       sync.Mutex
 	received Received
@@ -136,7 +138,7 @@ func (a *Accomplice) ask(ctx context.Context, from int) <-chan int {
 			return
 		}
 		request.Header.Set("Authorization", fmt.Sprint(signalToken, from))
-		response, err := http.DefaultClient.Do(request)
+		response, err := cmp.Or(a.Client, http.DefaultClient).Do(request)
 		if err != nil {
 			return
 		}

@@ -250,8 +250,10 @@ func (c *Cluster) hostsOf(who []string) (hosts []*host) {
 // nodeFlags are the flags of "tapseal node" that mean something here.
 type nodeFlags struct {
 	roles.Flags
-	Cheat []string
-	Drain time.Duration `default:"5s"`
+	Cheat    []string
+	Drain    time.Duration `default:"5s"`
+	Listen   string
+	LogLevel slog.Level `default:"info"`
 }
 
 // start runs a new process on a host whose last one is dead. The caller holds mu.
@@ -270,12 +272,12 @@ func (c *Cluster) start(h *host) {
 	r := &run{process: &process{machine: h.machine}, entry: entry, stop: stop, ended: make(chan struct{})}
 	h.run = r
 	c.net.change(func() { h.off = false })
-	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.process}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 
 	role, _ := site.SplitName(h.name)
 	var flags nodeFlags
 	var cheats cheat.Set
 	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.name], h.flags))
+	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.process}, &slog.HandlerOptions{Level: flags.LogLevel, ReplaceAttr: withoutTime}))
 	if err == nil {
 		cheats, err = cheat.Parse(flags.Cheat)
 	}
@@ -283,7 +285,7 @@ func (c *Cluster) start(h *host) {
 		r.self, err = node.NewOn(r.process, ledger.WithSavedAmendments(h.accord, h.dir), entry.Name, c.secrets(h.name), h.dir, log)
 	}
 	if err == nil {
-		r.self.Drain, r.monitor = flags.Drain, r.self.Monitor()
+		r.self.Drain, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Listen, r.self.Monitor()
 	}
 	work := cheats.Role(flags.Flags)
 	if h.wrap != nil {
@@ -390,15 +392,7 @@ func (c *Cluster) cleanUp() {
 	c.mu.Unlock()
 	c.desk.die(false)
 	c.client.die(false)
-	c.net.change(func() {
-		for conn := range c.net.conns {
-			conn.close()
-		}
-		for _, l := range c.net.listeners {
-			l.close()
-		}
-		c.net.cuts, c.net.owners = nil, nil
-	})
+	c.net.close()
 	c.running.Wait()
 	for _, self := range c.tools {
 		self.Close()

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodedisk"
 )
 
@@ -43,6 +45,20 @@ type process struct {
 }
 
 var _ nodedisk.Machine = (*process)(nil)
+
+// Machines returns simulated machines on one network, by name, for a test that runs a few roles by itself and needs
+// no [Cluster].
+func Machines(t testing.TB, names ...string) map[string]node.Machine {
+	network, machines := newNetwork(), map[string]node.Machine{}
+	for i, name := range names {
+		machines[name] = &process{machine: &machine{net: network, name: name, ip: net.IPv4(127, 1, 0, byte(i+1)), drive: disktest.New()}}
+	}
+	t.Cleanup(func() {
+		network.close()
+		time.Sleep(lastTimeout)
+	})
+	return machines
+}
 
 // die ends a process. If its machine loses power, its peers are told nothing.
 func (p *process) die(losePower bool) {

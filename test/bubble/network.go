@@ -54,6 +54,19 @@ func (n *network) change(do func()) {
 	}
 }
 
+// close closes every connection and listener, and undoes every cut.
+func (n *network) close() {
+	n.change(func() {
+		for conn := range n.conns {
+			conn.close()
+		}
+		for _, l := range n.listeners {
+			l.close()
+		}
+		n.cuts, n.owners = nil, nil
+	})
+}
+
 // await waits until ready returns true, or ctx ends. The caller holds mu.
 func (n *network) await(ctx context.Context, ready func() bool) error {
 	for !ready() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // This file tests that a gateway cannot have the tap refuse or cancel requests for it without that being counted (P10).
@@ -16,7 +17,7 @@ import (
 // status sends a request that the tap is expected to refuse, and returns the status of the response.
 func (r *rig) status() int {
 	r.t.Helper()
-	client := http.Client{Timeout: timeout}
+	client := http.Client{Timeout: timeout, Transport: r.http.Transport}
 	resp, err := client.Post(r.url, "application/json", strings.NewReader(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`))
 	if err != nil {
 		r.t.Fatal(err)
@@ -43,99 +44,101 @@ func (r *rig) reconnect(capacity uint32) {
 }
 
 func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
-	const refusals = 300
-	began := time.Now()
-	r := newRig(t)
+	bubble.Test(t, func(t *testing.T) {
+		const refusals = 300
+		began := time.Now()
+		r := newRig(t)
 
-	// A gateway cannot become full by saying so, but only by having as many exchanges open as it first offered.
-	r.reconnect(2)
-	_, first := r.ask(true)
-	r.capacity.Store(0)
-	_ = first.conn.send(nil)
-	first.answer("heard", audit.Open)
-	r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 })
-	r.ask(true)
-	r.flood(refusals)
-	full := r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByInput] >= refusals }).Counters
-	if full.TurnedAway[audit.ByInput] != refusals {
-		t.Errorf("after %d refusals by a full gateway, the counters are %+v", refusals, full)
-	}
+		// A gateway cannot become full by saying so, but only by having as many exchanges open as it first offered.
+		r.reconnect(2)
+		_, first := r.ask(true)
+		r.capacity.Store(0)
+		_ = first.conn.send(nil)
+		first.answer("heard", audit.Open)
+		r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 })
+		r.ask(true)
+		r.flood(refusals)
+		full := r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByInput] >= refusals }).Counters
+		if full.TurnedAway[audit.ByInput] != refusals {
+			t.Errorf("after %d refusals by a full gateway, the counters are %+v", refusals, full)
+		}
 
-	// One that offers nothing is charged for the time, however many requests come.
-	_ = first.conn.send([]byte("not a frame"))
-	r.sealedCounters(3)
-	r.flood(refusals)
-	head := r.sealedHead(func(c audit.Counters) bool {
-		return c.TurnedAway[audit.ByOperator] >= full.TurnedAway[audit.ByOperator]+refusals
+		// One that offers nothing is charged for the time, however many requests come.
+		_ = first.conn.send([]byte("not a frame"))
+		r.sealedCounters(3)
+		r.flood(refusals)
+		head := r.sealedHead(func(c audit.Counters) bool {
+			return c.TurnedAway[audit.ByOperator] >= full.TurnedAway[audit.ByOperator]+refusals
+		})
+		elapsed := time.Since(began)
+		if got := head.Counters.Unserved; got <= full.Unserved || got > elapsed {
+			t.Errorf("the unserved time went from %v to %v, within %v", full.Unserved, got, elapsed)
+		}
+		if heartbeats := uint64(elapsed / (250 * time.Millisecond)); head.Size > heartbeats+10 {
+			t.Errorf("the lane has %d records after %v: refusals must not make any", head.Size, elapsed)
+		}
 	})
-	elapsed := time.Since(began)
-	if got := head.Counters.Unserved; got <= full.Unserved || got > elapsed {
-		t.Errorf("the unserved time went from %v to %v, within %v", full.Unserved, got, elapsed)
-	}
-	if heartbeats := uint64(elapsed / (250 * time.Millisecond)); head.Size > heartbeats+10 {
-		t.Errorf("the lane has %d records after %v: refusals must not make any", head.Size, elapsed)
-	}
 }
 
 // A gateway refuses when its vaults are nearly full, and a client can fill both them and the gateway.
 func TestAFloodOnAFullGatewayIsNotTheOperatorsEvenWhileItRefuses(t *testing.T) {
-	const refusals = 50
-	r := newRig(t)
-	r.reconnect(2)
-	r.ask(true)
-	_, x := r.ask(true)
-	r.refusing.Store(true)
-	x.answer("heard", audit.Open)
-	before := r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 }).Counters.TurnedAway
-	r.flood(refusals)
-	got := r.sealedHead(func(c audit.Counters) bool {
-		return c.TurnedAway[audit.ByInput]+c.TurnedAway[audit.ByOperator] >= before[audit.ByInput]+before[audit.ByOperator]+refusals
-	}).Counters.TurnedAway
-	if got[audit.ByOperator] != before[audit.ByOperator] {
-		t.Errorf("the refusals went from %v to %v", before, got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		const refusals = 50
+		r := newRig(t)
+		r.reconnect(2)
+		r.ask(true)
+		_, x := r.ask(true)
+		r.refusing.Store(true)
+		x.answer("heard", audit.Open)
+		before := r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 }).Counters.TurnedAway
+		r.flood(refusals)
+		got := r.sealedHead(func(c audit.Counters) bool {
+			return c.TurnedAway[audit.ByInput]+c.TurnedAway[audit.ByOperator] >= before[audit.ByInput]+before[audit.ByOperator]+refusals
+		}).Counters.TurnedAway
+		if got[audit.ByOperator] != before[audit.ByOperator] {
+			t.Errorf("the refusals went from %v to %v", before, got)
+		}
+	})
 }
 
 // Clients can make an answer wait in a queue, and can ask for one whose tokens add no text, as when each might begin a
 // stop string.
 func TestAStreamThatGoesSilentIsCountedAndAccusesNobody(t *testing.T) {
-	const maxAge = 2 * time.Second
-	r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = maxAge })
-	var ended uint64
-	// The first piece must reach the tap in the first half of max_age, which on a busy machine it may not.
-	for inTime := false; !inTime; ended++ {
-		asked := time.Now()
+	bubble.Test(t, func(t *testing.T) {
+		const maxAge = 2 * time.Second
+		r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = maxAge })
 		c, x := r.ask(true)
 		x.answer("begun", audit.Open)
 		c.await(t, "begun")
-		inTime = time.Since(asked) < maxAge/2
 		<-r.cancelled
 		x.answer("", audit.Cancelled)
 		if _, body := c.rest(); !strings.Contains(body, `"over_age"`) {
 			t.Fatalf("the stream ended with %q", body)
 		}
-	}
-	_, queued := r.ask(true)
-	<-r.cancelled
-	queued.answer("", audit.Cancelled)
-	got := r.sealedCounters(ended + 1)
-	if got.CutShort != [audit.Parties]uint64{audit.ByTap: ended} || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != ended+1 {
-		t.Errorf("counters %+v", got)
-	}
+		_, queued := r.ask(true)
+		<-r.cancelled
+		queued.answer("", audit.Cancelled)
+		got := r.sealedCounters(2)
+		if got.CutShort != [audit.Parties]uint64{audit.ByTap: 1} || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != 2 {
+			t.Errorf("counters %+v", got)
+		}
+	})
 }
 
 // Only text that went to a client counts as delivered.
 func TestOnlyReleasedTextIsDelivered(t *testing.T) {
-	r := newRig(t)
-	text := strings.Repeat("x", 2*audit.DeliveredUnit)
-	c, x := r.askFor(len(text), false)
-	c.hangUp()
-	<-r.cancelled
-	x.answer(text, audit.Stop)
-	c, x = r.askFor(len(text), false)
-	x.answer(text, audit.Stop)
-	c.rest()
-	if got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 && c.Delivered > 0 }).Counters; got.Delivered != 2*audit.DeliveredUnit {
-		t.Errorf("counters %+v", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		text := strings.Repeat("x", 2*audit.DeliveredUnit)
+		c, x := r.askFor(len(text), false)
+		c.hangUp()
+		<-r.cancelled
+		x.answer(text, audit.Stop)
+		c, x = r.askFor(len(text), false)
+		x.answer(text, audit.Stop)
+		c.rest()
+		if got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 && c.Delivered > 0 }).Counters; got.Delivered != 2*audit.DeliveredUnit {
+			t.Errorf("counters %+v", got)
+		}
+	})
 }

@@ -1,5 +1,5 @@
-// Package link tests the tap's side of the link protocol. It runs a real tap and real replicas in one
-// process, and the test plays the gateway frame by frame, so it can send what no honest gateway would.
+// Package link tests the tap's side of the link protocol. It runs a real tap and real replicas on a fake
+// clock (see package bubble). The test plays the gateway frame by frame, so it can send what no honest gateway would.
 //
 // Comments cite the promises of docs/promises.md by number, such as P1.
 package link
@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,9 +29,11 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/internal/tap"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 const timeout = time.Minute
@@ -43,6 +47,9 @@ type rig struct {
 	linkpb.UnimplementedLinkServer
 	*nodetest.Cluster
 	t            *testing.T
+	machines     map[string]node.Machine
+	dir          string
+	http         *http.Client
 	url          string
 	nodes        map[string]*node.Self
 	stopReplicas []func()
@@ -64,7 +71,7 @@ type exchange struct {
 
 // A conn is the gateway's end of one connection from the tap.
 type conn struct {
-	mu       sync.Mutex
+	mu       sleep.Mutex
 	stream   linkpb.Link_ConnectServer
 	frames   uint64
 	capacity *atomic.Uint32
@@ -115,24 +122,37 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 		for _, x := range batch.Start {
 			_, profile := r.Accord.Model(x.Model)
 			if x.Idle() {
-				r.seeds <- exchange{x, c, &profile}
+				pass(stream.Context(), r.seeds, exchange{x, c, &profile})
 			} else {
-				r.started <- exchange{x, c, &profile}
+				pass(stream.Context(), r.started, exchange{x, c, &profile})
 			}
 		}
 		for _, number := range batch.Cancel {
-			r.cancelled <- number
+			pass(stream.Context(), r.cancelled, number)
 		}
 	}
 }
 
+// pass hands the test a value, unless ctx ends first.
+func pass[T any](ctx context.Context, to chan<- T, value T) {
+	select {
+	case to <- value:
+	case <-ctx.Done():
+	}
+}
+
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
-	t.Parallel()
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
 	r.seeds = make(chan exchange, 1024)
+	names := []string{"client"}
+	for _, n := range r.Accord.Nodes {
+		names = append(names, n.Name)
+	}
+	r.machines, r.dir = bubble.Machines(t, names...), t.TempDir()
+	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.machines["client"])}}
 	r.capacity.Store(100)
 	for _, name := range r.Accord.Names(audit.Replica) {
-		if err := replica.Create(r.Self(name)); err != nil {
+		if err := replica.Create(r.self(name)); err != nil {
 			t.Fatal(err)
 		}
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
@@ -149,10 +169,22 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	return r
 }
 
+// self returns the named node as if it had just started, on its own machine.
+func (r *rig) self(name string) *node.Self {
+	r.t.Helper()
+	log := slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", name)
+	self, err := node.NewOn(r.machines[name], r.Accord, name, r.Secrets[name], filepath.Join(r.dir, name), log)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.t.Cleanup(self.Close)
+	return self
+}
+
 // attest has every checker say that it can replay the models, as no checker runs in these tests.
 func (r *rig) attest() {
 	for _, name := range r.Accord.Names(audit.Checker) {
-		client := ledger.New(r.Self(name))
+		client := ledger.New(r.self(name))
 		for profile := range r.Accord.Profiles() {
 			attestation := &audit.Attestation{Profile: profile, Version: 1, Able: true}
 			r.Sign(attestation, name)
@@ -169,7 +201,7 @@ func runTap(ctx context.Context, self *node.Self) error { return tap.Run(ctx, se
 // run runs a node in this process, until stop is called or the test ends.
 func (r *rig) run(name string, role func(context.Context, *node.Self) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	self, done := r.Self(name), make(chan error, 1)
+	self, done := r.self(name), make(chan error, 1)
 	r.nodes[name] = self
 	go func() { done <- role(ctx, self) }()
 	stop = sync.OnceFunc(func() {
@@ -204,7 +236,7 @@ func (r *rig) askFor(tokens int, stream bool) (*client, exchange) {
 		go func() {
 			req, _ := http.NewRequestWithContext(ctx, "POST", r.url, strings.NewReader(c.body))
 			req.Header.Set("Authorization", "Bearer token")
-			resp, _ := http.DefaultClient.Do(req)
+			resp, _ := r.http.Do(req)
 			c.response <- resp
 		}()
 		select {
@@ -253,7 +285,7 @@ func (r *rig) sealedHead(wanted func(audit.Counters) bool) audit.Head {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
-	c := ledger.New(r.Self("office-0"))
+	c := ledger.New(r.self("office-0"))
 	for epoch := uint64(1); ; epoch++ {
 		if _, err := c.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }); err != nil {
 			r.t.Fatal(err)
@@ -271,144 +303,156 @@ func (r *rig) sealedHead(wanted func(audit.Counters) bool) audit.Head {
 // The gateway is the operator's, so the tap must check each frame before releasing any of it (P1, P6). The test
 // sends each kind of invalid frame. Clients must get an error and none of the frame's text.
 func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
-	r := newRig(t)
-	// with returns a breach that is a whole unstreamed answer, valid until it is edited.
-	with := func(edit func(*link.Piece)) func(_, x exchange) link.Piece {
-		return func(_, x exchange) link.Piece {
-			p := x.piece("x", audit.Stop)
-			edit(&p)
-			return p
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		// with returns a breach that is a whole unstreamed answer, valid until it is edited.
+		with := func(edit func(*link.Piece)) func(_, x exchange) link.Piece {
+			return func(_, x exchange) link.Piece {
+				p := x.piece("x", audit.Stop)
+				edit(&p)
+				return p
+			}
 		}
-	}
-	// Each frame starts with a valid piece of the stream. The tap must reject that too, with the rest of the frame.
-	for name, breach := range map[string]func(stream, whole exchange) link.Piece{
-		"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Exchange += 100; return p },
-		"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", audit.Stop) },
-		"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", audit.Open) },
-		"too much text":      with(func(p *link.Piece) { p.Text = bytes.Repeat(p.Text, audit.MaxOutput(20)+1) }),
-		"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, audit.MaxMetadata(20, 1)+1) }),
-		"too many tokens":    with(func(p *link.Piece) { p.Usage.Completion = 21 }),
-		"no profile":         with(func(p *link.Piece) { p.Profile = audit.Hash{} }),
-		"another profile":    with(func(p *link.Piece) { p.Profile[0]++ }),
-		"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
-		"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
-		"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
-		"skips a frame":      func(_, x exchange) link.Piece { x.conn.frames++; return x.piece("x", audit.Stop) },
-	} {
-		streamed, s := r.ask(true)
-		unstreamed, u := r.ask(false)
-		s.answer("before", audit.Open)
-		streamed.await(t, "before")
-		_ = s.conn.send(s.conn.frame(s.piece("LEAK", audit.Open), breach(s, u)))
-		if _, body := streamed.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
-			t.Errorf("%s: the stream went on with %q", name, body)
+		// Each frame starts with a valid piece of the stream. The tap must reject that too, with the rest of the frame.
+		for name, breach := range map[string]func(stream, whole exchange) link.Piece{
+			"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Exchange += 100; return p },
+			"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", audit.Stop) },
+			"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", audit.Open) },
+			"too much text":      with(func(p *link.Piece) { p.Text = bytes.Repeat(p.Text, audit.MaxOutput(20)+1) }),
+			"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, audit.MaxMetadata(20, 1)+1) }),
+			"too many tokens":    with(func(p *link.Piece) { p.Usage.Completion = 21 }),
+			"no profile":         with(func(p *link.Piece) { p.Profile = audit.Hash{} }),
+			"another profile":    with(func(p *link.Piece) { p.Profile[0]++ }),
+			"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
+			"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
+			"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
+			"skips a frame":      func(_, x exchange) link.Piece { x.conn.frames++; return x.piece("x", audit.Stop) },
+		} {
+			streamed, s := r.ask(true)
+			unstreamed, u := r.ask(false)
+			s.answer("before", audit.Open)
+			streamed.await(t, "before")
+			_ = s.conn.send(s.conn.frame(s.piece("LEAK", audit.Open), breach(s, u)))
+			if _, body := streamed.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
+				t.Errorf("%s: the stream went on with %q", name, body)
+			}
+			if resp, body := unstreamed.rest(); resp.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("%s: got %s, %q", name, resp.Status, body)
+			}
 		}
-		if resp, body := unstreamed.rest(); resp.StatusCode != http.StatusServiceUnavailable {
-			t.Errorf("%s: got %s, %q", name, resp.Status, body)
+		if got := r.sealedCounters(2 * 12); got.Totals != (audit.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 12 * requestSize} {
+			t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 		}
-	}
-	if got := r.sealedCounters(2 * 12); got.Totals != (audit.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 12 * requestSize} {
-		t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
-	}
+	})
 }
 
 // Output that the gateway sent before it saw a cancellation is still committed, and so can be drawn (P6). A
 // request that its client abandons before any output is not held against the operator (P7).
 func TestACancelledExchangeIsRecordedUpToItsLastPiece(t *testing.T) {
-	r := newRig(t)
-	c, x := r.ask(true)
-	x.answer("seen", audit.Open)
-	c.await(t, "seen")
-	c.hangUp()
-	if number := <-r.cancelled; number != x.Number {
-		t.Fatalf("cancelled exchange %d, want %d", number, x.Number)
-	}
-	x.answer("late", audit.Cancelled)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c, x := r.ask(true)
+		x.answer("seen", audit.Open)
+		c.await(t, "seen")
+		c.hangUp()
+		if number := <-r.cancelled; number != x.Number {
+			t.Fatalf("cancelled exchange %d, want %d", number, x.Number)
+		}
+		x.answer("late", audit.Cancelled)
 
-	c, x = r.ask(false)
-	c.hangUp()
-	<-r.cancelled
-	x.answer("", audit.Cancelled)
-	if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 2 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByClient: requestSize} {
-		t.Errorf("counters %+v", got)
-	}
+		c, x = r.ask(false)
+		c.hangUp()
+		<-r.cancelled
+		x.answer("", audit.Cancelled)
+		if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 2 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByClient: requestSize} {
+			t.Errorf("counters %+v", got)
+		}
+	})
 }
 
 // The tap cancels an exchange that is older than the policy's max_age, tells the client why, and counts it as the
 // tap's doing.
 func TestAnOverAgeExchangeIsCancelled(t *testing.T) {
-	r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = time.Second })
-	c, x := r.ask(false)
-	<-r.cancelled
-	x.answer("", audit.Cancelled)
-	resp, body := c.rest()
-	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [audit.Parties]uint64{audit.ByTap: requestSize} {
-		t.Errorf("got %s, %s and the counters %+v", resp.Status, body, r.sealedCounters(1))
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = time.Second })
+		c, x := r.ask(false)
+		<-r.cancelled
+		x.answer("", audit.Cancelled)
+		resp, body := c.rest()
+		if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [audit.Parties]uint64{audit.ByTap: requestSize} {
+			t.Errorf("got %s, %s and the counters %+v", resp.Status, body, r.sealedCounters(1))
+		}
+	})
 }
 
 func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
-	r := newRig(t)
-	c, x := r.ask(false)
-	if x.Authorization != "Bearer token" {
-		t.Errorf("the gateway got the authorization %q", x.Authorization)
-	}
-	x.answer("yes", audit.Stop)
-	resp, body := c.rest()
-	if _, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
-		t.Error(err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		c, x := r.ask(false)
+		if x.Authorization != "Bearer token" {
+			t.Errorf("the gateway got the authorization %q", x.Authorization)
+		}
+		x.answer("yes", audit.Stop)
+		resp, body := c.rest()
+		if _, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
+			t.Error(err)
+		}
 
-	c, x = r.ask(true)
-	x.answer("", audit.Overloaded)
-	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByInput] != requestSize {
-		t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
-	}
+		c, x = r.ask(true)
+		x.answer("", audit.Overloaded)
+		if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByInput] != requestSize {
+			t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
+		}
+	})
 }
 
 // P1 holds in the middle of a stream too. A piece is released with two of three replicas running, and the next
 // piece is not released with one.
 func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
-	r := newRig(t)
-	for _, name := range r.Accord.Names(audit.Replica) { // one that has yet to catch up is no part of a majority
-		nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
-	}
-	c, x := r.ask(true)
-	r.stopReplicas[0]()
-	x.answer("two", audit.Open)
-	c.await(t, "two")
-	r.stopReplicas[1]()
-	x.answer("LEAK", audit.Open)
-	if _, body := c.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
-		t.Errorf("the stream went on with %q", body)
-	}
-	if number := <-r.cancelled; number != x.Number {
-		t.Errorf("cancelled exchange %d, want %d", number, x.Number)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, name := range r.Accord.Names(audit.Replica) { // one that has yet to catch up is no part of a majority
+			nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
+		}
+		c, x := r.ask(true)
+		r.stopReplicas[0]()
+		x.answer("two", audit.Open)
+		c.await(t, "two")
+		r.stopReplicas[1]()
+		x.answer("LEAK", audit.Open)
+		if _, body := c.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
+			t.Errorf("the stream went on with %q", body)
+		}
+		if number := <-r.cancelled; number != x.Number {
+			t.Errorf("cancelled exchange %d, want %d", number, x.Number)
+		}
+	})
 }
 
 // A tap starts with the first accord, so it must read the amendments before it serves. Otherwise it could admit a
 // request for a retired model, which would be a mismatch for an honest operator (P7).
 func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
-	r := newRig(t)
-	_, x := r.ask(false)
-	x.answer("yes", audit.Stop)
-	r.stopTap()
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, x := r.ask(false)
+		x.answer("yes", audit.Stop)
+		r.stopTap()
 
-	m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
-	m.Terms.Models = []audit.Model{nodetest.Model("other")}
-	m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
-	r.Sign(m, "office-0")
-	office := ledger.New(r.Self("office-0"))
-	nodetest.Eventually(t, "the amendment", func() bool {
-		results, err := office.Submit(t.Context(), m)
-		return errors.Join(append(results, err)...) == nil
+		m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
+		m.Terms.Models = []audit.Model{nodetest.Model("other")}
+		m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
+		r.Sign(m, "office-0")
+		office := ledger.New(r.self("office-0"))
+		nodetest.Eventually(t, "the amendment", func() bool {
+			results, err := office.Submit(t.Context(), m)
+			return errors.Join(append(results, err)...) == nil
+		})
+
+		r.run("tap-0", runTap)
+		self := r.nodes["tap-0"]
+		nodetest.Eventually(t, "the tap to serve", func() bool { return self.Ready() == nil })
+		if self.Accord().Serves("nano", self.Epoch()) {
+			t.Error("the tap serves a model that is retired")
+		}
 	})
-
-	r.run("tap-0", runTap)
-	self := r.nodes["tap-0"]
-	nodetest.Eventually(t, "the tap to serve", func() bool { return self.Ready() == nil })
-	if self.Accord().Serves("nano", self.Epoch()) {
-		t.Error("the tap serves a model that is retired")
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 const tick = 20 * time.Millisecond
@@ -33,34 +34,25 @@ type served struct {
 	texts    []string         // that came with each receipt
 }
 
-// serve sends a request that asks for every receipt, and has the gateway answer it. On a slow machine the tap may not be
-// ready, may not yet have the checkers' attestations, or may give up on its replicas for a moment. serve then starts again.
+// serve sends a request that asks for every receipt, and has the gateway answer it.
 func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 	r.t.Helper()
-	var resp *http.Response
-	nodetest.Eventually(r.t, "the tap to serve a request", func() bool {
-		c, asked := &client{response: make(chan *http.Response, 1)}, time.Now()
-		go func() {
-			req, _ := http.NewRequestWithContext(r.t.Context(), "POST", strings.TrimSuffix(r.url, "chat/completions")+path, strings.NewReader(body))
-			req.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
-			resp, _ := http.DefaultClient.Do(req)
-			c.response <- resp
-		}()
-		select {
-		case x := <-r.started:
-			gateway(x)
-		case early := <-c.response:
-			c.response <- early
-		}
-		resp = <-c.response
-		if resp == nil {
-			return false
-		}
+	nodetest.Eventually(r.t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
+	c, asked := &client{response: make(chan *http.Response, 1)}, time.Now()
+	go func() {
+		req, _ := http.NewRequestWithContext(r.t.Context(), "POST", strings.TrimSuffix(r.url, "chat/completions")+path, strings.NewReader(body))
+		req.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
+		resp, _ := r.http.Do(req)
 		c.response <- resp
-		_, got.body = c.rest()
-		got.status, got.took = resp.StatusCode, time.Since(asked)
-		return got.status != http.StatusServiceUnavailable && !strings.Contains(got.body, `"code":"unavailable"`)
-	})
+	}()
+	select {
+	case x := <-r.started:
+		gateway(x)
+	case early := <-c.response:
+		c.response <- early
+	}
+	resp, rest := c.rest()
+	got.status, got.body, got.took = resp.StatusCode, rest, time.Since(asked)
 	var received []byte
 	var before int
 	add := func(line string) {
@@ -93,7 +85,7 @@ func (r *rig) chat(gateway func(exchange)) served {
 
 // lookUp asks the replicas about a release, or complains of it.
 func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.ReleaseStatus) {
-	client := ledger.New(r.Self("office-0"))
+	client := ledger.New(r.self("office-0"))
 	nodetest.Eventually(r.t, "the replicas to look a release up", func() bool {
 		var err error
 		if complain {
@@ -110,76 +102,82 @@ func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.Releas
 }
 
 func TestUnderAScheduleClientsSeeNeitherPiecesNorFrames(t *testing.T) {
-	const text = "Thé, then two words"
-	r := newRig(t, withSchedule)
-	for path, prompt := range map[string]string{"chat/completions": `"messages":[{"role":"user","content":"hi"}]`, "responses": `"input":"hi"`} {
-		for _, pieces := range [][]string{nil, {text, ""}, {"T", "hé,", " ", "then two wor", "d", "s"}} {
-			stream, want := pieces != nil, []string{"Thé", ", th", "en t", "wo w", "ords"}
-			if !stream {
-				pieces, want = []string{text}, []string{text}
-			}
-			got := r.serve(path, fmt.Sprintf(`{"model":"nano","stream":%t,%s}`, stream, prompt), func(x exchange) {
-				for _, piece := range pieces[:len(pieces)-1] {
-					x.answer(piece, audit.Open)
+	bubble.Test(t, func(t *testing.T) {
+		const text = "Thé, then two words"
+		r := newRig(t, withSchedule)
+		for path, prompt := range map[string]string{"chat/completions": `"messages":[{"role":"user","content":"hi"}]`, "responses": `"input":"hi"`} {
+			for _, pieces := range [][]string{nil, {text, ""}, {"T", "hé,", " ", "then two wor", "d", "s"}} {
+				stream, want := pieces != nil, []string{"Thé", ", th", "en t", "wo w", "ords"}
+				if !stream {
+					pieces, want = []string{text}, []string{text}
 				}
-				x.answer(pieces[len(pieces)-1], audit.Stop)
-			})
-			if !slices.Equal(got.texts, want) {
-				t.Errorf("%s, from the pieces %q: got %q", path, pieces, got.texts)
-			}
-			for _, receipt := range got.receipts {
-				state := r.lookUp(receipt.Release, false).State
-				if !receipt.Release.Masked() || state != ledger.Committed && state != ledger.Sealed {
-					t.Errorf("%s: the receipt %+v is %v", path, receipt, state)
+				got := r.serve(path, fmt.Sprintf(`{"model":"nano","stream":%t,%s}`, stream, prompt), func(x exchange) {
+					for _, piece := range pieces[:len(pieces)-1] {
+						x.answer(piece, audit.Open)
+					}
+					x.answer(pieces[len(pieces)-1], audit.Stop)
+				})
+				if !slices.Equal(got.texts, want) {
+					t.Errorf("%s, from the pieces %q: got %q", path, pieces, got.texts)
+				}
+				for _, receipt := range got.receipts {
+					state := r.lookUp(receipt.Release, false).State
+					if !receipt.Release.Masked() || state != ledger.Committed && state != ledger.Sealed {
+						t.Errorf("%s: the receipt %+v is %v", path, receipt, state)
+					}
 				}
 			}
 		}
-	}
-	// The choices are signed, and the text is in the draw (P6).
-	r.sealedHead(func(c audit.Counters) bool {
-		return c.Choices.Begins >= 6 && c.Choices.OnTime >= 4*4 && c.Bytes >= 6*32
+		// The choices are signed, and the text is in the draw (P6).
+		r.sealedHead(func(c audit.Counters) bool {
+			return c.Choices.Begins >= 6 && c.Choices.OnTime >= 4*4 && c.Bytes >= 6*32
+		})
 	})
 }
 
 // A frame's receipts show how many pieces it had, and which answers shared it. A tick's must not.
 func TestUnderAScheduleAReceiptDoesNotShowWhatSharedItsFrame(t *testing.T) {
-	r := newRig(t, withSchedule)
-	got := r.chat(func(x exchange) {
-		_, y := r.ask(true)
-		_ = x.conn.send(x.conn.frame(x.piece("Hello", audit.Stop), y.piece("a", audit.Open)))
-	}).receipts[0]
-	if got.Release.Pieces != 1 || got.Leaf != 0 || len(got.Path) != 1 {
-		t.Errorf("the receipt is %+v", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		got := r.chat(func(x exchange) {
+			_, y := r.ask(true)
+			_ = x.conn.send(x.conn.frame(x.piece("Hello", audit.Stop), y.piece("a", audit.Open)))
+		}).receipts[0]
+		if got.Release.Pieces != 1 || got.Leaf != 0 || len(got.Path) != 1 {
+			t.Errorf("the receipt is %+v", got)
+		}
+	})
 }
 
 // The operator can make a tap refuse requests, so the tap's own refusals must keep to the schedule too.
 func TestUnderAScheduleErrorsAreHeldAndCounted(t *testing.T) {
-	r := newRig(t, withSchedule)
-	wantHeld := func(got served, status int) {
-		t.Helper()
-		// An error takes ten ticks. A tap that has fallen behind may make up eight at once, but no more.
-		if got.status != status || got.took < tick {
-			t.Errorf("status %d after %v", got.status, got.took)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		wantHeld := func(got served, status int) {
+			t.Helper()
+			// An error takes ten ticks. A tap that has fallen behind may make up eight at once, but no more.
+			if got.status != status || got.took < tick {
+				t.Errorf("status %d after %v", got.status, got.took)
+			}
 		}
-	}
-	wantHeld(r.chat(func(x exchange) { x.answer("", audit.Unauthorized) }), http.StatusUnauthorized)
-	before := r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors > 0 }).Counters.Choices.Errors
-	r.reconnect(0)
-	for range 3 {
-		wantHeld(r.chat(nil), http.StatusTooManyRequests)
-	}
-	r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors >= before+3 })
+		wantHeld(r.chat(func(x exchange) { x.answer("", audit.Unauthorized) }), http.StatusUnauthorized)
+		before := r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors > 0 }).Counters.Choices.Errors
+		r.reconnect(0)
+		for range 3 {
+			wantHeld(r.chat(nil), http.StatusTooManyRequests)
+		}
+		r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors >= before+3 })
+	})
 }
 
 // A stream that is cut loses the text that was buffered, and still has a receipt for all that it got.
 func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
-	r := newRig(t, withSchedule)
-	for _, cut := range []func(exchange){
-		func(x exchange) { x.answer("!", audit.Aborted) },
-		func(x exchange) { _ = x.conn.send([]byte("not a frame")) },
-	} {
-		nodetest.Eventually(t, "a stream that the tap did not give up on first", func() bool {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		for _, cut := range []func(exchange){
+			func(x exchange) { x.answer("!", audit.Aborted) },
+			func(x exchange) { _ = x.conn.send([]byte("not a frame")) },
+		} {
 			c, x := r.ask(true)
 			x.answer("Four.", audit.Open)
 			resp := <-c.response // which has begun once there is a release
@@ -188,57 +186,62 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 			_, body := c.rest()
 			before, after, found := strings.Cut(body, openai.ReceiptComment)
 			if !found {
-				return false
+				t.Fatalf("got %q, with no receipt", body)
 			}
 			receipt, rest, _ := strings.Cut(after, "\n\n")
 			_, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(before+rest), receipt)
 			if err != nil || !strings.Contains(before, `"Four"`) || !strings.Contains(rest, `"code":"unavailable"`) {
 				t.Errorf("got %q: %v", body, err)
 			}
-			return true
-		})
-	}
+		}
+	})
 }
 
 // A load balancer sends clients only to taps that are ready. If that followed the gateway, the operator could choose which
 // link serves each request, which the receipt shows, and nothing would count it.
 func TestUnderAScheduleAGatewayCannotSwitchItsTapsReadiness(t *testing.T) {
-	r := newRig(t, withSchedule)
-	r.chat(func(x exchange) { x.answer("Hello", audit.Stop) })
-	nodetest.Eventually(t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
-	r.refusing.Store(true)
-	r.reconnect(0) // so that the tap has heard it by the next refusal
-	r.chat(nil)
-	nodetest.Eventually(t, "the tap to be ready while its gateway refuses", func() bool { return r.nodes["tap-0"].Ready() == nil })
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		r.chat(func(x exchange) { x.answer("Hello", audit.Stop) })
+		nodetest.Eventually(t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
+		r.refusing.Store(true)
+		r.reconnect(0) // so that the tap has heard it by the next refusal
+		r.chat(nil)
+		nodetest.Eventually(t, "the tap to be ready while its gateway refuses", func() bool { return r.nodes["tap-0"].Ready() == nil })
+	})
 }
 
 // P1 holds under a schedule.
 func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
-	r := newRig(t, withSchedule)
-	c, x := r.ask(true)
-	r.stopReplicas[0]()
-	r.stopReplicas[1]()
-	x.answer("#########", audit.Stop)
-	if _, body := c.rest(); strings.Contains(body, "#") || !strings.Contains(body, `"code":"unavailable"`) {
-		t.Errorf("the client got %q", body)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		c, x := r.ask(true)
+		r.stopReplicas[0]()
+		r.stopReplicas[1]()
+		x.answer("#########", audit.Stop)
+		if _, body := c.rest(); strings.Contains(body, "#") || !strings.Contains(body, `"code":"unavailable"`) {
+			t.Errorf("the client got %q", body)
+		}
+	})
 }
 
 func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
-	r := newRig(t, withSchedule)
-	honest := r.chat(func(x exchange) { x.answer("Hello", audit.Stop) }).receipts[0].Release
-	if state := r.lookUp(honest, true).State; state == ledger.Missing {
-		t.Fatal("a true receipt is called missing")
-	}
-	forged := audit.Release{Lane: honest.Lane, Pieces: 1, Root: audit.Hash{1}}
-	forged.MaskIndex(ledger.New(r.nodes["tap-0"]).LaneMask(honest.Lane))
-	r.Sign(&forged, "tap-0")
-	if state := r.lookUp(forged, true).State; state != ledger.Missing {
-		t.Fatalf("a forged receipt is %v", state)
-	}
-	nodetest.Eventually(t, "the finding", func() bool {
-		findings, _, _ := ledger.New(r.Self("office-0")).Findings(t.Context(), 0)
-		return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.ReceiptMissing && f.NonInclusion.Index() == 0 })
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		honest := r.chat(func(x exchange) { x.answer("Hello", audit.Stop) }).receipts[0].Release
+		if state := r.lookUp(honest, true).State; state == ledger.Missing {
+			t.Fatal("a true receipt is called missing")
+		}
+		forged := audit.Release{Lane: honest.Lane, Pieces: 1, Root: audit.Hash{1}}
+		forged.MaskIndex(ledger.New(r.nodes["tap-0"]).LaneMask(honest.Lane))
+		r.Sign(&forged, "tap-0")
+		if state := r.lookUp(forged, true).State; state != ledger.Missing {
+			t.Fatalf("a forged receipt is %v", state)
+		}
+		nodetest.Eventually(t, "the finding", func() bool {
+			findings, _, _ := ledger.New(r.self("office-0")).Findings(t.Context(), 0)
+			return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.ReceiptMissing && f.NonInclusion.Index() == 0 })
+		})
 	})
 }
 
@@ -266,22 +269,24 @@ func (x exchange) grind(a *audit.Accord, secret byte, inRoot bool) link.Piece {
 func TestGrindingBitsIntoReceiptsFails(t *testing.T) {
 	for name, edits := range map[string][]func(*audit.Terms){"without a schedule": nil, "with a schedule": {withSchedule}} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, edits...)
-			through, last := 0, audit.Release{}
-			for secret := range byte(24) {
-				inRoot := secret%2 == 0
-				got := r.chat(func(x exchange) { _ = x.conn.send(x.conn.frame(x.grind(r.Accord, secret, inRoot))) }).receipts[0]
-				if inRoot && got.Release.Root[0] == secret || !inRoot && got.Metadata[0] == secret {
-					through++
+			bubble.Test(t, func(t *testing.T) {
+				r := newRig(t, edits...)
+				through, last := 0, audit.Release{}
+				for secret := range byte(24) {
+					inRoot := secret%2 == 0
+					got := r.chat(func(x exchange) { _ = x.conn.send(x.conn.frame(x.grind(r.Accord, secret, inRoot))) }).receipts[0]
+					if inRoot && got.Release.Root[0] == secret || !inRoot && got.Metadata[0] == secret {
+						through++
+					}
+					if edits != nil && got.Release.Index-last.Index < 1<<20 {
+						t.Errorf("two receipts show that %d records came between them", got.Release.Index-last.Index)
+					}
+					last = got.Release
 				}
-				if edits != nil && got.Release.Index-last.Index < 1<<20 {
-					t.Errorf("two receipts show that %d records came between them", got.Release.Index-last.Index)
+				if through > 5 {
+					t.Errorf("%d of 24 receipts had the byte that the operator chose", through)
 				}
-				last = got.Release
-			}
-			if through > 5 {
-				t.Errorf("%d of 24 receipts had the byte that the operator chose", through)
-			}
+			})
 		})
 	}
 }
@@ -289,14 +294,16 @@ func TestGrindingBitsIntoReceiptsFails(t *testing.T) {
 // The share of bad bytes is stated of those delivered. So text must not count while it only waits in the tap, or an
 // accomplice that hangs up could dilute that share with answers which nobody reads (P10).
 func TestUnderAScheduleTextThatIsNeverReleasedIsNotDelivered(t *testing.T) {
-	r := newRig(t, withSchedule)
-	c, x := r.askFor(4096, true)
-	x.answer("seen"+strings.Repeat("x", 3*audit.DeliveredUnit), audit.Open) // 15 s of releases
-	c.await(t, "seen")
-	c.hangUp()
-	<-r.cancelled
-	x.answer("", audit.Cancelled)
-	if got := r.sealedCounters(x.Number); got.Bytes < 3*audit.DeliveredUnit || got.Delivered != 0 {
-		t.Errorf("counters %+v", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withSchedule)
+		c, x := r.askFor(4096, true)
+		x.answer("seen"+strings.Repeat("x", 3*audit.DeliveredUnit), audit.Open) // 15 s of releases
+		c.await(t, "seen")
+		c.hangUp()
+		<-r.cancelled
+		x.answer("", audit.Cancelled)
+		if got := r.sealedCounters(x.Number); got.Bytes < 3*audit.DeliveredUnit || got.Delivered != 0 {
+			t.Errorf("counters %+v", got)
+		}
+	})
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"io"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // This file tests what earns credit at a tap. Under nodetest.Compute a unit of idle work is worth a millisecond. A tap
@@ -43,42 +43,46 @@ func (x exchange) worked(units int) link.Piece {
 }
 
 func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {
-	r := newRig(t, withCompute)
-	first := r.seed()
-	salts := map[audit.Salt]bool{first.TextSalt: true}
-	for range link.IdleWindow - 1 {
-		salts[r.seed().TextSalt] = true
-	}
-	_ = first.conn.send(first.conn.frame(first.worked(7)))
-	replacement := r.seed()
-	if salts[replacement.TextSalt] || len(salts) != link.IdleWindow || replacement.Number != link.IdleWindow+1 {
-		t.Errorf("the tap repeated a seed, or handed out %d for a window of %d", replacement.Number-1, link.IdleWindow)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withCompute)
+		first := r.seed()
+		salts := map[audit.Salt]bool{first.TextSalt: true}
+		for range link.IdleWindow - 1 {
+			salts[r.seed().TextSalt] = true
+		}
+		_ = first.conn.send(first.conn.frame(first.worked(7)))
+		replacement := r.seed()
+		if salts[replacement.TextSalt] || len(salts) != link.IdleWindow || replacement.Number != link.IdleWindow+1 {
+			t.Errorf("the tap repeated a seed, or handed out %d for a window of %d", replacement.Number-1, link.IdleWindow)
+		}
 
-	// The same results again cost the operator its connection, with the rest of the frame and all its other seeds.
-	_ = first.conn.send(first.conn.frame(replacement.worked(100), first.worked(7)))
-	got := r.sealedCounters(replacement.Number)
-	if want := (audit.Counters{Totals: audit.Totals{Credit: 7 * millisecond}, IdleCredit: 7 * millisecond, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
-		t.Errorf("the counters are %+v, want %+v", got, want)
-	}
+		// The same results again cost the operator its connection, with the rest of the frame and all its other seeds.
+		_ = first.conn.send(first.conn.frame(replacement.worked(100), first.worked(7)))
+		got := r.sealedCounters(replacement.Number)
+		if want := (audit.Counters{Totals: audit.Totals{Credit: 7 * millisecond}, IdleCredit: 7 * millisecond, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
+			t.Errorf("the counters are %+v, want %+v", got, want)
+		}
+	})
 }
 
 func TestAnExpiredSeedEarnsNothingAndCountsAgainstNoBudget(t *testing.T) {
-	r := newRig(t, withCompute, func(terms *audit.Terms) { terms.Policy.Compute.Expiry.Duration = 10 * time.Millisecond })
-	x := r.seed()
-	for number := uint64(0); number != x.Number; {
-		select {
-		case number = <-r.cancelled:
-		case <-time.After(timeout):
-			t.Fatal("the tap did not cancel an expired seed")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withCompute, func(terms *audit.Terms) { terms.Policy.Compute.Expiry.Duration = 10 * time.Millisecond })
+		x := r.seed()
+		for number := uint64(0); number != x.Number; {
+			select {
+			case number = <-r.cancelled:
+			case <-time.After(timeout):
+				t.Fatal("the tap did not cancel an expired seed")
+			}
 		}
-	}
-	next := r.seed()
-	_ = x.conn.send(x.conn.frame(x.worked(7), next.worked(0)))
-	got := r.sealedCounters(next.Number)
-	if want := (audit.Counters{Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
-		t.Errorf("the counters are %+v", got)
-	}
+		next := r.seed()
+		_ = x.conn.send(x.conn.frame(x.worked(7), next.worked(0)))
+		got := r.sealedCounters(next.Number)
+		if want := (audit.Counters{Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
+			t.Errorf("the counters are %+v", got)
+		}
+	})
 }
 
 // post is like ask, with further members in the request's body.
@@ -88,7 +92,7 @@ func (r *rig) post(members string) exchange {
 	for end := time.Now().Add(timeout); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 		refused := make(chan struct{})
 		go func() {
-			resp, err := http.Post(r.url, "application/json", strings.NewReader(body))
+			resp, err := r.http.Post(r.url, "application/json", strings.NewReader(body))
 			if err == nil {
 				_, _ = io.Copy(io.Discard, resp.Body)
 				resp.Body.Close()
@@ -106,95 +110,97 @@ func (r *rig) post(members string) exchange {
 }
 
 func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) {
-	r := newRig(t, withCompute, func(terms *audit.Terms) {
-		m := &terms.Models[0]
-		m.TokenWork = terms.Policy.Compute.Rate / 1000 // a millisecond
-		m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
-	})
-	answer := func(members string, tokens, committed uint32, finish audit.FinishReason) {
-		x := r.post(members)
-		p := x.piece("text", finish)
-		p.Metadata = make([]byte, audit.MaxMetadata(committed, 1))
-		if finish.Complete() {
-			p.Usage.Completion = tokens
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, withCompute, func(terms *audit.Terms) {
+			m := &terms.Models[0]
+			m.TokenWork = terms.Policy.Compute.Rate / 1000 // a millisecond
+			m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
+		})
+		answer := func(members string, tokens, committed uint32, finish audit.FinishReason) {
+			x := r.post(members)
+			p := x.piece("text", finish)
+			p.Metadata = make([]byte, audit.MaxMetadata(committed, 1))
+			if finish.Complete() {
+				p.Usage.Completion = tokens
+			}
+			_ = x.conn.send(x.conn.frame(p))
 		}
-		_ = x.conn.send(x.conn.frame(p))
-	}
-	answer(`"seed":1,`, 20, 20, audit.Length)
-	answer(`"temperature":0,`, 20, 20, audit.Length)
-	answer(``, 20, 20, audit.Aborted)
-	answer(``, 9, 9, audit.Stop)
-	answer(``, 20, 4, audit.Length)
-	got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 5 }).Counters
-	if got.Credit != (8+4)*millisecond || got.IdleCredit != 0 {
-		t.Errorf("the answers earned %d, and %d as idle work; want what eight and four tokens do", got.Credit, got.IdleCredit)
-	}
+		answer(`"seed":1,`, 20, 20, audit.Length)
+		answer(`"temperature":0,`, 20, 20, audit.Length)
+		answer(``, 20, 20, audit.Aborted)
+		answer(``, 9, 9, audit.Stop)
+		answer(``, 20, 4, audit.Length)
+		got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 5 }).Counters
+		if got.Credit != (8+4)*millisecond || got.IdleCredit != 0 {
+			t.Errorf("the answers earned %d, and %d as idle work; want what eight and four tokens do", got.Credit, got.IdleCredit)
+		}
+	})
 }
 
 func TestWithoutTheTermNoSeedIsHandedOut(t *testing.T) {
-	r := newRig(t)
-	_, x := r.ask(false)
-	x.answer("text", audit.Stop)
-	if got := r.sealedCounters(1); got.Admitted != 1 || got.Credit != 0 {
-		t.Errorf("the counters are %+v", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, x := r.ask(false)
+		x.answer("text", audit.Stop)
+		if got := r.sealedCounters(1); got.Admitted != 1 || got.Credit != 0 {
+			t.Errorf("the counters are %+v", got)
+		}
+	})
 }
 
 // The test plays a gateway with 12,000 accelerators of 10¹⁵ multiply-adds a second, all idle and all behind one link. Each
 // finishes a unit every 70 ms. The tap and the replicas are real, and are given ten simulated seconds of that as fast as they
 // take it. The test then draws 3,000 samples, and works out what the checkers would have to fetch and compute.
 func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
-	const accelerators, seconds, samples = 12_000, 10, 3000
-	compute := nodetest.Compute()
-	compute.Accelerators, compute.Rate, compute.Idle = accelerators, 1e15, audit.IdleShape{Rows: 4096, Width: 8192, Steps: 256}
-	r := newRig(t, func(terms *audit.Terms) { terms.Policy.Compute, terms.Policy.Samples = compute, samples })
-	perSeed := compute.Credit(link.SeedUnits, compute.Idle.Operations())
-	frames := int(accelerators * seconds * 1e6 / (link.IdleWindow * perSeed))
+	bubble.Test(t, func(t *testing.T) {
+		const accelerators, seconds, samples = 12_000, 10, 3000
+		compute := nodetest.Compute()
+		compute.Accelerators, compute.Rate, compute.Idle = accelerators, 1e15, audit.IdleShape{Rows: 4096, Width: 8192, Steps: 256}
+		r := newRig(t, func(terms *audit.Terms) { terms.Policy.Compute, terms.Policy.Samples = compute, samples })
+		perSeed := compute.Credit(link.SeedUnits, compute.Idle.Operations())
+		frames := int(accelerators * seconds * 1e6 / (link.IdleWindow * perSeed))
 
-	var began time.Time
-	for frame := range frames {
-		var pieces []link.Piece
-		var x exchange
-		for range link.IdleWindow {
-			x = r.seed()
-			pieces = append(pieces, x.worked(link.SeedUnits))
+		for range frames {
+			var pieces []link.Piece
+			var x exchange
+			for range link.IdleWindow {
+				x = r.seed()
+				pieces = append(pieces, x.worked(link.SeedUnits))
+			}
+			_ = x.conn.send(x.conn.frame(pieces...))
 		}
-		if frame == 0 {
-			began = time.Now()
+		seeds := uint64(frames * link.IdleWindow)
+		head := r.sealedHead(func(c audit.Counters) bool { return c.Oldest > seeds })
+		if head.Counters.Totals != (audit.Totals{Credit: seeds * perSeed}) {
+			t.Fatalf("%d seeds gave the totals %+v", seeds, head.Counters.Totals)
 		}
-		_ = x.conn.send(x.conn.frame(pieces...))
-	}
-	took, seeds := time.Since(began), uint64(frames*link.IdleWindow)
-	head := r.sealedHead(func(c audit.Counters) bool { return c.Oldest > seeds })
-	if head.Counters.Totals != (audit.Totals{Credit: seeds * perSeed}) {
-		t.Fatalf("%d seeds gave the totals %+v", seeds, head.Counters.Totals)
-	}
-	// The rest are heartbeats, whose number depends on how long the test takes. One record a unit would be 1,700,000.
-	if units := seeds * link.SeedUnits; head.Size > units/100 {
-		t.Errorf("%d units took %d records", units, head.Size)
-	}
-	t.Logf("%d s of %d accelerators: %d units in %d frames and %d records, which the tap took in %v", seconds, accelerators, seeds*link.SeedUnits, frames, head.Size, took)
+		// The rest are heartbeats, whose number depends on how long the test takes. One record a unit would be 1,700,000.
+		if units := seeds * link.SeedUnits; head.Size > units/100 {
+			t.Errorf("%d units took %d records", units, head.Size)
+		}
+		t.Logf("%d s of %d accelerators: %d units in %d frames and %d records", seconds, accelerators, seeds*link.SeedUnits, frames, head.Size)
 
-	drawn := r.drawFirstCredit()
-	opened := map[uint64]bool{}
-	for i, s := range drawn.Samples {
-		if record := &drawn.Proofs[i].Record; s.By != audit.ByCredit || record.Finish != audit.Worked || !s.Holds(record) {
-			t.Fatalf("sample %+v fell in %+v", s, record)
+		drawn := r.drawFirstCredit()
+		opened := map[uint64]bool{}
+		for i, s := range drawn.Samples {
+			if record := &drawn.Proofs[i].Record; s.By != audit.ByCredit || record.Finish != audit.Worked || !s.Holds(record) {
+				t.Fatalf("sample %+v fell in %+v", s, record)
+			}
+			opened[drawn.Proofs[i].Index] = true
 		}
-		opened[drawn.Proofs[i].Index] = true
-	}
-	if len(drawn.Samples) < samples {
-		t.Errorf("the epoch has %d samples", len(drawn.Samples))
-	}
-	replay := time.Duration(compute.Credit(uint32(len(drawn.Samples)), compute.Idle.Operations())) * time.Microsecond
-	t.Logf("%d samples fell in %d seeds of %d KiB, and take one accelerator at most %v to replay", len(drawn.Samples), len(opened), link.SeedUnits*link.ResultSize>>10, replay)
+		if len(drawn.Samples) < samples {
+			t.Errorf("the epoch has %d samples", len(drawn.Samples))
+		}
+		replay := time.Duration(compute.Credit(uint32(len(drawn.Samples)), compute.Idle.Operations())) * time.Microsecond
+		t.Logf("%d samples fell in %d seeds of %d KiB, and take one accelerator at most %v to replay", len(drawn.Samples), len(opened), link.SeedUnits*link.ResultSize>>10, replay)
+	})
 }
 
 // drawFirstCredit plays the office until it has drawn an epoch that has samples, and returns them with their proofs.
 func (r *rig) drawFirstCredit() *ledger.Challenges {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 3*timeout)
 	defer cancel()
-	c := ledger.New(r.Self("office-0"))
+	c := ledger.New(r.self("office-0"))
 	draw := func(epoch uint64) (*ledger.Challenges, error) {
 		p, err := c.Seal(ctx, epoch)
 		if err != nil {
