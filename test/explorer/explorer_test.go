@@ -133,18 +133,27 @@ func (r *run) rage(rng *rand.Rand) {
 	gap := oneOf(rng, 50*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond)
 	lengths := someOf(rng, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second, 15 * time.Second}, 2+rng.IntN(3))
 	r.acting.Go(func() {
-		for sleep.For(r.storm, around(admin, 700*time.Millisecond)) {
+		for task := tasks[0]; sleep.For(r.storm, around(admin, 700*time.Millisecond)); {
+			if admin.IntN(4) == 0 { // an administrator tends to work through a fleet, one node after another
+				task = oneOf(admin, tasks...)
+			}
 			a := &action{run: r, rng: fork(admin), counter: &totals.actions}
-			oneOf(admin, tasks...)(a)
+			task(a)
 			a.end()
 		}
 	})
-	for sleep.For(r.storm, around(rng, gap)) {
-		fault, a := oneOf(rng, faults...), &action{run: r, rng: fork(rng), counter: &totals.faults, targets: targets, length: oneOf(rng, lengths...)}
+	inject := func(fault func(*action), targets []string, length time.Duration) {
+		a := &action{run: r, rng: fork(rng), counter: &totals.faults, targets: targets, length: length}
 		r.acting.Go(func() {
 			defer a.end()
 			fault(a)
 		})
+	}
+	for range rng.IntN(4) { // faults that last, since nobody notices them
+		inject((*action).blockCalls, nil, 2**storm)
+	}
+	for sleep.For(r.storm, around(rng, gap)) {
+		inject(oneOf(rng, faults...), targets, oneOf(rng, lengths...))
 	}
 	r.acting.Wait()
 	r.note("every fault has been undone")
@@ -181,7 +190,7 @@ func (v violations) Write(line []byte) (int, error) {
 }
 
 // shown is how many events a timeline shows at most, besides the amendments. The kept log has them all.
-const shown = 40
+const shown = 30
 
 // report adds the run to the totals and, if it failed, prints its timeline.
 func (r *run) report(seed uint64) {

@@ -7,12 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 var faults = []func(*action){
 	(*action).kill, (*action).crash, (*action).pause, (*action).loseDisk, (*action).spoilDisk, (*action).blackout,
-	(*action).isolate, (*action).partition, (*action).cutOneWay, (*action).cutPort, (*action).failOver, (*action).skew,
+	(*action).isolate, (*action).partition, (*action).cutOneWay, (*action).cutPort, (*action).blockCalls, (*action).failOver, (*action).skew,
 }
 
 var anyRole = []string{"tap", "gateway", "vault", "replica", "replica", "office", "checker", "replayer"}
@@ -156,7 +158,16 @@ func (a *action) cutOneWay() {
 // cutPort is a firewall's wrong rule: some nodes cannot call others, which can still call them.
 func (a *action) cutPort() {
 	called := a.pick("tap", "tap", "gateway", "vault", "replica", "checker")
-	from := a.pick(callers[roleOf(called[0])]...)
+	a.stopCalls(a.pick(callers[roleOf(called[0])]...), called)
+}
+
+// blockCalls keeps one node from calling those from which it learns of the ledger and of amendments. It can still be called.
+func (a *action) blockCalls() {
+	name := a.pick("gateway", "gateway", "vault", "tap", "replica", "checker", "replayer")[0]
+	a.stopCalls([]string{name}, a.Names(string(rpc.Upstream(audit.Role(roleOf(name))))))
+}
+
+func (a *action) stopCalls(from, called []string) {
 	struck := slices.Concat(called, from)
 	if roleOf(called[0]) == "tap" { // to the vaults this is an outage of taps, which may last
 		struck = called
