@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // Timeout is how long a test waits for something that must happen, on the fake clock.
@@ -26,7 +28,7 @@ const stuckAfter = time.Minute
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
-	collectLessOften()
+	tuneRuntime()
 	var beats atomic.Int64
 	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
 	defer watch.Stop()
@@ -62,10 +64,15 @@ func Test(t *testing.T, test func(t *testing.T)) {
 	})
 }
 
-// collectLessOften saves about a fifth of a test's time. Each collection scans the stacks of thousands of goroutines.
-var collectLessOften = sync.OnceFunc(func() {
+var tuneRuntime = sync.OnceFunc(func() {
+	// Each collection scans the stacks of thousands of goroutines.
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300)
+	}
+	// A bubble's timers share one context in the race detector, which crashes if two threads fire timers at once
+	// (go.dev/issue/78156). It finds races from the order of events, so it needs no second thread.
+	if longtest.Race() {
+		runtime.GOMAXPROCS(1)
 	}
 })
 

@@ -240,6 +240,7 @@ func (r *run) await(what string, check func() error) {
 func (r *run) checkRecovery() {
 	r.await("every node is ready", func() error { return r.unready(r.Names()) })
 	r.await("every link serves", func() error {
+		r.HTTP.CloseIdleConnections() // a failover may have led one to another tap
 		for _, tap := range r.Names("tap") {
 			if a := r.Post(tap, bubble.Request("Are you there?", 5, false)); !a.Whole() {
 				return fmt.Errorf("%s answers %d %s", tap, a.Status, a.Response)
