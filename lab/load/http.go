@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http/httputil"
+	"os"
 	"strconv"
 	"syscall"
 	"time"
@@ -25,7 +26,7 @@ var errHTTP = errors.New("the response is not well-formed HTTP/1.1")
 type conn struct {
 	net.Conn
 	ctx     context.Context // of the run
-	tcp     *net.TCPConn
+	tcp     net.Conn
 	in      *bufio.Reader
 	timeout time.Duration
 	heard   time.Time   // when the last read returned
@@ -75,7 +76,15 @@ func (c *conn) stale(now time.Time) bool {
 		return idle > time.Minute // a tap closes a connection that has been idle for about two minutes
 	}
 	// Try a read that does not block. On an idle connection that is still open, it finds nothing.
-	raw, err := c.tcp.SyscallConn()
+	socket, ok := c.tcp.(syscall.Conn)
+	if !ok { // a simulated connection, whose nearest thing to that is the shortest deadline
+		_ = c.tcp.SetReadDeadline(time.Now().Add(time.Nanosecond))
+		_, err := c.tcp.Read(make([]byte, 1))
+		c.armed = time.Time{}
+		c.extend(now)
+		return !errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	raw, err := socket.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), make([]byte, 1)) })
 	}

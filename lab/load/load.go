@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Config struct {
 	Links  []string      // base URLs
 	Accord *audit.Accord // has the keys that receipts are checked against; nil for a server with no audit
 	TLS    *tls.Config   // for https links; nil trusts the system's roots
+	// Dial, if set, makes the connections, as on a simulated network.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	Rate     float64       // requests a second, on average
 	Start    time.Time     // when to begin; the default is now

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -162,8 +163,13 @@ func (p *pool) close() {
 	p.idle, p.closed = nil, true
 }
 
-// dial returns a connection, and the TCP connection under it.
-func (p *pool) dial() (net.Conn, *net.TCPConn, error) {
+// dialTCP returns a TCP connection to the link.
+func (p *pool) dialTCP() (net.Conn, error) {
+	if p.Dial != nil {
+		ctx, cancel := context.WithTimeout(p.ctx, p.Timeout)
+		defer cancel()
+		return p.Dial(ctx, p.address)
+	}
 	dialer := net.Dialer{Timeout: p.Timeout, KeepAlive: -1}
 	if source := p.source(); source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
@@ -174,10 +180,18 @@ func (p *pool) dial() (net.Conn, *net.TCPConn, error) {
 	}
 	conn, err := dialer.DialContext(p.ctx, "tcp", p.address)
 	if err != nil {
+		return nil, err
+	}
+	_ = conn.(*net.TCPConn).SetLinger(0) // so that closed connections hold no ports
+	return conn, nil
+}
+
+// dial returns a connection, and the TCP connection under it.
+func (p *pool) dial() (outer, tcp net.Conn, err error) {
+	tcp, err = p.dialTCP()
+	if err != nil {
 		return nil, nil, err
 	}
-	tcp := conn.(*net.TCPConn)
-	_ = tcp.SetLinger(0) // so that closed connections hold no ports
 	_ = tcp.SetDeadline(time.Now().Add(p.Timeout))
 	if p.url.Scheme == "http" {
 		return tcp, tcp, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -274,4 +275,15 @@ func (c *Cluster) WaitRepaired(vault string) {
 	Eventually(c.t, "the repair of "+vault, func() bool {
 		return c.Metric(vault, "vault_repair_rounds_total") >= rounds+2 && c.Metric(vault, "vault_repair_backlog") == 0
 	})
+}
+
+// Page returns one of the console's pages, or "" if it does not answer.
+func (c *Cluster) Page(path string) string {
+	response, err := c.HTTP.Get(c.Node("office-0").Public + path)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
 }
