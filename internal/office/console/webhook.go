@@ -18,6 +18,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -27,6 +28,7 @@ import (
 // Losing part of that file only causes posts to be repeated, so the file is never fsynced.
 type webhook struct {
 	*console
+	client    *http.Client
 	path      string
 	delivered map[string]bool // the lines of the file
 	waiting   atomic.Int64
@@ -39,6 +41,7 @@ func newWebhook(c *console) (*webhook, error) {
 		return nil, errors.New("the webhook must be an http or https URL")
 	}
 	h := &webhook{console: c, path: filepath.Join(c.self.Dir, "delivered.v1"), delivered: map[string]bool{}, started: time.Now()}
+	h.client = newWebhookClient(c.self.Machine)
 	data, err := os.ReadFile(h.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -142,7 +145,7 @@ func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	response, err := postJSON(ctx, h.Webhook, body)
+	response, err := h.postJSON(ctx, body)
 	if err != nil {
 		return 0, errors.Unwrap(err) // without the URL, which is often a secret
 	}
@@ -161,15 +164,19 @@ func (h *webhook) remember(line string) error {
 	return errors.Join(err, f.Close())
 }
 
-func postJSON(ctx context.Context, url string, body []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+func (h *webhook) postJSON(ctx context.Context, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, h.Webhook, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	r.Header.Set("Content-Type", "application/json")
-	return noRedirects.Do(r)
+	return h.client.Do(r)
 }
 
-// noRedirects is a client that follows no redirects. Following one could turn a POST into a GET, whose
+// newWebhookClient returns a client that follows no redirects. Following one could turn a POST into a GET, whose
 // success would not mean that the body was delivered.
-var noRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+func newWebhookClient(network rpc.Network) *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = rpc.DialFunc(network)
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
