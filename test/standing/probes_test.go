@@ -4,34 +4,36 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // An operator could serve its customers elsewhere, and answer only the probes through its taps. So matching
 // verdicts on probes alone must leave the standing unconfirmed (P10), until there is other traffic.
 func TestProbesAloneConfirmNothing(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, "--taps=2")
-	wantUnconfirmed := func(when string) {
-		t.Helper()
-		first := c.WantClean().Epoch
-		for epoch := first; epoch < first+2; epoch++ {
-			if o := overviewThrough(t, c, epoch); o.Standing.Standing != "unconfirmed" || o.Claims.Answers.State != "unconfirmed" {
-				t.Fatalf("%s, the console says %s: %s", when, o.Standing.Standing, o.Because)
-			}
-			if answers := c.Standing().Claims.Answers; answers.State != "unconfirmed" || !strings.Contains(answers.Because, "probes") {
-				t.Fatalf("%s, the answers are %+v", when, answers)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=2")
+		wantUnconfirmed := func(when string) {
+			t.Helper()
+			first := c.WantClean().Epoch
+			for epoch := first; epoch < first+2; epoch++ {
+				if o := overviewThrough(t, c.Page, epoch); o.Overall != audit.ComplianceUnconfirmed || o.Claims.Answers.State != audit.Unconfirmed {
+					t.Fatalf("%s, the console says %s: %s", when, o.Overall, o.Because)
+				}
+				if answers := c.Standing().Claims.Answers; answers.State != audit.Unconfirmed || !strings.Contains(answers.Because, "probes") {
+					t.Fatalf("%s, the answers are %+v", when, answers)
+				}
 			}
 		}
-	}
-	harness.Eventually(t, "ten probes to be judged", func() bool { return c.Settle().Exchanges >= 10 })
-	wantUnconfirmed("with no customer")
+		bubble.Eventually(t, "ten probes to be judged", func() bool { return c.Settle().Exchanges >= 10 })
+		wantUnconfirmed("with no customer")
 
-	// A checker that crashes has sent probes that it never reported. They must not pass for customers.
-	c.Restart("checker-0", "checker-1", "checker-2", "tap-1")
-	c.WaitReady("checker-0", "checker-1", "checker-2", "tap-1")
-	wantUnconfirmed("after the checkers crashed")
+		// A checker that crashes has sent probes that it never reported. They must not pass for customers.
+		c.Restart("checker-0", "checker-1", "checker-2", "tap-1")
+		c.WaitReady("checker-0", "checker-1", "checker-2", "tap-1")
+		wantUnconfirmed("after the checkers crashed")
 
-	c.StartLoad("--rate=50")
-	waitStanding(t, c, "compliant")
+		c.StartReferenceLoad(referenceLoad(50))
+		waitStanding(t, c, audit.Compliant)
+	})
 }
