@@ -39,6 +39,7 @@ type Flags struct {
 	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
+	Linger   time.Duration `help:"Tap: how much of --drain to serve even if idle, so that a load balancer has time to see /readyz fail."`
 }
 
 // A Role does one node's work until ctx ends.
@@ -78,7 +79,7 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	}
 	defer self.Close()
 	self.RPC.Bind = f.Listen
-	self.Drain = f.Drain
+	self.Drain, self.Linger = f.Drain, f.Linger
 	go adjustHeadroom(ctx, self.Node().Role == audit.Tap)
 
 	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same

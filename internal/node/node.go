@@ -33,6 +33,7 @@ type Self struct {
 	Metrics *prometheus.Registry
 	RPC     *rpc.Endpoint // its connections to other nodes
 	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
+	Linger  time.Duration // how much of Drain a tap serves even if it is idle
 
 	accord   atomic.Pointer[audit.Accord]
 	sealed   atomic.Uint64                  // the last sealed epoch that the node has heard of

@@ -72,8 +72,9 @@ type Options struct {
 	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
 	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
 
-	Drain time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
-	Cut   func()        // called after that, to have the backend fail the calls that are still in progress
+	Drain  time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
+	Linger time.Duration // how much of Drain it serves even if it is idle
+	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
 }
 
 // A server holds the state that the short and the general path share. It is safe for concurrent use.
@@ -190,9 +191,12 @@ const cutTimeout = 250 * time.Millisecond
 // drain goes on serving until no call is in progress or Options.Drain has passed, and then cuts what is left.
 //
 // It takes new calls meanwhile. The next process cannot have the address until this one has gone, so to refuse them
-// would stop the link for the whole drain. A load balancer that has another link stops sending them by itself.
+// would stop the link for the whole drain. A load balancer that has another link stops sending them once it has
+// noticed, and Options.Linger gives it time to.
 func (s *server) drain(web *http.Server) {
-	s.awaitIdle(time.Now().Add(s.Drain))
+	deadline := time.Now().Add(s.Drain)
+	time.Sleep(min(s.Linger, s.Drain))
+	s.awaitIdle(deadline)
 	s.stopping.Store(true)
 	end := time.Now().Add(cutTimeout)
 	if s.Cut != nil {

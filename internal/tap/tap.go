@@ -132,7 +132,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		return openai.Serve(ctx, listener, t, openai.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Cut: t.cut, UntilTick: untilTick,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick,
 		})
 	})
 	return running.Wait()

@@ -252,6 +252,7 @@ type nodeFlags struct {
 	roles.Flags
 	Cheat    []string
 	Drain    time.Duration `default:"5s"`
+	Linger   time.Duration
 	Listen   string
 	LogLevel slog.Level `default:"info"`
 }
@@ -285,7 +286,7 @@ func (c *Cluster) start(h *host) {
 		r.self, err = node.NewOn(r.process, ledger.WithSavedAmendments(h.accord, h.dir), entry.Name, c.secrets(h.name), h.dir, log)
 	}
 	if err == nil {
-		r.self.Drain, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Listen, r.self.Monitor()
+		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
 	}
 	work := cheats.Role(flags.Flags)
 	if h.wrap != nil {

@@ -53,6 +53,9 @@ spec:
             {{- include "tapseal.files" . | nindent 12 }}
             - --monitor=:{{ $role.monitorPort }}
             - --drain=50s
+            {{- if eq $name "tap" }}
+            - --linger=10s # longer than the readiness probe takes to fail
+            {{- end }}
             {{- if eq $name "replayer" }}
             - --replayer
             {{- end }}
