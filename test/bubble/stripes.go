@@ -1,18 +1,17 @@
-package harness
+package bubble
 
 import (
 	"math/bits"
-	"os"
-	"path/filepath"
-	"testing"
+	"strings"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// WantWholeStripes reads the vaults' data folders, and fails the test unless they hold some stripes and
+// WantWholeStripes reads the disks of the accord's vaults, and fails the test unless they hold some stripes and
 // each has all of its shards, every one on a vault of its own. Nothing may be written or pruned meanwhile.
-func WantWholeStripes(t testing.TB, when string, folders ...string) {
-	t.Helper()
+func (c *Cluster) WantWholeStripes(when string) {
+	c.t.Helper()
 	type name struct {
 		stream shard.Stream
 		block  uint64
@@ -24,8 +23,8 @@ func WantWholeStripes(t testing.TB, when string, folders ...string) {
 		vaults  map[int]bool
 	}
 	stripes := map[name]*stripe{}
-	for vault, folder := range folders {
-		for _, s := range shardsIn(t, folder) {
+	for vault, holder := range c.Names("vault") {
+		for _, s := range c.Shards(holder) {
 			n := name{s.Segment.Stream, s.Block}
 			if stripes[n] == nil {
 				stripes[n] = &stripe{width: s.Shape.Width(), copies: map[[2]int]bool{}, vaults: map[int]bool{}}
@@ -42,17 +41,15 @@ func WantWholeStripes(t testing.TB, when string, folders ...string) {
 		}
 	}
 	if broken > 0 || len(stripes) == 0 {
-		t.Errorf("%s, %d of %d stripes are not whole; the worst has %d distinct shards", when, broken, len(stripes), fewest)
+		c.t.Errorf("%s, %d of %d stripes are not whole; the worst has %d distinct shards", when, broken, len(stripes), fewest)
 	}
 }
 
-// shardsIn returns the intact shards in a vault's data folder, without the end marks.
-func shardsIn(t testing.TB, folder string) (shards []shard.Shard) {
-	paths, _ := filepath.Glob(filepath.Join(folder, "*", "*.shards")) // the pattern is valid
-	for _, path := range paths {
-		b, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
+// Shards returns the intact shards on a vault's disk, without the end marks.
+func (c *Cluster) Shards(vault string) (shards []shard.Shard) {
+	for name, b := range c.Files(vault) {
+		if !strings.HasSuffix(name, ".shards") {
+			continue
 		}
 		for file := new(shard.HeaderCompressor); len(b) > 0; {
 			s, size, err := file.Parse(b)
@@ -63,4 +60,17 @@ func shardsIn(t testing.TB, folder string) (shards []shard.Shard) {
 		}
 	}
 	return shards
+}
+
+// Files returns a copy of every file on a node's disk, by its name.
+func (c *Cluster) Files(name string) map[string][]byte {
+	c.t.Helper()
+	snapshot, files := c.Disk(name).Copy(), map[string][]byte{}
+	names, err := snapshot.List()
+	c.check(err)
+	for _, name := range names {
+		files[name], err = disk.ReadFile(snapshot, name)
+		c.check(err)
+	}
+	return files
 }

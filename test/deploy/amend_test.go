@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -30,8 +31,6 @@ type amendable struct {
 	*harness.Cluster
 	t    *testing.T
 	desk site.Dir
-
-	enactFlags []string
 }
 
 func startAmendable(t *testing.T, flags ...string) *amendable {
@@ -68,7 +67,7 @@ func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 		from = int(a.Earliest(terms, uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
-			result = c.accord(append([]string{"enact", proposal, "--sign"}, c.enactFlags...)...)
+			result = c.accord("enact", proposal, "--sign")
 		}
 		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
 			c.t.Fatalf("%+v", result)
@@ -142,75 +141,72 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 // The first accord declares another profile than the operator serves. Nothing of that is released, so there is nothing
 // for a later amendment to excuse. Package checker tests that an amendment would not excuse it either.
 func TestAProfileIsNotServedBeforeItIsDeclared(t *testing.T) {
-	longtest.Variant(t) // the replica's rules are tested for this too
-	t.Parallel()
-	other, file := model.Named("nano").Declaration(), filepath.Join(t.TempDir(), "nano.toml")
-	other.Flags = "--other"
-	err := accord.SaveModel(file, other)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := startAmendable(t, "--models="+file, "--policy=max_age=2s")
-	for range 20 {
-		if answer := harness.Post(c.Links[0], askFor("nano")); answer.Status != 503 {
-			t.Fatalf("an answer from an undeclared profile got status %d", answer.Status)
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		other, file := model.Named("nano").Declaration(), filepath.Join(t.TempDir(), "nano.toml")
+		other.Flags = "--other"
+		err := accord.SaveModel(file, other)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-	from := c.amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
-	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
-	sum := c.Settle()
-	for _, e := range c.WaitClosed(sum.Epoch)[:from-1] {
-		if e.Exchanges > 0 {
-			t.Errorf("before the declaration: %+v", e)
+		c := bubble.Start(t, "--models="+file, "--policy=max_age=2s")
+		for range 20 {
+			if answer := c.Post("tap-0", askFor("nano")); answer.Status != 503 {
+				t.Fatalf("an answer from an undeclared profile got status %d", answer.Status)
+			}
 		}
-	}
-	if sum.Match == 0 || sum.Match != sum.Challenges {
-		t.Errorf("in all: %+v", sum)
-	}
+		from := c.Amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
+		c.WaitAnswer("tap-0", askFor("nano"))
+		sum := c.Settle()
+		for _, e := range c.WaitClosed(sum.Epoch)[:from-1] {
+			if e.Totals.Exchanges > 0 {
+				t.Errorf("before the declaration: %+v", e)
+			}
+		}
+		if sum.Match == 0 || sum.Match != sum.Challenges {
+			t.Errorf("in all: %+v", sum)
+		}
+	})
 }
 
 // One amendment adds a tap, and moves a replica and a vault to new hosts with empty disks. No request may fail,
 // and every receipt must be sealed (P1).
 func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := startAmendable(t, "--replicas=3", "--pace=200")
-	tr := startTraffic(t, c.Links)
-	key, public := c.newKey("tap-1")
-	link := "http://" + elsewhere(c.Links[0])
-	c.amend(func(t *audit.Terms) {
-		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Addr: elsewhere(nodeNamed(t, "tap-0").Addr), Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--replicas=3", "--pace=200")
+		tr := startTraffic(t, direct(poster(c), "tap-0"))
+		moved := map[string]*node.Self{"replica-2": c.Self("replica-2"), "vault-4": c.Self("vault-4")}
+		c.Amend(c.Add("tap-1"), c.Move("replica-2", "vault-4"), func(t *audit.Terms) {
+			bubble.Entry(t, "tap-1").Gateways = []string{"gateway-1", "gateway-0"}
+		})
 		for _, name := range []string{"replica-2", "vault-4"} {
-			nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr)
+			bubble.Eventually(t, name+" to leave its old host", func() bool { return c.Self(name) != moved[name] })
+			if log := c.Log("test"); strings.Contains(log, "restart "+name+" with the amended accord") {
+				t.Errorf("%s did not leave by itself:\n%s", name, log)
+			}
+			c.Wipe(name)
+			c.Restart(name)
+			c.WaitReady(name)
 		}
+		added := c.WaitAnswer("tap-1", askFor("nano"))
+
+		// Service now depends on the replica at its new host.
+		c.Kill("replica-0")
+		tr.flow(t)
+		answers := append(tr.wantAllWhole(t), added.Answer)
+		c.WantClean()
+		wantSealed(c, answers)
+
+		// Nodes with the first accord.toml find the moved replica after a restart too.
+		c.Restart("replica-0", "replica-1", "tap-0")
+		c.WaitAnswer("tap-0", askFor("nano"))
 	})
-
-	tap := []string{"node", "--key", key, "--data", t.TempDir(), "--accord"}
-	wantFailure(t, 2, "accord fetch", append(tap, site.Dir(c.Dir).Accord())...)
-	c.StartByHand("tap-1", slices.Concat([]string{harness.Binary(t)}, tap, []string{c.desk.Accord()}))
-	for _, name := range []string{"replica-2", "vault-4"} {
-		harness.Eventually(t, name+" to leave its old host", func() bool { return !harness.Running(c.Node(name).PID) })
-		c.Wipe(name)
-		c.RestartWith(name, "--accord", c.desk.Accord())
-		c.WaitReady(name)
-	}
-	added := harness.WaitAnswer(t, link, askFor("nano"))
-
-	// Service now depends on the replica at its new host.
-	c.Kill("replica-0")
-	tr.flow(t)
-	answers := append(tr.wantAllWhole(t), added)
-	c.WantClean()
-	c.WantSealed(answers...)
-
-	// Nodes with the first accord.toml find the moved replica after a restart too.
-	c.Restart("replica-0", "replica-1", "tap-0")
-	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 }
 
 // One amendment replaces a key of every role, the draw key and the opening key. The audit must stay clean (P7),
 // old bundles must still verify, and a retired key must be good for nothing.
 func TestEveryKindOfKeyIsReplaced(t *testing.T) {
-	longtest.Variant(t) // the test of a replaced host changes keys too
+	longtest.Only(t)
 	t.Parallel()
 	c := startAmendable(t)
 	answers := c.Chat(20)
@@ -309,16 +305,16 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 
 // The operator could declare a model that the checkers have no engine for, and then serve anything under its name.
 func TestAModelThatTheCheckersLackIsNeverServed(t *testing.T) {
-	longtest.Variant(t) // test/checkers stops a model that cannot be replayed too
-	t.Parallel()
-	c := startAmendable(t, "--models=nano", "--vaults=3")
-	c.amend(func(t *audit.Terms) {
-		t.Models = append(t.Models, nodetest.Model("ghost"), model.Named("small").Declaration())
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--models=nano", "--vaults=3")
+		c.Amend(func(t *audit.Terms) {
+			t.Models = append(t.Models, nodetest.Model("ghost"), model.Named("small").Declaration())
+		})
+		c.WaitAnswer("tap-0", askFor("small"))
+		if answer := c.Post("tap-0", askFor("ghost")); answer.Status != 503 || !strings.Contains(string(answer.Response), "model_not_attested") {
+			t.Errorf("a model that nobody can replay got status %d: %s", answer.Status, answer.Response)
+		}
+		c.WaitReady("tap-0")
+		c.WantClean()
 	})
-	harness.WaitAnswer(t, c.Links[0], askFor("small"))
-	if answer := harness.Post(c.Links[0], askFor("ghost")); answer.Status != 503 || !strings.Contains(string(answer.Response), "model_not_attested") {
-		t.Errorf("a model that nobody can replay got status %d: %s", answer.Status, answer.Response)
-	}
-	c.WaitReady("tap-0")
-	c.WantClean()
 }

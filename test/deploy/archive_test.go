@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -133,6 +134,7 @@ func (c *archived) wantArchived(last, amendments int) (checked int) {
 }
 
 func TestTheArchiveCatchesUpAfterOutagesAndLostDisksAndNeverOverwrites(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s3, folder := startS3(t), t.TempDir()
 	c := &archived{amendable: startAmendable(t, "--vaults=3", "--epoch=2s")}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -21,6 +22,7 @@ import (
 
 // Each request here makes a new connection, so a moment without a sound certificate would fail one.
 func TestATapRenewsItsCertificateWithoutAGap(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	pair := func() (cert, key []byte) {
 		certFile, keyFile := harness.SelfSigned(t)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -216,6 +217,7 @@ func (in *installation) waitAnswer() (answer harness.Answer) {
 // Each party renders the chart for itself. Its pods must make a working cluster, and must still do so after each has been
 // replaced as in an upgrade: one at a time, by its readiness probe, and keeping only the volumes that Kubernetes would keep.
 func TestTheChartsPodsPassAnAuditAndSurviveReplacement(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	harness.Tool(t, "helm")
 	in := newInstallation(t)

@@ -33,7 +33,7 @@ func curl(t *testing.T, link string, stream bool, flags ...string) harness.Answe
 }
 
 func TestCurlWorks(t *testing.T) {
-	longtest.Variant(t) // the parties' deployment uses curl too, over TLS
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t)
 	whole, streamed := curl(t, c.Links[0], false), curl(t, c.Links[0], true)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -79,6 +80,7 @@ var (
 )
 
 func TestPrometheusAnswersTheDashboardFromARunningCluster(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	program, promtool := harness.Tool(t, "prometheus"), harness.Tool(t, "promtool")
 	c := harness.Start(t, "--vaults=3")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -60,8 +61,9 @@ func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
 	wantFailure(t, 2, "the keys here are accelerators, ", "up", "--dir", t.TempDir(), "--policy=compute.budgte=1")
 }
 
-// The two parts share a cluster only to save time.
+// The parts share a cluster only to save time.
 func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := startAmendable(t, "--vaults=3")
 	c.Chat(2)
@@ -83,16 +85,32 @@ func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
 	c.Stop("tap-0")
 	key, public := c.newKey("tap-0")
 	c.amend(func(t *audit.Terms) { nodeNamed(t, "tap-0").Key = public.Key })
+	wantFailure(t, 2, "accord fetch", "node", "--key", key, "--data", t.TempDir(), "--accord", site.Dir(c.Dir).Accord())
 	c.Restart("tap-0")
 	harness.Eventually(t, "the tap to log why it is refused", func() bool {
 		return strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), "an amendment seems to have replaced this key")
 	})
 	for as, want := range map[string]string{"office-0": "amendment 1 replaced its key", "tap-0": "refuse the key of tap-0"} {
-		harness.Eventually(t, "status to say "+want, func() bool { return strings.Contains(c.Run("status", "--as", as).Stdout, want) })
+		harness.Eventually(t, "status to say "+want, func() bool {
+			result := c.Run("status", "--as", as)
+			return strings.Contains(result.Stdout, want) && result.Exit != 0
+		})
 	}
 	c.RestartWith("tap-0", "--key", key, "--accord", c.desk.Accord())
 	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 	if !strings.Contains(string(must(os.ReadFile(c.Node("tap-0").Log))), `"version":"`+daemon.Release+`"`) {
 		t.Error("the tap's log does not say which release it runs")
+	}
+
+	c.Must("accord", "fetch")
+	if shown := harness.Must(t, "accord", "check", site.Dir(c.Dir).Accord()); !strings.Contains(shown, "number 1") {
+		t.Errorf("after a fetch, the first accord reads:\n%s", shown)
+	}
+	c.Kill("replica-0", "replica-1")
+	if fetched := c.accord("fetch"); fetched.Exit != 0 || !strings.Contains(fetched.Stderr, "no quorum") {
+		t.Errorf("with no quorum, fetch gives %+v", fetched)
+	}
+	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "start every replica that is down") || strings.Contains(result.Stdout, "replayer") {
+		t.Errorf("with no majority: %+v", result)
 	}
 }

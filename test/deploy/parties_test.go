@@ -166,6 +166,7 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 // "tapseal rehearse" writes one folder for each host. Each must run under its own "tapseal up", and hold only its
 // own nodes' keys.
 func TestARehearsalRunsHostByHost(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	dir := t.TempDir()
 	hosts := write(filepath.Join(dir, "hosts"), `

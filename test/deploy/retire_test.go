@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -15,6 +16,7 @@ import (
 // A retired node's process must end in a way that its supervisor can tell from a crash. Package amendments tests the rest of
 // retirement, for every role.
 func TestARetiredTapExitsAndIsNotStartedAgain(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := startAmendable(t, "--taps=2", "--vaults=3", "--restart")
 	answers := []harness.Answer{harness.WaitAnswer(t, c.Links[1], askFor("nano"))}

@@ -14,7 +14,7 @@ import (
 // The office is away for most of this test, so nothing is drawn or pruned. Meanwhile four of the five vaults lose their
 // disks. A block needs two shards, so the data under the old key can be revealed only if it was repaired.
 func TestTheRetentionKeyRotatesWithNoLostReveal(t *testing.T) {
-	longtest.Variant(t) // package accord tests the key files
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--vaults=5", "--epoch=2s", "--deadline=1m", "--policy=overdue=10m")
 	keyOf := func(name string) accord.Secrets { return must(accord.LoadSecrets(site.Dir(c.Dir).Key(name))) }

@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -37,11 +37,12 @@ func laterRelease(t *testing.T) string {
 }
 
 // The test goes only by /readyz, as an orchestrator does: it stops each node as soon as the one before is ready.
+// Clients behind a load balancer lose nothing at all, and those that stay with one link only what its restart costs.
 func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
-	longtest.Variant(t) // packages rpc and daemon test the versions, and the soak restarts every role under load
+	longtest.Only(t)
 	t.Parallel()
 	later := laterRelease(t)
-	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=200", "--epoch=2s")
+	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=200", "--epoch=2s", linger)
 	replace := func(name string, command ...string) {
 		c.Stop(name)
 		c.StartByHand(name, slices.Concat(command, c.Node(name).Argv[1:]))
@@ -55,7 +56,12 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 		c.WaitReady("tap-0", "tap-1")
 	}
 
-	tr := startTraffic(t, c.Links)
+	taps := c.Nodes("tap")
+	ready := func(link string) bool {
+		return cluster.Ready(t.Context(), taps[slices.Index(c.Links, link)].Monitor) == nil
+	}
+	behindBalancer := startTraffic(t, balanced(t, harness.Post, ready, c.Links...))
+	tr := startTraffic(t, direct(harness.Post, c.Links...))
 	tr.flow(t)
 	for _, n := range c.Nodes("gateway", "replica", "vault", "office", "checker", "replayer") {
 		replace(n.Name, later)
@@ -64,17 +70,18 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 	tr.flow(t)
 	answers := tr.wantAllWhole(t)
 
-	for i, tap := range c.Nodes("tap") {
-		own, other := startTraffic(t, c.Links[i:i+1]), startTraffic(t, c.Links[1-i:2-i])
+	for i, tap := range taps {
+		own, other := startTraffic(t, direct(harness.Post, c.Links[i])), startTraffic(t, direct(harness.Post, c.Links[1-i]))
 		own.flow(t)
 		signalled := time.Now()
 		replace(tap.Name, later)
 		gone := time.Now()
 		c.WaitReady(tap.Name)
-		afterwards := startTraffic(t, c.Links[i:i+1])
+		afterwards := startTraffic(t, direct(harness.Post, c.Links[i]))
 		afterwards.flow(t)
 		answers = slices.Concat(answers, afterwards.wantAllWhole(t), other.wantAllWhole(t), own.wantOnlyLateCuts(t, signalled, gone))
 	}
+	answers = append(answers, behindBalancer.wantAllWhole(t)...)
 	t.Logf("%d answers, %d challenges", len(answers), c.WantClean().Challenges)
 	c.WantSealed(answers...)
 	for _, finding := range c.Findings() {
@@ -103,20 +110,4 @@ func TestARollingUpgradeFailsOnlyTheRequestsOfARestartingTap(t *testing.T) {
 		lines := slices.DeleteFunc(harness.Lines[health.Line](t, result.Stdout), func(l health.Line) bool { return l.State != health.Incompatible })
 		return result.Exit == 1 && len(lines) == 1 && lines[0].Name == "vault-0" && strings.Contains(lines[0].Detail, "it speaks protocol version")
 	})
-}
-
-// A busy gateway drains for long enough that the tap finds the other one meanwhile. An idle one is gone at once, so here
-// all depends on the other's /readyz.
-func TestAQuietLinkServesWhileItsGatewaysAreRestartedInTurn(t *testing.T) {
-	longtest.Variant(t) // the rolling upgrade restarts gateways too
-	t.Parallel()
-	c := harness.Start(t, "--vaults=3")
-	for i := range 6 {
-		name := fmt.Sprint("gateway-", i%2)
-		c.Stop(name)
-		c.Chat(1)
-		time.Sleep(time.Second) // so that the tap's attempts to connect slow down, as in a real restart
-		c.Restart(name)
-		c.WaitReady(name)
-	}
 }

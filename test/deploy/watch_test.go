@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/health"
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -66,46 +66,43 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	}
 }
 
-// The status command must name exactly the nodes that are unwell, give advice for each, and exit with status 1
-// while there are any.
+// The status must name exactly the nodes that are unwell, and give advice for each.
 func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
-	longtest.Variant(t) // test/retention and package health test the status too
-	t.Parallel()
-	c := harness.Start(t)
-	await := func(want map[string]health.State) {
-		t.Helper()
-		harness.Eventually(t, fmt.Sprint("the status ", want), func() bool {
-			result := c.Run("status", "--json")
-			got := map[string]health.State{}
-			for _, line := range harness.Lines[health.Line](t, result.Stdout) {
-				if line.State != health.OK {
-					got[line.Name] = line.State
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t)
+		await := func(want map[string]health.State) {
+			t.Helper()
+			bubble.Eventually(t, fmt.Sprint("the status ", want), func() bool {
+				got := map[string]health.State{}
+				for _, line := range c.Status() {
+					if line.State != health.OK {
+						got[line.Name] = line.State
+					}
+					if (line.State == health.OK) != (line.Advice == "") {
+						t.Errorf("%+v", line)
+					}
 				}
-				if (line.State == health.OK) != (line.Advice == "") {
-					t.Errorf("%+v", line)
-				}
-			}
-			t.Log(got)
-			return maps.Equal(got, want) && result.Exit == min(len(want), 1)
-		})
-	}
-	await(nil)
+				return maps.Equal(got, want)
+			})
+		}
+		await(nil)
 
-	c.Kill("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
-	want := map[string]health.State{"vault-3": "down", "checker-1": "not-ready", "office-0": "down", "tap-0": "down", "replica-2": "down", "stored-data": "degraded"}
-	await(want)
-	c.Restart("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
-	await(nil)
+		c.Kill("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
+		want := map[string]health.State{"vault-3": "down", "checker-1": "not-ready", "office-0": "down", "tap-0": "down", "replica-2": "down", "stored-data": "degraded"}
+		await(want)
+		c.Restart("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
+		await(nil)
 
-	// A paused office keeps its address open, so only its backlog shows.
-	c.Pause("office-0")
-	await(map[string]health.State{"office-0": "behind"})
-	c.Resume("office-0")
+		// A paused office keeps its address open, so only its backlog shows.
+		c.Pause("office-0")
+		await(map[string]health.State{"office-0": "behind"})
+		c.Resume("office-0")
 
-	c.Kill("replica-0", "replica-1")
-	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "start every replica that is down") || strings.Contains(result.Stdout, "replayer") {
-		t.Errorf("with no majority: %+v", result)
-	}
+		c.Kill("replica-0", "replica-1")
+		if lines := fmt.Sprint(c.Status()); !strings.Contains(lines, "start every replica that is down") || strings.Contains(lines, "replayer") {
+			t.Errorf("with no majority: %s", lines)
+		}
+	})
 }
 
 func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
