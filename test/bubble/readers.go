@@ -218,8 +218,8 @@ func (c *Cluster) Self(name string) *node.Self {
 	return nil
 }
 
-// monitor gets a page of a node's monitor.
-func (c *Cluster) monitor(name, path string) (string, error) {
+// Monitor gets a page of a node's monitor, such as "/readyz". If the status is not 200, the page is the error.
+func (c *Cluster) Monitor(name, path string) (string, error) {
 	r := c.alive(name)
 	if r == nil {
 		return "", errors.New("down")
@@ -234,7 +234,7 @@ func (c *Cluster) monitor(name, path string) (string, error) {
 
 // Ready returns nil if a node's /readyz succeeds, and otherwise its reason.
 func (c *Cluster) Ready(name string) error {
-	_, err := c.monitor(name, "/readyz")
+	_, err := c.Monitor(name, "/readyz")
 	return err
 }
 
@@ -252,7 +252,7 @@ func (c *Cluster) WaitReady(who ...string) {
 // if the node is down, or has not registered the metric yet. If no node ever had the metric, the test fails at
 // its end, because a wait for a misspelt metric to be 0 would otherwise pass.
 func (c *Cluster) Metric(node, name string) (value float64) {
-	page, err := c.monitor(node, "/metrics")
+	page, err := c.Monitor(node, "/metrics")
 	if err != nil {
 		return 0
 	}

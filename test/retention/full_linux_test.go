@@ -11,9 +11,9 @@ import (
 
 // Unlike a disk that fills slowly, this one gives no warning: the kernel cuts a write short and fails it.
 func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
-	longtest.Variant(t) // a full vault is among the faults of TestAnyOneVaultCanFailUnderLoad
+	longtest.Only(t)
 	t.Parallel()
-	c := harness.Start(t)
+	c := startProcesses(t)
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=50", "--seed=4")
 	awaitTraffic(t, c, 20)

@@ -2,12 +2,10 @@ package retention
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -20,41 +18,56 @@ func check(t *testing.T, err error) {
 
 func vault(i int) string { return fmt.Sprint("vault-", i) }
 
+// A metered cluster is one of either kind, on a fake clock or of real processes.
+type metered interface {
+	Names(roles ...string) []string
+	Metric(node, name string) float64
+}
+
 // total sums a metric over a role's nodes.
-func total(c *harness.Cluster, role, name string) (sum float64) {
-	for _, n := range c.Nodes(role) {
-		sum += c.Metric(n.Name, name)
+func total(c metered, role, name string) (sum float64) {
+	for _, n := range c.Names(role) {
+		sum += c.Metric(n, name)
 	}
 	return sum
 }
 
-// disk returns the blocks that the vaults' folders take, in bytes, as du counts them.
-func disk(c *harness.Cluster) (bytes float64) {
-	for _, n := range c.Nodes("vault") {
-		_ = filepath.WalkDir(n.Data, func(_ string, d fs.DirEntry, err error) error { // files come and go
-			if err == nil && !d.IsDir() {
-				if info, err := d.Info(); err == nil {
-					bytes += float64(info.Sys().(*syscall.Stat_t).Blocks) * 512
-				}
-			}
-			return nil
-		})
+// disk returns the bytes that the vaults' files would take in blocks of 4 KiB.
+func disk(c *bubble.Cluster) (bytes float64) {
+	const block = 4096
+	for _, vault := range c.Names("vault") {
+		names, _ := c.Disk(vault).List()
+		for _, name := range names {
+			size, _ := c.Disk(vault).Size(name) // files come and go
+			bytes += float64((size + block - 1) / block * block)
+		}
 	}
 	return bytes
 }
 
+// reference returns the reference load at a rate.
+func reference(rate float64, seed uint64) load.Config {
+	return load.Config{Rate: rate, Seed: seed, Unstreamed: 0.2}
+}
+
+// withLongPrompts gives two in a thousand of a load's requests a prompt of 100,000 tokens.
+func withLongPrompts(config load.Config) load.Config {
+	config.Long = 0.002
+	return config
+}
+
 // awaitTraffic waits until about that many more requests of the reference load have been retained.
-func awaitTraffic(t *testing.T, c *harness.Cluster, requests float64) {
+func awaitTraffic(t *testing.T, c metered, requests float64) {
 	t.Helper()
 	from := total(c, "gateway", "retention_text_bytes_total")
 	harness.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes_total") > from+requests*5500 })
 }
 
 // awaitEpochs waits until that many more epochs are published.
-func awaitEpochs(t *testing.T, c *harness.Cluster, n int) {
+func awaitEpochs(t *testing.T, c *bubble.Cluster, n uint64) {
 	t.Helper()
-	want := len(c.Epochs()) + n
-	harness.Eventually(t, "epochs", func() bool { return len(c.Epochs()) >= want })
+	want := c.Progress().Published + n
+	bubble.Eventually(t, "epochs", func() bool { return c.Progress().Published >= want })
 }
 
 func wantAllAnswered(t *testing.T, r *load.Result) {

@@ -52,7 +52,7 @@ func leapingBinary(t *testing.T) string {
 func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 	longtest.Only(t)
 	binary := leapingBinary(t)
-	c := harness.Start(t, "--epoch=200ms", "--samples=10")
+	c := startProcesses(t, "--epoch=200ms", "--samples=10")
 	c.Stop("office-0")
 	restart := func(role string) {
 		for _, n := range c.Nodes(role) {
@@ -85,7 +85,8 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 				leap("vault")
 			}
 		}
-		awaitEpochs(t, c, 6)
+		want := len(c.Epochs()) + 6
+		harness.Eventually(t, "epochs", func() bool { return len(c.Epochs()) >= want })
 		before := held
 		held = total(c, "vault", "vault_bytes")
 		if held <= before {
@@ -93,12 +94,12 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 		}
 	}
 
-	stored, late := disk(c), len(c.Epochs())
+	stored, late := c.disk(), len(c.Epochs())
 	c.Restart("office-0")
 	for epoch := 20; epoch < late; epoch += 20 {
 		c.WaitClosed(epoch)
 	}
 	t.Logf("%d epochs waited for their draws: %+v", late, c.WantClean())
 	c.WantSealed(answers...)
-	harness.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+	harness.Eventually(t, "the disks to be freed", func() bool { return c.disk() < stored/10 })
 }

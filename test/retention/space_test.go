@@ -1,20 +1,19 @@
 package retention
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
-func wantRatio(t *testing.T, c *harness.Cluster, most float64) {
+func wantRatio(t *testing.T, c metered, stored, most float64) {
 	t.Helper()
 	text := total(c, "gateway", "retention_text_bytes_total")
-	ratio := disk(c) / text
+	ratio := stored / text
 	t.Logf("%.0f MB of text takes %.3f times that on disk", text/1e6, ratio)
 	if !(ratio <= most) {
 		t.Errorf("want at most %.2f", most)
@@ -22,18 +21,19 @@ func wantRatio(t *testing.T, c *harness.Cluster, most float64) {
 }
 
 func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t)
-	c.Stop("office-0")
-	stop := c.StartLoad("--rate=1000", "--seed=5")
-	awaitTraffic(t, c, 3000)
-	stop()
-	wantRatio(t, c, 0.75)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t)
+		c.Stop("office-0")
+		stop := c.StartReferenceLoad(reference(1000, 5))
+		awaitTraffic(t, c, 3000)
+		stop()
+		wantRatio(t, c, disk(c), 0.75)
 
-	stored := disk(c)
-	c.Restart("office-0")
-	c.WantClean()
-	harness.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+		stored := disk(c)
+		c.Restart("office-0")
+		c.WantClean()
+		bubble.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+	})
 }
 
 // At this rate nearly every request has stripes of its own, and paced it has several.
@@ -41,10 +41,10 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 	longtest.Only(t)
 	for pace, most := range map[string]float64{"--pace=0": 0.75, "--pace=20": 1} {
 		t.Run(pace, func(t *testing.T) {
-			c := harness.Start(t, "--taps=4", "--epoch=10s", pace)
+			c := startProcesses(t, "--taps=4", "--epoch=10s", pace)
 			c.Stop("office-0")
 			wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
-			wantRatio(t, c, most)
+			wantRatio(t, c, c.disk(), most)
 			c.Restart("office-0")
 			c.WantClean()
 		})
@@ -54,59 +54,62 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 // The gateways die with segments open, and no request or probe follows that would move the lane on.
 // One is outlived by another gateway; the other by none, until a gateway starts.
 func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
-	longtest.Variant(t) // package vault tests when files are pruned
-	t.Parallel()
-	c := harness.Start(t, "--pace=20", "--policy=probe=1000h")
-	for _, step := range []func(){
-		func() { c.Kill("gateway-0") },
-		func() { c.Kill("gateway-1"); c.Restart("gateway-0") },
-	} {
-		harness.WaitAnswer(t, c.Links[0], harness.Request("anyone there?", 2, true))
-		endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(harness.Request("go on", 30_000, true)))
-		check(t, err)
-		defer endless.Body.Close()
-		awaitEpochs(t, c, 1)
-		if disk(c) == 0 {
-			t.Fatal("an open stream is not on disk")
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--pace=20", "--policy=probe=1000h")
+		for _, step := range []func(){
+			func() { c.Kill("gateway-0") },
+			func() { c.Kill("gateway-1"); c.Restart("gateway-0") },
+		} {
+			c.WaitAnswer("tap-0", bubble.Request("anyone there?", 2, true))
+			endless, err := c.HTTP.Post(c.Node("tap-0").Public+"/v1/chat/completions", "application/json", strings.NewReader(bubble.Request("go on", 30_000, true)))
+			check(t, err)
+			defer endless.Body.Close()
+			awaitEpochs(t, c, 1)
+			if disk(c) == 0 {
+				t.Fatal("an open stream is not on disk")
+			}
+			step()
+			c.WantClean()
+			bubble.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
 		}
-		step()
-		c.WantClean()
-		harness.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
-	}
+	})
 }
 
 func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 	longtest.Only(t)
-	c := harness.Start(t, "--taps=4", "--pace=20", "--epoch=10s")
+	c := startProcesses(t, "--taps=4", "--pace=20", "--epoch=10s")
 	c.Stop("office-0")
 	wantAllAnswered(t, c.Load("--rate=800", "--duration=20s", "--pace=20", "--timeout=2m", "--seed=6"))
-	wantRatio(t, c, 1)
+	wantRatio(t, c, c.disk(), 1)
 	c.Restart("office-0")
 	c.WantClean()
 }
 
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	longtest.Only(t)
-	const epochs = 8
-	c := harness.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
-	stop := c.StartLoad("--rate=2000", "--seed=7")
-	awaitEpochs(t, c, 1)
-	written := total(c, "gateway", "retention_shard_bytes_total")
-	var peaks, troughs []float64
-	for range epochs {
-		var seen []float64
-		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			seen = append(seen, disk(c))
+	bubble.Test(t, func(t *testing.T) {
+		const epochs = 8
+		c := bubble.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
+		stop := c.StartReferenceLoad(reference(2000, 7))
+		awaitEpochs(t, c, 1)
+		written := total(c, "gateway", "retention_shard_bytes_total")
+		var peaks, troughs []float64
+		for range epochs {
+			var seen []float64
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				seen = append(seen, disk(c))
+			}
+			peaks, troughs = append(peaks, slices.Max(seen)), append(troughs, slices.Min(seen))
 		}
-		peaks, troughs = append(peaks, slices.Max(seen)), append(troughs, slices.Min(seen))
-	}
-	epoch := (total(c, "gateway", "retention_shard_bytes_total") - written) / epochs
-	wantAllAnswered(t, stop())
-	for i := range peaks {
-		peaks[i], troughs[i] = peaks[i]/epoch, troughs[i]/epoch
-	}
-	t.Logf("in epochs' worth of %.0f MB: peaks %.2f, troughs %.2f", epoch/1e6, peaks, troughs)
-	if slices.Max(peaks) > 2 || slices.Max(troughs) > 1 {
-		t.Error("the disks should hold about one epoch, and fall after each")
-	}
+		epoch := (total(c, "gateway", "retention_shard_bytes_total") - written) / epochs
+		wantAllAnswered(t, stop())
+		for i := range peaks {
+			peaks[i], troughs[i] = peaks[i]/epoch, troughs[i]/epoch
+		}
+		t.Logf("in epochs' worth of %.0f MB: peaks %.2f, troughs %.2f", epoch/1e6, peaks, troughs)
+		if slices.Max(peaks) > 2 || slices.Max(troughs) > 1 {
+			t.Error("the disks should hold about one epoch, and fall after each")
+		}
+	})
 }

@@ -5,17 +5,18 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// startLongStreams asks the first link for that many answers of the greatest length at once.
+// startLongStreams asks for that many answers of the greatest length at once.
 // It returns a function that waits for them, and reports how many came to their proper end.
-func startLongStreams(c *harness.Cluster, streams int) (wait func() (whole int)) {
+func startLongStreams(post func(body string) harness.Answer, streams int) (wait func() (whole int)) {
 	results := make([]bool, streams)
 	var clients sync.WaitGroup
 	for i := range results {
 		clients.Go(func() {
-			results[i] = harness.Post(c.Links[0], harness.Request("a long story, please", 32768, true)).Whole()
+			results[i] = post(harness.Request("a long story, please", 32768, true)).Whole()
 		})
 	}
 	return func() (whole int) {
@@ -35,8 +36,9 @@ func startLongStreams(c *harness.Cluster, streams int) (wait func() (whole int))
 func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 	longtest.Only(t)
 	const streams = 500
-	c := harness.Start(t, "--pace=1000", "--epoch=2s", "--samples=60", "--deadline=3s")
-	if whole := startLongStreams(c, streams)(); whole != streams {
+	c := startProcesses(t, "--pace=1000", "--epoch=2s", "--samples=60", "--deadline=3s")
+	post := func(body string) harness.Answer { return harness.Post(c.Links[0], body) }
+	if whole := startLongStreams(post, streams)(); whole != streams {
 		t.Errorf("%d of %d answers are whole", whole, streams)
 	}
 	c.WantClean()
@@ -54,17 +56,18 @@ func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 // The gateways die in the middle of long answers, whose copies then have no end. The office comes
 // back only afterwards, so every sample is opened from what the dead gateways left behind.
 func TestLongAnswersOfAKilledGatewayAreRevealedAndThenFreed(t *testing.T) {
-	longtest.Variant(t) // package retention tests the copies of long answers
-	t.Parallel()
-	c := harness.Start(t, "--pace=500", "--policy=probe=1000h")
-	c.Stop("office-0")
-	wait := startLongStreams(c, 20)
-	harness.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks_total") >= 60 })
-	c.Kill("gateway-0", "gateway-1")
-	if whole := wait(); whole != 0 {
-		t.Errorf("%d answers ended before their gateway did", whole)
-	}
-	c.Restart("gateway-0", "office-0")
-	c.WantClean()
-	harness.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--pace=500", "--policy=probe=1000h")
+		c.Stop("office-0")
+		wait := startLongStreams(func(body string) harness.Answer { return c.Post("tap-0", body).Answer }, 20)
+		bubble.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks_total") >= 60 })
+		c.Kill("gateway-0", "gateway-1")
+		if whole := wait(); whole != 0 {
+			t.Errorf("%d answers ended before their gateway did", whole)
+		}
+		c.Restart("gateway-0", "office-0")
+		c.WantClean()
+		bubble.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+	})
 }
