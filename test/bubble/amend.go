@@ -150,19 +150,11 @@ func (c *Cluster) NewOpeningKey() Change {
 	}
 }
 
-// freeAddr returns an address that nothing has had.
-func (c *Cluster) freeAddr() string {
-	c.net.mu.Lock()
-	defer c.net.mu.Unlock()
-	c.net.lastAddr++
-	return fmt.Sprint("127.0.0.2:", 1024+c.net.lastAddr)
-}
-
 // Move gives nodes another address for the other nodes to call them at.
 func (c *Cluster) Move(who ...string) Change {
 	return func(t *audit.Terms) {
 		for _, name := range c.Names(who...) {
-			Entry(t, name).Addr = c.freeAddr()
+			Entry(t, name).Addr = c.net.FreeAddr()
 		}
 	}
 }
@@ -171,7 +163,7 @@ func (c *Cluster) Move(who ...string) Change {
 func (c *Cluster) MovePublic(who ...string) Change {
 	return func(t *audit.Terms) {
 		for _, name := range c.Names(who...) {
-			Entry(t, name).Public = "http://" + c.freeAddr()
+			Entry(t, name).Public = "http://" + c.net.FreeAddr()
 		}
 	}
 }
@@ -180,9 +172,9 @@ func (c *Cluster) MovePublic(who ...string) Change {
 func (c *Cluster) Add(name string) Change {
 	return func(t *audit.Terms) {
 		role, _ := site.SplitName(name)
-		added, secrets := audit.Node{Name: name, Role: audit.Role(role), Addr: c.freeAddr()}, c.Secrets(accord.OperatorName)
+		added, secrets := audit.Node{Name: name, Role: audit.Role(role), Addr: c.net.FreeAddr()}, c.Secrets(accord.OperatorName)
 		if added.Role == audit.Tap {
-			added.Public, secrets = "http://"+c.freeAddr(), accord.Secrets{}
+			added.Public, secrets = "http://"+c.net.FreeAddr(), accord.Secrets{}
 		}
 		for i, n := range t.Nodes {
 			if added.Role == audit.Tap && n.Role == audit.Gateway {

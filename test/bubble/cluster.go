@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -22,12 +21,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -42,11 +41,11 @@ type Cluster struct {
 	HTTP *http.Client
 
 	t        testing.TB
-	net      *network
+	net      *sim.Network
 	dir      string
 	flags    map[string][]string // of "tapseal node", by role or by name
-	client   *process            // the users' machine
-	desk     *process            // where the parties' tools run; no fault touches it
+	client   *sim.Process        // the users' machine
+	desk     *sim.Process        // where the parties' tools run; no fault touches it
 	log      sharedLog
 	running  sync.WaitGroup // every process, the dead too
 	replayer int            // how many replayers there are
@@ -62,7 +61,7 @@ type Cluster struct {
 
 // A host is a node's machine, with its files and its latest run. It is guarded by Cluster.mu.
 type host struct {
-	*machine
+	*sim.Machine
 	accord *audit.Accord // its accord.toml
 	flags  []string      // from RestartWith
 	wrap   func(daemon.Role) daemon.Role
@@ -72,7 +71,7 @@ type host struct {
 
 // A run is one process of a node.
 type run struct {
-	*process
+	*sim.Process
 	entry   audit.Node // in the accord that it started with
 	self    *node.Self // nil if it could not start
 	monitor http.Handler
@@ -85,9 +84,6 @@ const restartDelay = 100 * time.Millisecond
 
 // administratorDelay is how long a node has to exit by itself, after an amendment has changed it. See replaceStale.
 const administratorDelay = 2 * time.Second
-
-// lastTimeout is how long after its process a goroutine may live, if only a timeout ends it.
-const lastTimeout = time.Minute
 
 // Start makes a cluster with the flags of "tapseal up", and returns once every node is ready. Unless the flags say
 // otherwise, it has one tap, four replicas, nine vaults, and 20 samples in each epoch of a second.
@@ -103,7 +99,7 @@ func Start(t testing.TB, flags ...string) *Cluster {
 func New(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{
-		t: t, net: newNetwork(), dir: t.TempDir(), keys: map[audit.Key]accord.Secrets{}, hosts: map[string]*host{},
+		t: t, net: sim.NewNetwork(), dir: t.TempDir(), keys: map[audit.Key]accord.Secrets{}, hosts: map[string]*host{},
 		tools: map[audit.Key]*node.Self{}, metrics: map[string]bool{},
 	}
 	c.log.began = time.Now()
@@ -122,7 +118,7 @@ func New(t testing.TB, flags ...string) *Cluster {
 	}
 	c.accord, err = audit.NewAccord(terms)
 	c.check(err)
-	c.client, c.desk = &process{machine: c.host("client").machine}, &process{machine: c.host("desk").machine}
+	c.client, c.desk = c.host("client").NewProcess(), c.host("desk").NewProcess()
 	c.HTTP = &http.Client{Timeout: Timeout, Transport: &http.Transport{DialContext: rpc.DialFunc(c.client), MaxIdleConnsPerHost: 64}}
 	t.Cleanup(c.cleanUp)
 	for _, name := range c.Names() {
@@ -130,7 +126,7 @@ func New(t testing.TB, flags ...string) *Cluster {
 	}
 	for _, name := range c.Names("replica") {
 		h := c.host(name)
-		self, err := node.NewOn(&process{machine: h.machine}, c.accord, name, c.Secrets(name), h.dir, slog.New(slog.DiscardHandler))
+		self, err := node.NewOn(h.NewProcess(), c.accord, name, c.Secrets(name), h.Dir, slog.New(slog.DiscardHandler))
 		c.check(err)
 		c.check(replica.Create(self))
 	}
@@ -225,10 +221,7 @@ func (c *Cluster) host(name string) *host {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.hosts[name] == nil {
-		number := len(c.hosts) + 1
-		c.hosts[name] = &host{accord: c.latest(), machine: &machine{
-			net: c.net, name: name, ip: net.IPv4(127, 1, byte(number>>8), byte(number)), drive: disktest.New(), dir: filepath.Join(c.dir, name),
-		}}
+		c.hosts[name] = &host{accord: c.latest(), Machine: c.net.Add(name, filepath.Join(c.dir, name))}
 	}
 	return c.hosts[name]
 }
@@ -265,25 +258,25 @@ func (c *Cluster) start(h *host) {
 	if c.stopping {
 		return
 	}
-	entry, _ := lastEntry(c.latest(), h.name)
-	if was, _ := lastEntry(h.accord, h.name); !samePlace(was, entry) {
+	entry, _ := lastEntry(c.latest(), h.Name)
+	if was, _ := lastEntry(h.accord, h.Name); !samePlace(was, entry) {
 		h.accord = c.latest()
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	r := &run{process: &process{machine: h.machine}, entry: entry, stop: stop, ended: make(chan struct{})}
+	r := &run{Process: h.NewProcess(), entry: entry, stop: stop, ended: make(chan struct{})}
 	h.run = r
-	c.net.change(func() { h.off = false })
+	h.SetOff(false)
 
-	role, _ := site.SplitName(h.name)
+	role, _ := site.SplitName(h.Name)
 	var flags nodeFlags
 	var cheats cheat.Set
-	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.name], h.flags))
-	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.process}, &slog.HandlerOptions{Level: flags.LogLevel, ReplaceAttr: withoutTime}))
+	err := parse(&flags, slices.Concat(c.flags[role], c.flags[h.Name], h.flags))
+	log := slog.New(slog.NewTextHandler(processLog{&c.log, r.Process}, &slog.HandlerOptions{Level: flags.LogLevel, ReplaceAttr: withoutTime}))
 	if err == nil {
 		cheats, err = cheat.Parse(flags.Cheat)
 	}
 	if err == nil {
-		r.self, err = node.NewOn(r.process, ledger.WithSavedAmendments(h.accord, h.dir), entry.Name, c.secrets(h.name), h.dir, log)
+		r.self, err = node.NewOn(r.Process, ledger.WithSavedAmendments(h.accord, h.Dir), entry.Name, c.secrets(h.Name), h.Dir, log)
 	}
 	if err == nil {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
@@ -301,13 +294,13 @@ func (c *Cluster) start(h *host) {
 		byItself := ctx.Err() == nil
 		log.Info("ended", "error", err)
 		stop()
-		r.die(false)
+		r.Die(false)
 		close(r.ended)
 		if byItself {
 			c.supervise(h, r, err)
 		}
 		if r.self != nil { // a goroutine that outlived the role may have dialled again
-			time.Sleep(lastTimeout)
+			time.Sleep(sim.LastTimeout)
 			r.self.Close()
 		}
 	})
@@ -323,10 +316,10 @@ func (c *Cluster) supervise(h *host, r *run, err error) {
 	time.Sleep(restartDelay)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch now, _ := lastEntry(c.latest(), h.name); {
+	switch now, _ := lastEntry(c.latest(), h.Name); {
 	case errors.Is(err, node.ErrRetired):
 	case samePlace(r.entry, now) && (r.self == nil || r.self.Current().Err() == nil) && !errors.Is(err, syscall.EADDRINUSE):
-		h.failed = fmt.Errorf("%s ended by itself: %w", h.name, err)
+		h.failed = fmt.Errorf("%s ended by itself: %w", h.Name, err)
 	case h.run == r:
 		c.start(h)
 	}
@@ -338,14 +331,14 @@ func (c *Cluster) replaceStale() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, h := range c.hosts {
-		if now, _ := lastEntry(c.latest(), h.name); h.run == nil || samePlace(h.run.entry, now) || c.stopping {
+		if now, _ := lastEntry(c.latest(), h.Name); h.run == nil || samePlace(h.run.entry, now) || c.stopping {
 			continue
 		}
-		if paused, _ := h.run.state(); paused {
+		if paused, _ := h.run.State(); paused {
 			time.AfterFunc(administratorDelay, c.replaceStale)
 			continue
 		}
-		c.Note("restart %s with the amended accord", h.name)
+		c.Note("restart %s with the amended accord", h.Name)
 		c.kill(h, false)
 		c.start(h)
 	}
@@ -371,14 +364,14 @@ func (c *Cluster) Wrap(name string, wrap func(usual daemon.Role) daemon.Role) {
 
 // Machine returns a machine of the test's own on the cluster's network, for a proxy, a load balancer or a webhook.
 // Cuts can name it. Whatever listens there is closed when the test ends.
-func (c *Cluster) Machine(name string) node.Machine { return &process{machine: c.host(name).machine} }
+func (c *Cluster) Machine(name string) node.Machine { return c.host(name).NewProcess() }
 
 func (c *Cluster) cleanUp() {
 	c.mu.Lock()
 	c.stopping = true
 	for _, h := range c.hosts {
 		if h.run != nil {
-			h.run.die(false)
+			h.run.Die(false)
 			h.run.stop()
 		}
 		if h.failed != nil {
@@ -391,14 +384,14 @@ func (c *Cluster) cleanUp() {
 		}
 	}
 	c.mu.Unlock()
-	c.desk.die(false)
-	c.client.die(false)
-	c.net.close()
+	c.desk.Die(false)
+	c.client.Die(false)
+	c.net.Close()
 	c.running.Wait()
 	for _, self := range c.tools {
 		self.Close()
 	}
-	time.Sleep(lastTimeout)
+	time.Sleep(sim.LastTimeout)
 
 	if bytes.Contains(c.log.text.Bytes(), []byte("serving only saved evidence")) && !c.log.haltAllowed {
 		c.t.Error("a replica halted")
@@ -438,12 +431,12 @@ func (l *sharedLog) add(who, line string) {
 // A processLog adds a process's lines to the log, for as long as it is alive.
 type processLog struct {
 	log *sharedLog
-	p   *process
+	p   *sim.Process
 }
 
 func (l processLog) Write(line []byte) (int, error) {
-	return len(line), l.p.use(func() error {
-		l.log.add(l.p.name, string(line))
+	return len(line), l.p.Use(func() error {
+		l.log.add(l.p.Name, string(line))
 		return nil
 	})
 }

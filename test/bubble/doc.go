@@ -19,5 +19,5 @@
 // engines, and whatever measures speed or memory, since work takes no time here.
 //
 // Read cluster.go first, and then faults.go, amend.go, clients.go and readers.go, which are the API.
-// network.go and machine.go are the simulation.
+// Package sim is the simulation.
 package bubble

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -29,7 +30,7 @@ func (c *Cluster) each(fault string, who []string, apply func(*host)) {
 func (c *Cluster) kill(h *host, losePower bool) {
 	c.latest() // before the only replica that knows an amendment is forgotten
 	if h.run != nil {
-		h.run.die(losePower)
+		h.run.Die(losePower)
 		h.run.stop()
 		h.run = nil
 	}
@@ -49,7 +50,7 @@ func (c *Cluster) Stop(who ...string) {
 		select {
 		case <-r.ended:
 		case <-time.After(Timeout):
-			c.t.Fatalf("%s did not stop", h.name)
+			c.t.Fatalf("%s did not stop", h.Name)
 		}
 		c.mu.Lock()
 		c.kill(h, false)
@@ -69,8 +70,8 @@ func (c *Cluster) Crash(who ...string) {
 	c.t.Helper()
 	c.each("crash", who, func(h *host) {
 		c.kill(h, true)
-		c.net.change(func() { h.off = true })
-		h.drive.LosePower(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		h.SetOff(true)
+		h.Drive.LosePower(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	})
 }
 
@@ -105,7 +106,7 @@ func (c *Cluster) setPaused(fault string, who []string, paused bool) {
 	c.t.Helper()
 	c.each(fault, who, func(h *host) {
 		if r := h.run; r != nil {
-			c.net.change(func() { r.paused = paused && !r.dead })
+			r.SetPaused(paused)
 		}
 	})
 }
@@ -113,14 +114,14 @@ func (c *Cluster) setPaused(fault string, who []string, paused bool) {
 // Skew sets how far ahead a node's wall clock is. It may be negative. It lasts through restarts.
 func (c *Cluster) Skew(who string, ahead time.Duration) {
 	c.t.Helper()
-	c.each("set the clock "+ahead.String()+" ahead on", []string{who}, func(h *host) { h.skew.Store(int64(ahead)) })
+	c.each("set the clock "+ahead.String()+" ahead on", []string{who}, func(h *host) { h.SetSkew(ahead) })
 }
 
 // Disk returns a node's drive, on which a test can fail reads and writes, flip bits, and read files. A file in a
 // folder has a name such as "shards/000000000001.v2.shards".
 func (c *Cluster) Disk(name string) *disktest.Disk {
 	c.t.Helper()
-	return c.hostsOf([]string{name})[0].drive
+	return c.hostsOf([]string{name})[0].Drive
 }
 
 // Wipe kills nodes and empties their disks. They stay down until Restart.
@@ -134,7 +135,7 @@ func (c *Cluster) Wipe(who ...string) {
 func (c *Cluster) Backup(name string) (restore func()) {
 	c.t.Helper()
 	files, caches := c.Disk(name).Copy(), map[string][]byte{}
-	paths, _ := filepath.Glob(filepath.Join(c.host(name).dir, "*"))
+	paths, _ := filepath.Glob(filepath.Join(c.host(name).Dir, "*"))
 	for _, path := range paths {
 		caches[path], _ = os.ReadFile(path) // they are only caches
 	}
@@ -145,8 +146,8 @@ func (c *Cluster) Backup(name string) (restore func()) {
 
 func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][]byte) {
 	c.kill(h, false)
-	h.drive.Restore(files)
-	err := errors.Join(os.RemoveAll(h.dir), os.MkdirAll(h.dir, 0o700))
+	h.Drive.Restore(files)
+	err := errors.Join(os.RemoveAll(h.Dir), os.MkdirAll(h.Dir, 0o700))
 	for path, content := range caches {
 		err = errors.Join(err, os.WriteFile(path, content, 0o600))
 	}
@@ -158,38 +159,37 @@ func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][
 // FillDisk leaves no free space on nodes' disks, until MendDisk.
 func (c *Cluster) FillDisk(who ...string) {
 	c.t.Helper()
-	c.each("fill the disk of", who, func(h *host) { h.drive.SetFree(0) })
+	c.each("fill the disk of", who, func(h *host) { h.Drive.SetFree(0) })
 }
 
 // HangDisk makes every sync on nodes' disks wait until MendDisk. Reads and writes go on, as they do through a page cache.
 func (c *Cluster) HangDisk(who ...string) {
 	c.t.Helper()
-	c.each("hang the disk of", who, func(h *host) { c.net.change(func() { h.hung = true }) })
+	c.each("hang the disk of", who, func(h *host) { h.SetHung(true) })
 }
 
 // MendDisk undoes FillDisk and HangDisk.
 func (c *Cluster) MendDisk(who ...string) {
 	c.t.Helper()
 	c.each("mend the disk of", who, func(h *host) {
-		h.drive.SetFree(1 << 30)
-		c.net.change(func() { h.hung = false })
+		h.Drive.SetFree(1 << 30)
+		h.SetHung(false)
 	})
 }
 
 // addCut holds some traffic until the result, or Heal, is called.
-func (c *Cluster) addCut(what string, holds cut) (heal func()) {
+func (c *Cluster) addCut(what string, holds sim.Cut) (heal func()) {
 	c.Note("%s", what)
-	desk := c.desk.machine
-	added := cut(func(from, to *machine, addr string) bool { return from != desk && to != desk && holds(from, to, addr) })
-	c.net.change(func() { c.net.cuts = append(c.net.cuts, &added) })
+	desk := c.desk.Machine
+	undo := c.net.AddCut(func(r sim.Route) bool { return r.From != desk && r.To != desk && holds(r) })
 	return func() {
 		c.Note("undo: %s", what)
-		c.net.change(func() { c.net.cuts = slices.DeleteFunc(c.net.cuts, func(k *cut) bool { return k == &added }) })
+		undo()
 	}
 }
 
 // among returns a test of whether a machine is one of those named. A role also covers nodes that are added later.
-func (c *Cluster) among(who ...string) func(*machine) bool {
+func (c *Cluster) among(who ...string) func(*sim.Machine) bool {
 	c.t.Helper()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -198,18 +198,18 @@ func (c *Cluster) among(who ...string) func(*machine) bool {
 			c.t.Fatalf("the cluster has no %s", w)
 		}
 	}
-	return func(m *machine) bool {
-		role, _, _ := strings.Cut(m.name, "-")
-		return slices.Contains(who, m.name) || slices.Contains(who, role)
+	return func(m *sim.Machine) bool {
+		role, _, _ := strings.Cut(m.Name, "-")
+		return slices.Contains(who, m.Name) || slices.Contains(who, role)
 	}
 }
 
 // Isolate cuts some nodes off from all others. They still reach each other, and clients still reach them.
 func (c *Cluster) Isolate(who ...string) (heal func()) {
 	c.t.Helper()
-	inside, client := c.among(who...), c.client.machine
-	return c.addCut("isolate "+strings.Join(who, " "), func(from, to *machine, _ string) bool {
-		return inside(from) != inside(to) && from != client && to != client
+	inside, client := c.among(who...), c.client.Machine
+	return c.addCut("isolate "+strings.Join(who, " "), func(r sim.Route) bool {
+		return inside(r.From) != inside(r.To) && r.From != client && r.To != client
 	})
 }
 
@@ -217,8 +217,8 @@ func (c *Cluster) Isolate(who ...string) (heal func()) {
 func (c *Cluster) Partition(one, other []string) (heal func()) {
 	c.t.Helper()
 	a, b := c.among(one...), c.among(other...)
-	return c.addCut("part "+strings.Join(one, " ")+" from "+strings.Join(other, " "), func(from, to *machine, _ string) bool {
-		return a(from) && b(to) || b(from) && a(to)
+	return c.addCut("part "+strings.Join(one, " ")+" from "+strings.Join(other, " "), func(r sim.Route) bool {
+		return a(r.From) && b(r.To) || b(r.From) && a(r.To)
 	})
 }
 
@@ -227,7 +227,7 @@ func (c *Cluster) Partition(one, other []string) (heal func()) {
 func (c *Cluster) Cut(sender, receiver string) (heal func()) {
 	c.t.Helper()
 	a, b := c.among(sender), c.among(receiver)
-	return c.addCut("cut what "+sender+" sends to "+receiver, func(from, to *machine, _ string) bool { return a(from) && b(to) })
+	return c.addCut("cut what "+sender+" sends to "+receiver, func(r sim.Route) bool { return a(r.From) && b(r.To) })
 }
 
 // CutPort cuts some nodes off from one address, as a firewall's rule does. Connections that are made the other way
@@ -236,12 +236,8 @@ func (c *Cluster) CutPort(addr string, who ...string) (heal func()) {
 	c.t.Helper()
 	addr = strings.TrimPrefix(addr, "http://")
 	callers := c.among(who...)
-	return c.addCut("cut "+strings.Join(who, " ")+" off from "+addr, func(from, to *machine, dialled string) bool {
-		caller := from
-		if c.net.owners[addr] == from {
-			caller = to
-		}
-		return dialled == addr && callers(caller)
+	return c.addCut("cut "+strings.Join(who, " ")+" off from "+addr, func(r sim.Route) bool {
+		return r.Addr == addr && callers(r.Caller)
 	})
 }
 
@@ -250,15 +246,15 @@ func (c *Cluster) CutPort(addr string, who ...string) (heal func()) {
 func (c *Cluster) Redirect(from, to string) (undo func()) {
 	from, to = strings.TrimPrefix(from, "http://"), strings.TrimPrefix(to, "http://")
 	c.Note("redirect %s to %s", from, to)
-	c.net.change(func() { c.net.redirects[from] = to })
+	restore := c.net.Redirect(from, to)
 	return func() {
 		c.Note("undo: redirect %s", from)
-		c.net.change(func() { delete(c.net.redirects, from) })
+		restore()
 	}
 }
 
 // Heal undoes every cut of the network.
 func (c *Cluster) Heal() {
 	c.Note("heal the network")
-	c.net.change(func() { c.net.cuts = nil })
+	c.net.Heal()
 }

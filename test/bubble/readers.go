@@ -47,7 +47,7 @@ func (c *Cluster) Ledger() *ledger.Client { return ledger.New(c.As("office-0")) 
 
 // Reader returns a new reader of verified evidence, as the command line has.
 func (c *Cluster) Reader() *evidence.Reader {
-	return evidence.NewReader(c.As("office-0"), filepath.Join(c.desk.dir, "verified"))
+	return evidence.NewReader(c.As("office-0"), filepath.Join(c.desk.Dir, "verified"))
 }
 
 // ask retries a question until it is answered. The ledger may not answer during a fault.
@@ -203,7 +203,7 @@ func (c *Cluster) alive(name string) *run {
 	if h.run == nil || h.run.self == nil {
 		return nil
 	}
-	if _, dead := h.run.state(); dead {
+	if _, dead := h.run.State(); dead {
 		return nil
 	}
 	return h.run

@@ -48,7 +48,7 @@ func (c *Cluster) ServeBare(tap string) (stop func()) {
 	c.t.Helper()
 	c.Kill(tap)
 	c.Note("serve around %s", tap)
-	p := &process{machine: c.host(tap).machine}
+	p := c.host(tap).NewProcess()
 	listener, err := p.Listen(strings.TrimPrefix(c.Node(tap).Public, "http://"))
 	c.check(err)
 	var models []*audit.Model
@@ -62,7 +62,7 @@ func (c *Cluster) ServeBare(tap string) (stop func()) {
 		bare.Serve(ctx, listener, engine, models, openai.Options{})
 	})
 	return func() {
-		p.die(false)
+		p.Die(false)
 		cancel()
 	}
 }

@@ -1,92 +1,30 @@
 package bubble
 
 import (
-	"fmt"
-	"os"
-	"runtime"
-	"runtime/debug"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // Timeout is how long a test waits for something that must happen, on the fake clock.
 const Timeout = 2 * time.Minute
 
-// stuckAfter is how long, in real time, the fake clock may stand still.
-const stuckAfter = time.Minute
-
-// Test runs a test on a fake clock, in parallel with other tests. It fails if a goroutine outlives the test.
-//
-// A goroutine that waits for a [sync.Mutex] stops the clock. So if the mutex's holder is waiting for the network, a
-// hung disk or a timer, nothing can ever move again. Test then panics, and shows who was waiting.
+// Test runs a test on a fake clock, in parallel with other tests. See [sim.Test].
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
-	t.Parallel()
-	tuneRuntime()
-	var beats atomic.Int64
-	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
-	defer watch.Stop()
-	defer close(done)
-	go func() {
-		for seen := int64(-1); ; {
-			select {
-			case <-done:
-				return
-			case <-watch.C:
-			}
-			now := beats.Load()
-			if now == seen {
-				panic(fmt.Sprintf("%s: the fake clock has stopped. These goroutines keep it from moving:\n\n%s", t.Name(), busyGoroutines()))
-			}
-			seen = now
-		}
-	}()
-	synctest.Test(t, func(t *testing.T) {
-		beat, ended := time.Tick(50*time.Millisecond), make(chan struct{})
-		t.Cleanup(func() { close(ended) })
-		go func() {
-			for {
-				select {
-				case <-beat:
-					beats.Add(1)
-				case <-ended:
-					return
-				}
-			}
-		}()
-		test(t)
-	})
+	sim.Test(t, test)
 }
 
-var tuneRuntime = sync.OnceFunc(func() {
-	// Each collection scans the stacks of thousands of goroutines.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300)
+// Machines returns simulated machines on one network, by name, for a test that runs a few roles by itself and needs
+// no [Cluster].
+func Machines(t testing.TB, names ...string) map[string]node.Machine {
+	machines := map[string]node.Machine{}
+	for _, name := range names {
+		machines[name] = sim.NetworkOf(t).Add(name, "").NewProcess()
 	}
-	// A bubble's timers share one context in the race detector, which crashes if two threads fire timers at once
-	// (go.dev/issue/78156). It finds races from the order of events, so it needs no second thread.
-	if longtest.Race() {
-		runtime.GOMAXPROCS(1)
-	}
-})
-
-// busyGoroutines returns the stacks of the goroutines, in any bubble, that are not waiting in a way that lets time pass.
-func busyGoroutines() string {
-	all := make([]byte, 256<<20)
-	var busy []string
-	for stack := range strings.SplitSeq(string(all[:runtime.Stack(all, true)]), "\n\n") {
-		state, _, _ := strings.Cut(stack, "\n")
-		if strings.Contains(state, "synctest bubble") && !strings.Contains(state, "durable") {
-			busy = append(busy, stack)
-		}
-	}
-	return strings.Join(busy, "\n\n")
+	return machines
 }
 
 // Eventually waits until done returns true, and fails the test if that takes longer than [Timeout]. The

@@ -1,4 +1,4 @@
-package bubble
+package sim
 
 import (
 	"cmp"
@@ -18,32 +18,41 @@ import (
 // Arrivals are rounded up to a multiple of it, so that the clock has fewer instants to stop at.
 const latency = 250 * time.Microsecond
 
-// A network is TCP in memory. Bytes that cannot pass are held, and arrive once they can, as they do when TCP resends
+// A Network is TCP in memory. Bytes that cannot pass are held, and arrive once they can, as they do when TCP resends
 // them. A write never blocks.
-type network struct {
+type Network struct {
 	mu        sync.Mutex // guards the network, its listeners and connections, and the state of machines and processes
 	listeners map[string]*listener
-	owners    map[string]*machine // the last machine that listened at each address
+	owners    map[string]*Machine // the last machine that listened at each address
 	conns     map[*conn]bool      // the open ones
-	cuts      []*cut
+	cuts      []*Cut
 	redirects map[string]string // from an address to the one that now gets its new connections
 	lastPort  int
-	lastAddr  int           // see Cluster.freeAddr
+	lastAddr  int // see FreeAddr
+	machines  int
 	changed   chan struct{} // closed and replaced when a fault begins or ends
 }
 
-// A cut reports whether bytes are held on their way between two machines, on a connection that was made to addr.
-type cut func(from, to *machine, addr string) bool
+// A Cut reports whether bytes are held on a route. It must not use the network.
+type Cut func(Route) bool
 
-func newNetwork() *network {
-	return &network{
-		listeners: map[string]*listener{}, owners: map[string]*machine{}, conns: map[*conn]bool{},
+// A Route is one direction of a connection.
+type Route struct {
+	From, To *Machine
+	Addr     string   // to which the connection was made
+	Caller   *Machine // From or To, whichever did not listen at Addr
+}
+
+// NewNetwork returns a network with no machines.
+func NewNetwork() *Network {
+	return &Network{
+		listeners: map[string]*listener{}, owners: map[string]*Machine{}, conns: map[*conn]bool{},
 		redirects: map[string]string{}, lastPort: 20000, changed: make(chan struct{}),
 	}
 }
 
 // change begins or ends a fault, and wakes whatever may have been waiting for that.
-func (n *network) change(do func()) {
+func (n *Network) change(do func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	do()
@@ -54,8 +63,33 @@ func (n *network) change(do func()) {
 	}
 }
 
-// close closes every connection and listener, and undoes every cut.
-func (n *network) close() {
+// AddCut holds some traffic until the result, or Heal, is called.
+func (n *Network) AddCut(holds Cut) (heal func()) {
+	n.change(func() { n.cuts = append(n.cuts, &holds) })
+	return func() {
+		n.change(func() { n.cuts = slices.DeleteFunc(n.cuts, func(c *Cut) bool { return c == &holds }) })
+	}
+}
+
+// Heal undoes every cut.
+func (n *Network) Heal() { n.change(func() { n.cuts = nil }) }
+
+// Redirect sends new connections for one address to another, until the result is called.
+func (n *Network) Redirect(from, to string) (undo func()) {
+	n.change(func() { n.redirects[from] = to })
+	return func() { n.change(func() { delete(n.redirects, from) }) }
+}
+
+// FreeAddr returns an address that nothing has had.
+func (n *Network) FreeAddr() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lastAddr++
+	return "127.0.0.2:" + strconv.Itoa(1024+n.lastAddr)
+}
+
+// Close closes every connection and listener, and undoes every cut.
+func (n *Network) Close() {
 	n.change(func() {
 		for conn := range n.conns {
 			conn.close()
@@ -68,7 +102,7 @@ func (n *network) close() {
 }
 
 // await waits until ready returns true, or ctx ends. The caller holds mu.
-func (n *network) await(ctx context.Context, ready func() bool) error {
+func (n *Network) await(ctx context.Context, ready func() bool) error {
 	for !ready() {
 		changed := n.changed
 		n.mu.Unlock()
@@ -85,12 +119,16 @@ func (n *network) await(ctx context.Context, ready func() bool) error {
 }
 
 // passes reports whether bytes get from one machine to another. The caller holds mu.
-func (n *network) passes(from, to *machine, addr string) bool {
-	return !from.off && !to.off && (from == to || !slices.ContainsFunc(n.cuts, func(c *cut) bool { return (*c)(from, to, addr) }))
+func (n *Network) passes(from, to *Machine, addr string) bool {
+	route := Route{From: from, To: to, Addr: addr, Caller: from}
+	if len(n.cuts) > 0 && n.owners[addr] == from {
+		route.Caller = to
+	}
+	return !from.off && !to.off && (from == to || !slices.ContainsFunc(n.cuts, func(c *Cut) bool { return (*c)(route) }))
 }
 
 // Dial implements rpc.Network. It hangs while the other machine is cut off or has no power.
-func (p *process) Dial(ctx context.Context, addr string) (net.Conn, error) {
+func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	time.Sleep(2 * latency)
 	n := p.net
 	n.mu.Lock()
@@ -98,7 +136,7 @@ func (p *process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	addr = cmp.Or(n.redirects[addr], addr)
 	err := n.await(ctx, func() bool {
 		far := n.owners[addr]
-		return p.dead || !p.paused && (far == nil || n.passes(p.machine, far, addr) && n.passes(far, p.machine, addr))
+		return p.dead || !p.paused && (far == nil || n.passes(p.Machine, far, addr) && n.passes(far, p.Machine, addr))
 	})
 	l := n.listeners[addr]
 	if err == nil && (l == nil || p.dead) {
@@ -126,7 +164,7 @@ func tcpAddr(addr string) *net.TCPAddr {
 }
 
 // Listen implements rpc.Network. Port 0 asks for a free one.
-func (p *process) Listen(addr string) (net.Listener, error) {
+func (p *Process) Listen(addr string) (net.Listener, error) {
 	n := p.net
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -138,12 +176,12 @@ func (p *process) Listen(addr string) (net.Listener, error) {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: tcpAddr(addr), Err: syscall.EADDRINUSE}
 	}
 	l := &listener{process: p, addr: addr}
-	l.wake.L, n.listeners[addr], n.owners[addr] = &n.mu, l, p.machine
+	l.wake.L, n.listeners[addr], n.owners[addr] = &n.mu, l, p.Machine
 	return l, nil
 }
 
 type listener struct {
-	process *process
+	process *Process
 	addr    string
 	waiting []*conn
 	closed  bool
@@ -187,7 +225,7 @@ func (l *listener) close() {
 
 // A conn is one end of a connection.
 type conn struct {
-	process *process
+	process *Process
 	peer    *conn
 	dialled string
 	local   net.Addr
@@ -240,7 +278,7 @@ func (c *conn) Read(b []byte) (int, error) {
 // hears reports whether the peer's bytes can reach this end.
 func (c *conn) hears() bool {
 	near, far := c.process, c.peer.process
-	return !near.paused && !far.paused && near.net.passes(far.machine, near.machine, c.dialled)
+	return !near.paused && !far.paused && near.net.passes(far.Machine, near.Machine, c.dialled)
 }
 
 // take moves bytes of the first segment to b.
