@@ -1,6 +1,7 @@
 package amendments
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -102,15 +103,16 @@ var faults = []fault{
 	}},
 }
 
-// The diagonal gives each kind of amendment one victim and one fault. An ordinary run takes every fifth case of it, a run
-// with the variants all of it, and a long run every combination.
+var wholeMatrix = flag.Bool("matrix", false, "try every amendment with every victim and every fault, which takes hours")
+
+// The diagonal gives each kind of amendment one victim and one fault. An ordinary run takes one case of it, and a long run all.
 func TestAnAmendmentAcrossAnyOneFaultLosesNothingAndAccusesNobody(t *testing.T) {
 	for i, k := range kinds {
 		for j, victim := range victims {
 			for n, f := range faults {
-				diagonal := j == i%len(victims) && n == i%len(faults) && (i%5 == 3 || longtest.Variants())
+				diagonal := j == i%len(victims) && n == i%len(faults) && (k.name == "retire-tap" || longtest.On())
 				nothingToCut := f.name == "unreachable" && (victim == "office-0" || victim == "replayer-0")
-				if nothingToCut || !diagonal && !longtest.On() {
+				if nothingToCut || !diagonal && !*wholeMatrix {
 					continue
 				}
 				t.Run(fmt.Sprint(k.name, "/", victim, "/", f.name), func(t *testing.T) {

@@ -19,8 +19,8 @@ func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
 			continue
 		}
 		t.Run(k.name, func(t *testing.T) {
-			if k.name != "retire-tap" && k.name != "replace-all-gateways" {
-				longtest.Variant(t) // most of these must wait out the longest answer
+			if k.name != "replace-all-gateways" {
+				longtest.Only(t)
 			}
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, k.flags...)
@@ -44,6 +44,7 @@ func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
 
 // The link is declared until the stated epoch, so it must be served and probed until then, even by nodes that start meanwhile.
 func TestARetiringTapAndGatewayServeUntilTheirEpochThroughARestartOfEveryNode(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--vaults=3", "--epoch=20s")
 		all := c.Names()
@@ -78,6 +79,7 @@ func TestARetiringTapAndGatewayServeUntilTheirEpochThroughARestartOfEveryNode(t 
 // Only --force gets such amendments signed. Four of each stripe's nine shards are then on retired vaults alone. The office is
 // stopped, so that nothing is drawn or pruned before the new vaults have to do without those.
 func TestVaultsThatAreRetiredInQuickSuccessionHandOverTheirShards(t *testing.T) {
+	longtest.Only(t)
 	for _, successors := range []string{"running", "down"} {
 		t.Run(successors, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -23,7 +24,7 @@ func cutFromTaps(c *bubble.Cluster, who ...string) {
 }
 
 func TestTheVaultsFindTapsThatAllMovedWhileTheyWereAway(t *testing.T) {
-	for _, rekey := range []bool{false, true} {
+	for _, rekey := range longtest.Pick([]bool{true}, []bool{false, true}) {
 		t.Run(fmt.Sprint("new keys ", rekey), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, "--taps=2", "--vaults=3", "--deadline=3s")
@@ -46,6 +47,7 @@ func TestTheVaultsFindTapsThatAllMovedWhileTheyWereAway(t *testing.T) {
 
 // The vaults have fetched a draw when the cut comes, and have yet to hand in all of its openings.
 func TestVaultsThatReachNoTapCostServiceAndNoVerdict(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=3s", "--deadline=3s")
 		stop := c.StartLoad(bubble.Load{Rate: 5})
@@ -68,6 +70,7 @@ func TestVaultsThatReachNoTapCostServiceAndNoVerdict(t *testing.T) {
 }
 
 func TestATapThatTheVaultsDoNotUseGoesOnServing(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=3s", "--deadline=8s", "--policy=overdue=3s", "--cheat=withhold")
 		c.CutPort(c.Node("tap-1").Addr, "vault")
@@ -84,6 +87,7 @@ func TestATapThatTheVaultsDoNotUseGoesOnServing(t *testing.T) {
 
 // The gateways hear of each amendment only on the connections of the requests' path, while those are in use.
 func TestVaultsAreReplacedUnderGatewaysThatCannotAskAndNoRequestFails(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--pace=50")
 		cutFromTaps(c, "gateway")

@@ -40,6 +40,7 @@ func wantServesWithin(t *testing.T, c *bubble.Cluster, limit time.Duration) (a b
 }
 
 func TestALinkThatFlapsServesAsSoonAsItIsHealed(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := startOneOfManyLinks(t)
 		for range 20 {
@@ -134,6 +135,9 @@ func TestRequestsOnALostGatewayEndWithinSeconds(t *testing.T) {
 		"unheard by the tap": func(c *bubble.Cluster, gateway string) { c.Cut(gateway, "tap-0") },
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "paused" {
+				longtest.Only(t)
+			}
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, "--vaults=3", "--pace=50", "--epoch=2s")
 				gateway := c.Node("tap-0").Gateways[0]

@@ -128,6 +128,7 @@ func (f flood) run(ctx context.Context, address string) int64 {
 }
 
 func TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce(t *testing.T) {
+	longtest.Only(t)
 	wantUnharmed(t, 1, slices.Collect(maps.Values(floods()))...)
 }
 

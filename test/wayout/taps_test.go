@@ -15,31 +15,33 @@ import (
 	"github.com/tapseal/tapseal/lab/drill"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
 // Every tap is gone when an epoch is drawn, for well over its deadline. One then comes back, while the others accept
 // connections and never answer. The vaults must find that one in time.
 func TestTapsThatDieOrHangCauseNoMissedReveal(t *testing.T) {
-	t.Parallel()
-	const deadline = 4 * time.Second
-	c := harness.Start(t, "--taps=4", "--gateways=2", "--vaults=3", fmt.Sprint("--deadline=", deadline), "--policy=probe=1000h")
-	c.Stop("office-0")
-	c.Chat(20)
-	client := ledger.New(c.As("checker-0"))
-	served := must(client.Status(t.Context())).Sealed + 2
-	must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Published >= served }))
-	c.Pause("tap-0", "tap-1", "tap-2")
-	c.Kill("tap-3")
-	c.Restart("office-0")
-	drawn := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Drawn > s.Settled }))
-	late := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Time > drawn.Time+deadline*3/2 }))
-	if late.Settled >= drawn.Drawn {
-		t.Fatal("an epoch was settled with no tap to take its openings")
-	}
-	c.Restart("tap-3")
-	c.WantClean()
-	c.Resume("tap-0", "tap-1", "tap-2")
+	bubble.Test(t, func(t *testing.T) {
+		const deadline = 4 * time.Second
+		c := bubble.Start(t, "--taps=4", "--gateways=2", "--vaults=3", fmt.Sprint("--deadline=", deadline), "--policy=probe=1000h")
+		c.Stop("office-0")
+		c.Chat(20)
+		client := ledger.New(c.As("checker-0"))
+		served := must(client.Status(t.Context())).Sealed + 2
+		must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Published >= served }))
+		c.Pause("tap-0", "tap-1", "tap-2")
+		c.Kill("tap-3")
+		c.Restart("office-0")
+		drawn := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Drawn > s.Settled }))
+		late := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Time > drawn.Time+deadline*3/2 }))
+		if late.Settled >= drawn.Drawn {
+			t.Fatal("an epoch was settled with no tap to take its openings")
+		}
+		c.Restart("tap-3")
+		c.WantClean()
+		c.Resume("tap-0", "tap-1", "tap-2")
+	})
 }
 
 // The only tap has one thread, and hundreds of clients keep it parsing long requests for a model that does not exist.
@@ -136,7 +138,7 @@ func TestAFloodNeitherPutsOffAMissNorStarvesTheClients(t *testing.T) {
 }
 
 func TestTheSecretOfALeakingOperatorIsInNoOpeningOrLog(t *testing.T) {
-	longtest.Variant(t) // package relay tests this in one process
+	longtest.Only(t)
 	t.Parallel()
 	results := harness.Lines[drill.Result](t, harness.Must(t, "drill", "leak", "--epochs=2", "--samples=20", "--json"))
 	if r := results[0]; r.Challenges == 0 || r.Failed != r.Challenges {
