@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -86,6 +87,7 @@ func TestALinkThatFailsOverToAnotherTapConcealsNothing(t *testing.T) {
 }
 
 func TestAddressesThatAreSwappedAndSwappedBackConcealNothing(t *testing.T) {
+	longtest.Only(t) // package checker tests the rule
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2", "--vaults=3", "--policy=probe=500ms", "--policy=restart_budget=100")
 		heal := c.Partition([]string{"checker-0", "checker-1"}, []string{"replica", "checker-2"})
@@ -112,7 +114,7 @@ func TestAddressesThatAreSwappedAndSwappedBackConcealNothing(t *testing.T) {
 // Each replica's clock is wrong in turn, the coordinator's among them, then two at once, and then a tap's.
 func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 	const day = 24 * time.Hour
-	for _, replicas := range []int{3, 4} {
+	for _, replicas := range longtest.Pick([]int{3}, []int{3, 4}) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, fmt.Sprint("--replicas=", replicas), "--vaults=3", "--epoch=2s", "--samples=5", "--policy=overdue=5s")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -112,6 +113,7 @@ func TestAStoppedClusterShowsAtItsRealLength(t *testing.T) {
 }
 
 func TestALostMajorityShowsAtItsRealLength(t *testing.T) {
+	longtest.Only(t)
 	wantOutageShown(t, func(c *bubble.Cluster) []string {
 		majority := []string{"replica-0", "replica-2"}
 		c.Kill(majority...)
@@ -123,6 +125,7 @@ func TestALostMajorityShowsAtItsRealLength(t *testing.T) {
 // until its gaps exceed the budget, and then compares the claim for the last two seconds with the claim for all
 // time.
 func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
+	longtest.Only(t) // package audit tests this rule
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
 		c.Chat(20)

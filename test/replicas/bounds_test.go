@@ -16,7 +16,7 @@ import (
 // flood kills a tap and opens a lane with its key. It returns a function that commits the given number of records,
 // at no more than 100,000 a second. The records are heartbeats, which cost a replica as much as any record but are
 // never drawn.
-func (c *testCluster) flood(tap string) func(records int) {
+func (c *realCluster) flood(tap string) func(records int) {
 	c.Kill(tap)
 	self := c.As(tap)
 	id, err := ledger.New(self).OpenLane(c.t.Context())
@@ -39,7 +39,7 @@ func (c *testCluster) flood(tap string) func(records int) {
 
 // peaks calls f steps times, and measures every replica after each call. It returns the highest measurement, in
 // MiB.
-func (c *testCluster) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
+func (c *realCluster) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
 	for range steps {
 		f()
 		for _, name := range c.replicas {
@@ -54,7 +54,7 @@ func (c *testCluster) peaks(measure func(name string) float64, steps int, f func
 func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 2}, "--epoch=1h")
+	c := startReal(t, shape{replicas: 3, taps: 2}, "--epoch=1h")
 	tr := c.startTraffic("--links", c.Links[0])
 	commit := c.flood("tap-1")
 	resident := func(name string) float64 { return c.Metric(name, "process_resident_memory_bytes") }
@@ -73,7 +73,7 @@ func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 2}, "--policy=receipt_window=3s")
+	c := startReal(t, shape{replicas: 3, taps: 2}, "--policy=receipt_window=3s")
 	first := c.Chat(1)
 	tr := c.startTraffic("--links", c.Links[0])
 	commit := c.flood("tap-1")

@@ -35,7 +35,7 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 	prefix := skewedPrefix(t)
 	for _, n := range []int{3, 5} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
-			c := start(t, shape{replicas: n, taps: 64, prefix: prefix}, fmt.Sprint("--epoch=", epoch))
+			c := startReal(t, shape{replicas: n, taps: 64, prefix: prefix}, fmt.Sprint("--epoch=", epoch))
 			var created []int64 // the one use of a tap's wall clock
 			for _, link := range c.Links {
 				var answer struct{ Created int64 }

@@ -2,27 +2,22 @@ package replicas
 
 import (
 	"bytes"
-	"context"
+	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
+	"log/slog"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/lab/load"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// withThreeAndFive runs a test with three replicas and, in the long tests, with five.
+// withThreeAndFive runs a test on the fake clock with three replicas and, in the long tests, with five.
 func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 	t.Parallel()
 	for _, n := range []int{3, 5} {
@@ -30,212 +25,143 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 			if n > 3 {
 				longtest.Only(t)
 			}
-			t.Parallel()
-			test(t, n)
+			bubble.Test(t, func(t *testing.T) { test(t, n) })
 		})
 	}
 }
 
-// A testCluster is a cluster that is checked for P2 throughout the test: each replica is asked for its roots ten
-// times a second. The test fails if two answers differ, or if an answer lacks an epoch that was already published.
+// A testCluster is a cluster on the fake clock, whose roots are watched.
 type testCluster struct {
-	*harness.Cluster
-	t        *testing.T
-	accord   *audit.Accord
-	ledger   *ledger.Client
-	replicas []string
-	group    int // replica-N runs in the Unix group group+N, by which the firewall knows it
-
-	stopWatching func() // stops checking the roots
-
-	mu    sync.Mutex
-	roots []audit.Hash // roots[i] is the root of epoch i+1
+	*bubble.Cluster
+	*rootWatch
 }
 
-// A shape describes what a testCluster needs beyond the flags of "tapseal up".
+// A shape describes what a cluster needs beyond the flags of "tapseal up".
 type shape struct {
 	replicas, taps int
-	prefix         string // for every node's command
-	smallDisks     bool   // each replica's folder is a file system of its own
+	smallDisks     bool   // each replica has a disk of 256 MiB
+	prefix         string // for the command of every real process
 }
+
+// inspector is the machine from which the roots are watched. It is on the network, so partitions affect it.
+const inspector = "inspector"
 
 // start starts a cluster of the given shape, and begins to check its roots.
 func start(t *testing.T, s shape, flags ...string) *testCluster {
 	t.Helper()
-	c := &testCluster{Cluster: harness.New(t), t: t, group: harness.NextGroups(s.replicas)}
-	hosts := fmt.Sprintf("127.0.0.1 tap-0..%d gateway-0..1 vault-0..8 office-0 checker-0..2 replayer-0..2 -- %s\n", s.taps-1, s.prefix)
-	for i := range s.replicas {
-		name := fmt.Sprint("replica-", i)
-		c.replicas = append(c.replicas, name)
-		hosts += fmt.Sprintf("127.0.0.1 %s -- %s %s\n", name, inGroup(c.group+i), s.prefix)
-		if s.smallDisks {
-			c.mountSmallDisk(site.Dir(c.Dir).Data(name))
+	c := bubble.New(t, append(flags, fmt.Sprint("--replicas=", s.replicas), fmt.Sprint("--taps=", s.taps), "--gateways=2")...)
+	if s.smallDisks {
+		for _, name := range c.Names("replica") {
+			free, total, _ := c.Disk(name).Space()
+			c.Disk(name).SetFree(256<<20 - (total - free))
 		}
 	}
-	path := filepath.Join(t.TempDir(), "hosts")
-	c.must(os.WriteFile(path, []byte(hosts), 0o644))
-	c.Up(append(flags, "--hosts", path)...)
-	var err error
-	c.accord, err = accord.Load(site.Dir(c.Dir).Accord())
-	c.must(err)
-	c.ledger = ledger.New(c.As("office-0"))
-
-	var watchers sync.WaitGroup
-	watching, stop := context.WithCancel(t.Context())
-	c.stopWatching = func() { stop(); watchers.Wait() }
-	t.Cleanup(c.stopWatching)
-	for _, name := range c.replicas {
-		watchers.Go(func() {
-			for ; watching.Err() == nil; time.Sleep(100 * time.Millisecond) {
-				c.askRoots(name)
-			}
-		})
-	}
-	return c
-}
-
-func (c *testCluster) must(err error) {
-	c.t.Helper()
+	c.Restart(c.Names()...)
+	c.WaitReady(c.Names()...)
+	office, err := node.NewOn(c.Machine(inspector), c.Accord(), "office-0", c.Secrets("office-0"), "", slog.New(slog.DiscardHandler))
 	if err != nil {
-		c.t.Fatal(err)
+		t.Fatal(err)
 	}
+	t.Cleanup(office.Close)
+	return &testCluster{c, watchRoots(t, office)}
 }
 
-// published returns the number of epochs whose roots any replica has reported.
-func (c *testCluster) published() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.roots)
-}
-
-// askRoots checks one replica's latest roots, and reports whether it answered.
-func (c *testCluster) askRoots(name string) bool {
-	return c.askRootsAfter(name, max(0, c.published()-5))
-}
-
-// askRootsAfter checks one replica's roots of the epochs after the given one, and reports whether it answered.
-func (c *testCluster) askRootsAfter(name string, after int) bool {
-	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
-	defer cancel()
-	known := c.published()
-	epochs, err := c.ledger.Pinned(name).Epochs(ctx, uint64(after+1), 0)
-	if err != nil {
-		return false
-	}
-	if after+len(epochs) < known {
-		c.t.Errorf("%s answered with %d epochs after %d were published", name, after+len(epochs), known)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, e := range epochs {
-		if after+i == len(c.roots) {
-			c.roots = append(c.roots, e.Root)
-		} else if c.roots[after+i] != e.Root {
-			c.t.Errorf("%s gives epoch %d the root %s, but it was %s", name, e.Epoch, e.Root, c.roots[after+i])
-		}
-	}
-	return true
-}
-
-// waitEpochs waits until n more epochs are published.
-func (c *testCluster) waitEpochs(n int) {
-	c.t.Helper()
-	want := c.published() + n
-	harness.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
-}
-
-// leader returns the Raft leader, whose failure disturbs the cluster most, and the other replicas.
-func (c *testCluster) leader() (leader string, others []string) {
-	i := -1
-	harness.Eventually(c.t, "a leader", func() bool {
-		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "raft_leader") == 1 })
-		return i >= 0
-	})
-	return c.replicas[i], slices.Delete(slices.Clone(c.replicas), i, i+1)
-}
+// leader returns the Raft leader and the other replicas.
+func (c *testCluster) leader() (leader string, others []string) { return c.leaderBy(c.Metric) }
 
 // traffic is the reference load, with every receipt recorded.
 type traffic struct {
-	history string
+	history *bytes.Buffer // to be read only after stop
 	stop    func() *load.Result
 }
 
-func (c *testCluster) startTraffic(flags ...string) traffic {
-	history, rate := filepath.Join(c.t.TempDir(), "history"), "--rate=40"
-	if longtest.On() {
-		rate = "--rate=300"
+func everyRelease(config *load.Config) { config.EveryRelease = true }
+
+func (c *testCluster) firstLinkOnly(config *load.Config) {
+	config.Links = []string{c.Node("tap-0").Public}
+}
+
+// startTraffic returns once the load is under way.
+func (c *testCluster) startTraffic(options ...func(*load.Config)) traffic {
+	history := new(bytes.Buffer)
+	var answered atomic.Int64
+	config := load.Config{
+		Rate: longtest.Pick(40.0, 300), Seed: 1, Unstreamed: 0.2, History: history,
+		Progress: func(n load.Counts) { answered.Store(n.Answered) },
 	}
-	tr := traffic{history, c.StartLoad(append([]string{rate, "--seed=1", "--history", history}, flags...)...)}
-	harness.Eventually(c.t, "the load to be under way", func() bool {
-		info, err := os.Stat(history)
-		return err == nil && info.Size() > 0
-	})
+	for _, option := range options {
+		option(&config)
+	}
+	tr := traffic{history, c.StartReferenceLoad(config)}
+	bubble.Eventually(c.t, "the load to be under way", func() bool { return answered.Load() > 0 })
 	return tr
 }
 
-var refusing = regexp.MustCompile(`.*"refusing requests".*\n`)
+// answers returns every response of the stopped traffic that had a receipt, whole or not.
+func (c *testCluster) answers(tr traffic) (answers []bubble.Answer) {
+	for lines := json.NewDecoder(bytes.NewReader(tr.history.Bytes())); lines.More(); {
+		var a bubble.Answer
+		c.must(lines.Decode(&a.Answer))
+		answers = append(answers, a)
+	}
+	return answers
+}
 
 // wantNoFailure stops the traffic, and fails the test unless every request was answered.
 func (c *testCluster) wantNoFailure(tr traffic) {
 	c.t.Helper()
 	result := tr.stop()
 	if n := result.Counts(); n.Refused+n.Failed > 0 || n.Answered == 0 {
-		c.t.Errorf("%+v", n)
-		for _, n := range c.Nodes("tap", "gateway") {
-			log, _ := os.ReadFile(n.Log)
-			c.t.Logf("%s", bytes.Join(refusing.FindAll(log, -1), nil))
-		}
-	}
-	for _, group := range result.Groups {
-		c.t.Logf("%d answered; slowest first token %v; %v", group.Answered, group.FirstToken.At(100), group.Reasons)
+		c.t.Errorf("%+v: %v", n, result.Group(load.Ordinary).Reasons)
 	}
 }
 
 // wantAllKept checks what must hold after any honest failure, once the traffic has stopped: every
 // receipt is sealed, every challenge matched, nobody is accused, and the replicas that are running
 // agree on every root.
-func (c *testCluster) wantAllKept(tr traffic) harness.Epoch {
+func (c *testCluster) wantAllKept(tr traffic) bubble.Sum {
 	c.t.Helper()
 	sum := c.WantClean()
-	if got := c.Receipts(tr.history); len(got) != 1 || got["sealed"] == 0 {
-		c.t.Errorf("receipts: %v", got)
-	}
-	for _, f := range c.Findings() {
-		if f.Kind == "concealment" || f.Kind == "dissent" {
-			c.t.Errorf("an honest cluster got the finding %+v", f)
-		}
-	}
-	for _, n := range c.Nodes("replica") {
-		if harness.Running(n.PID) {
-			harness.Eventually(c.t, n.Name+" to give every root", func() bool { return c.askRootsAfter(n.Name, 0) })
+	c.WantSealed(c.answers(tr)...)
+	c.wantNoFinding("the cluster is honest", func(f *audit.Finding) bool { return f.Kind() == "concealment" || f.Kind() == "dissent" })
+	for _, name := range c.replicas {
+		if c.Self(name) != nil {
+			bubble.Eventually(c.t, name+" to give every root", func() bool { return c.askRootsAfter(name, 0) })
 		}
 	}
 	return sum
 }
 
-// wantNoGap checks that no finding blames a tap, as none may if only replicas failed.
-func (c *testCluster) wantNoGap() {
+// wantNoFinding fails the test if there is a finding that is wrong, for the given reason.
+func (c *testCluster) wantNoFinding(why string, wrong func(*audit.Finding) bool) {
 	c.t.Helper()
 	for _, f := range c.Findings() {
-		if strings.HasPrefix(f.Subject, "tap-") {
-			c.t.Errorf("no tap failed, yet there is the finding %+v", f)
+		if wrong(f) {
+			c.t.Errorf("%s, yet there is the finding %s about %s: %s", why, f.Cause, f.Subject, f.Detail())
 		}
 	}
 }
 
-// waitFinding waits for a finding with the given cause and subject.
-func (c *testCluster) waitFinding(cause audit.Cause, subject string) (found audit.Finding) {
+// wantNoGap checks that no finding blames a tap, as none may if only replicas failed.
+func (c *testCluster) wantNoGap() {
 	c.t.Helper()
-	harness.Eventually(c.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
-		findings, _, _ := c.ledger.Findings(c.t.Context(), 0)
-		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
-		if i >= 0 {
-			found = findings[i]
-		}
-		return i >= 0
-	})
-	if listed := (harness.Finding{Kind: found.Kind(), Cause: cause.String(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
-		c.t.Errorf("tapseal findings does not list %+v", listed)
+	c.wantNoFinding("no tap failed", func(f *audit.Finding) bool { return strings.HasPrefix(f.Subject, "tap-") })
+}
+
+// waitFinding waits for a finding with the given cause and subject, and checks that readers accept it.
+func (c *testCluster) waitFinding(cause audit.Cause, subject string) audit.Finding {
+	c.t.Helper()
+	found := c.waitInLedger(cause, subject)
+	if !slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool {
+		return f.Cause == cause && f.Subject == subject && f.Detail() == found.Detail()
+	}) {
+		c.t.Errorf("readers do not list the finding %s about %s: %s", cause, subject, found.Detail())
 	}
 	return found
+}
+
+// waitReason waits until a node's /readyz gives a reason that contains the given words.
+func (c *testCluster) waitReason(name, words string) {
+	c.t.Helper()
+	bubble.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool { return strings.Contains(fmt.Sprint(c.Ready(name)), words) })
 }

@@ -3,123 +3,108 @@ package replicas
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io/fs"
+	"maps"
 	"math/rand/v2"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
-	"testing"
 
-	"github.com/tapseal/tapseal/internal/site"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
-func TestMain(m *testing.M) {
-	harness.Isolate()
-	os.Exit(m.Run())
-}
+// notReplicas are the roles and machines that call the replicas, apart from the replicas themselves.
+var notReplicas = []string{"tap", "gateway", "vault", "office", "checker", "replayer", inspector}
 
-// inGroup returns a command prefix that runs a node under a Unix group id, by which the firewall can match its
-// packets.
-func inGroup(group int) string {
-	if !harness.Isolated {
-		return ""
-	}
-	return strings.Join(harness.InGroup(group), " ")
-}
-
-// These are the ways to partition a replica. Each is a list of nftables matches for packets to drop. PORT
-// stands for the replica's port, GROUP for its Unix group, and ALL for the groups of all the replicas.
-// MONITOR is the port of its health checks, which stays within reach.
-var (
-	cannotBeCalled = []string{"tcp dport PORT", "tcp sport PORT"}
-	cannotCall     = []string{"meta skgid GROUP tcp sport != { PORT, MONITOR }"}
-	bothWays       = slices.Concat(cannotBeCalled, cannotCall)
-	unheard        = []string{"meta skgid GROUP tcp sport != MONITOR"}
-	fromTaps       = []string{"meta skgid != ALL tcp dport PORT"}
-	fromReplicas   = []string{"meta skgid ALL tcp dport PORT"}
-)
-
-// partition silently drops the named replicas' packets that match how, until heal is called.
-func (c *testCluster) partition(how []string, names ...string) (heal func()) {
-	var matches []string
-	for _, name := range names {
-		n, _ := c.accord.Node(name)
-		_, port, _ := net.SplitHostPort(n.Addr)
-		monitor := c.Node(name).Monitor
-		fill := strings.NewReplacer(
-			"PORT", port, "MONITOR", monitor[strings.LastIndex(monitor, ":")+1:],
-			"GROUP", fmt.Sprint(c.group+slices.Index(c.replicas, name)), "ALL", fmt.Sprintf("%d-%d", c.group, c.group+len(c.replicas)-1),
-		)
-		for _, match := range how {
-			matches = append(matches, fill.Replace(match))
+// together returns a function that calls all of the given ones.
+func together(ends []func()) func() {
+	return func() {
+		for _, end := range ends {
+			end()
 		}
 	}
-	return c.Drop(matches...)
 }
 
-// mountSmallDisk mounts a file system of 256 MiB at dir, so that a test can fill it.
-func (c *testCluster) mountSmallDisk(dir string) {
-	c.must(os.MkdirAll(dir, 0o700))
-	c.must(exec.Command("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", dir).Run())
-	c.t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
+// The faults from here to fromReplicas are the ways to partition a replica.
+
+func bothWays(c *testCluster, name string) func() { return c.Isolate(name) }
+
+func cannotBeCalled(c *testCluster, name string) func() {
+	return together([]func(){fromTaps(c, name), fromReplicas(c, name)})
 }
 
-// fill takes every free byte of a replica's small disk, until makeRoom is called.
-func (c *testCluster) fill(name string) (makeRoom func()) {
-	path := filepath.Join(c.Node(name).Data, "filler")
-	if err := os.WriteFile(path, make([]byte, 256<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
-		c.t.Fatalf("filling the disk: %v", err)
+func cannotCall(c *testCluster, name string) func() {
+	var heals []func()
+	for _, n := range c.Accord().Nodes {
+		if n.Name != name && n.Addr != "" {
+			heals = append(heals, c.CutPort(n.Addr, name))
+		}
 	}
-	return func() { c.must(os.Remove(path)) }
+	return together(heals)
 }
 
-// backUp copies a replica's folder at one instant. Call restore, once the replica is dead, to put that copy back.
-func (c *testCluster) backUp(name string) (restore func()) {
-	data, backup := c.Node(name).Data, filepath.Join(c.t.TempDir(), "backup")
-	c.Pause(name)
-	harness.Eventually(c.t, "a copy of "+name, func() bool { // a last rename may be under way
-		return os.RemoveAll(backup) == nil && os.CopyFS(backup, os.DirFS(data)) == nil
-	})
-	c.Resume(name)
-	return func() {
-		c.must(os.RemoveAll(data))
-		c.must(os.CopyFS(data, os.DirFS(backup)))
+func unheard(c *testCluster, name string) func() {
+	heals := []func(){c.Cut(name, "replica")}
+	for _, who := range notReplicas {
+		heals = append(heals, c.Cut(name, who))
+	}
+	return together(heals)
+}
+
+func fromTaps(c *testCluster, name string) func() {
+	return c.CutPort(c.Node(name).Addr, notReplicas...)
+}
+
+func fromReplicas(c *testCluster, name string) func() { return c.CutPort(c.Node(name).Addr, "replica") }
+
+// filler is another program's file on a replica's disk.
+const filler = "filler"
+
+// leaveFree grows the filler on some replicas' disks, until each has at most that many bytes free.
+func (c *testCluster) leaveFree(bytes uint64, who ...string) {
+	for _, name := range c.Names(who...) {
+		d := c.Disk(name)
+		for free, _, _ := d.Space(); free > bytes; free, _, _ = d.Space() {
+			size, _ := d.Size(filler)
+			if err := d.Write(filler, size+int64(free-bytes)-1, []byte{0}); !errors.Is(err, syscall.ENOSPC) { // the replica writes too
+				c.must(err)
+			}
+		}
+	}
+}
+
+// makeRoom removes the filler from some replicas' disks.
+func (c *testCluster) makeRoom(who ...string) {
+	for _, name := range c.Names(who...) {
+		c.must(c.Disk(name).Remove(filler))
 	}
 }
 
 // flipBits flips one bit in each of a replica's files, and checks that fsck notices. It avoids the zeros at the
 // end of a file, which may be unused space. The replica must be dead or paused.
 func (c *testCluster) flipBits(name string) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	c.must(filepath.WalkDir(c.Node(name).Data, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+	rng, files := rand.New(rand.NewPCG(1, 2)), c.Files(name)
+	for _, file := range slices.Sorted(maps.Keys(files)) {
+		if used := bytes.TrimRight(files[file], "\x00"); len(used) > 0 {
+			c.Disk(name).Flip(file, 8*rng.IntN(len(used))+rng.IntN(8))
 		}
-		f, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		var content bytes.Buffer
-		content.ReadFrom(f)
-		if used := bytes.TrimRight(content.Bytes(), "\x00"); len(used) > 0 {
-			at := rng.IntN(len(used))
-			_, err = f.WriteAt([]byte{used[at] ^ 1<<rng.IntN(8)}, int64(at))
-		}
-		return err
-	}))
-	if result := c.fsck(name); result.Exit != 1 {
-		c.t.Errorf("fsck of a damaged folder: %+v", result)
+	}
+	if c.fsck(name) == nil {
+		c.t.Error("fsck passes a damaged folder")
 	}
 }
 
-// fsck checks the folder of a replica that is not running.
-func (c *testCluster) fsck(name string) harness.Result {
-	return harness.Run(c.t, "fsck", "--accord", site.Dir(c.Dir).Accord(), c.Node(name).Data)
+// fsck makes the checks of "tapseal fsck" on a copy of a replica's disk, and returns the problems.
+func (c *testCluster) fsck(name string) error {
+	dir := c.t.TempDir()
+	defer os.RemoveAll(dir)
+	for file, content := range c.Files(name) {
+		path := filepath.Join(dir, file)
+		c.must(os.MkdirAll(filepath.Dir(path), 0o700))
+		c.must(os.WriteFile(path, content, 0o600))
+	}
+	report, inLanes := lanes.Check(dir, c.Accord())
+	_, inLedger := raftkv.Check(dir)
+	return errors.Join(append(report.Problems, inLanes, inLedger)...)
 }

@@ -1,23 +1,20 @@
 package replicas
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	"github.com/tapseal/tapseal/lab/cluster"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // With a minority of the replicas dead, a survivor that restarts has too few others to catch up from. If it was
 // stopped cleanly, it must resume all the same, with no commitment lost (P1).
 func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
-	longtest.Variant(t) // the ledger's tests and the lanes' simulation have this too
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2})
 		dead, survivors := c.replicas[:n/2], c.replicas[n/2:]
@@ -38,24 +35,25 @@ func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
 // A replica that is stopped cleanly again while it is still starting must resume too. The third replica is paused,
 // like a host that has lost power: it refuses no connection, so each attempt to reach it runs into a timeout.
 func TestACleanRestartThatIsItselfInterruptedResumesBesideASilentReplica(t *testing.T) {
-	longtest.Variant(t) // the ledger's tests and the lanes' simulation have this too
-	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 1})
-	tr := c.startTraffic()
-	c.Pause("replica-0")
-	c.waitEpochs(1)
-	c.Stop("replica-1")
-	c.Restart("replica-1")
-	harness.Eventually(t, "replica-1 to be starting", func() bool {
-		err := cluster.Ready(t.Context(), c.Node("replica-1").Monitor)
-		return err == nil || strings.Contains(err.Error(), "catching up")
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1})
+		tr := c.startTraffic()
+		c.Pause("replica-0")
+		c.waitEpochs(1)
+		c.Stop("replica-1")
+		c.Restart("replica-1")
+		bubble.Eventually(t, "replica-1 to be starting", func() bool {
+			err := c.Ready("replica-1")
+			return err == nil || strings.Contains(err.Error(), "catching up")
+		})
+		c.Stop("replica-1")
+		c.Restart("replica-1")
+		c.wantServing()
+		c.Resume("replica-0")
+		tr.stop()
+		c.wantAllKept(tr)
 	})
-	c.Stop("replica-1")
-	c.Restart("replica-1")
-	c.wantServing()
-	c.Resume("replica-0")
-	tr.stop()
-	c.wantAllKept(tr)
 }
 
 // A replica may trust its own disk only if that is exactly as its last clean stop left it (P1). With replica-0
@@ -65,53 +63,60 @@ func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	const name = "replica-1"
 	for what, test := range map[string]struct {
-		reason  error
-		variant bool
-		spoil   func(c *testCluster, data, earlier string)
+		reason error
+		long   bool
+		spoil  func(c *testCluster, earlier *disktest.Disk)
 	}{
-		"a copy from an earlier clean stop": {handover.ErrVoid, false, func(c *testCluster, data, earlier string) {
+		"a copy from an earlier clean stop": {handover.ErrVoid, false, func(c *testCluster, earlier *disktest.Disk) {
 			c.Stop(name)
-			c.must(os.RemoveAll(data))
-			c.must(os.CopyFS(data, os.DirFS(earlier)))
+			c.Disk(name).Restore(earlier)
 		}},
-		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *testCluster, data, earlier string) {
+		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *testCluster, earlier *disktest.Disk) {
 			c.Stop(name)
-			c.must(os.RemoveAll(filepath.Join(data, "lanes")))
-			c.must(os.CopyFS(filepath.Join(data, "lanes"), os.DirFS(filepath.Join(earlier, "lanes"))))
+			d, now := c.Disk(name), c.Files(name)
+			d.Restore(earlier)
+			for file := range c.Files(name) {
+				if !strings.HasPrefix(file, "lanes/") {
+					c.must(d.Remove(file))
+				}
+			}
+			for file, content := range now {
+				if !strings.HasPrefix(file, "lanes/") {
+					c.must(d.Write(file, 0, content))
+				}
+			}
 		}},
-		"damage while stopped": {handover.ErrChanged, true, func(c *testCluster, _, _ string) {
+		"damage while stopped": {handover.ErrChanged, true, func(c *testCluster, _ *disktest.Disk) {
 			c.Stop(name)
 			c.flipBits(name)
 		}},
-		"a kill": {handover.ErrNoNote, true, func(c *testCluster, _, _ string) { c.Kill(name) }},
+		"a kill": {handover.ErrNoNote, true, func(c *testCluster, _ *disktest.Disk) { c.Kill(name) }},
 	} {
 		t.Run(what, func(t *testing.T) {
-			if test.variant {
-				longtest.Variant(t) // the ledger's tests and the lanes' simulation have these too
+			if test.long {
+				longtest.Only(t)
 			}
-			t.Parallel()
-			c := start(t, shape{replicas: 3, taps: 1})
-			data, earlier := c.Node(name).Data, filepath.Join(t.TempDir(), "earlier")
-			tr := c.startTraffic()
-			c.Kill("replica-0")
-			c.Stop(name)
-			c.must(os.CopyFS(earlier, os.DirFS(data)))
-			c.Restart(name)
-			c.wantServing()
-			c.waitEpochs(1)
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, shape{replicas: 3, taps: 1})
+				tr := c.startTraffic()
+				c.Kill("replica-0")
+				c.Stop(name)
+				earlier := c.Disk(name).Copy()
+				c.Restart(name)
+				c.wantServing()
+				c.waitEpochs(1)
 
-			test.spoil(c, data, earlier)
-			c.Restart(name)
-			harness.Eventually(t, name+" to say why it waits", func() bool {
-				return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), test.reason.Error())
+				test.spoil(c, earlier)
+				c.Restart(name)
+				c.waitReason(name, test.reason.Error())
+				if answer := c.Post("tap-0", bubble.Request("Hello", 5, false)); answer.Whole() || answer.Receipt != "" {
+					t.Errorf("a request was served: %s", answer.Response)
+				}
+				c.Restart("replica-0")
+				c.wantServing()
+				tr.stop()
+				c.wantAllKept(tr)
 			})
-			if answer := harness.Post(c.Links[0], harness.Request("Hello", 5, false)); answer.Whole() || answer.Receipt != "" {
-				t.Errorf("a request was served: %s", answer.Response)
-			}
-			c.Restart("replica-0")
-			c.wantServing()
-			tr.stop()
-			c.wantAllKept(tr)
 		})
 	}
 }

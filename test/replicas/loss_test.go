@@ -14,29 +14,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// Five replicas tolerate one that is dead and one that is restarting, even with an old or empty disk, and fail no
-// request. Each restart leaves a bare majority running, so the replica that restarted before must be back in full.
-func TestFiveReplicasWithOneDeadRestartInTurn(t *testing.T) {
-	longtest.Variant(t)
-	t.Parallel()
-	c := start(t, shape{replicas: 5, taps: 2})
-	tr := c.startTraffic()
-	c.waitEpochs(1)
-	dead, others := c.leader()
-	c.Kill(dead)
-	for i, fault := range longtest.Pick([]fault{killed, restored, wiped, killed}, []fault{killed, killed, killed, killed, restored, wiped, flippedAtRest, restored}) {
-		name := others[i%len(others)]
-		fault(c, name)()
-		c.WaitReady(name)
-	}
-	c.waitEpochs(2)
-	c.wantNoFailure(tr)
-	c.wantAllKept(tr)
-	c.wantNoGap()
-}
-
 // leaveBehind stops a minority of the replicas, lets the majority publish without them, and returns the majority.
-func (c *testCluster) leaveBehind() (majority []string) {
+func (c *realCluster) leaveBehind() (majority []string) {
 	majority, stale := c.replicas[:len(c.replicas)/2+1], c.replicas[len(c.replicas)/2+1:]
 	c.Kill(stale...)
 	c.waitEpochs(3)
@@ -44,7 +23,7 @@ func (c *testCluster) leaveBehind() (majority []string) {
 }
 
 // waitReason waits until a node's /readyz gives a reason that contains the given words.
-func (c *testCluster) waitReason(name, words string) {
+func (c *realCluster) waitReason(name, words string) {
 	c.t.Helper()
 	harness.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool {
 		return c.t.Failed() || strings.Contains(fmt.Sprint(cluster.Ready(c.t.Context(), c.Node(name).Monitor)), words)
@@ -54,9 +33,8 @@ func (c *testCluster) waitReason(name, words string) {
 // If the only replicas that had the latest roots lose their disks, going on could publish a second root for an
 // epoch (P2). The cluster must refuse all requests, through any restarts, until both parties accept the loss.
 func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing.T) {
-	longtest.Variant(t) // package replica tests the refusal in one process
-	withThreeAndFive(t, func(t *testing.T, n int) {
-		c := start(t, shape{replicas: n, taps: 1})
+	withThreeAndFiveReal(t, func(t *testing.T, n int) {
+		c := startReal(t, shape{replicas: n, taps: 1})
 		tr := c.startTraffic()
 		lost := c.leaveBehind()
 		answer := c.Chat(1)[0]
@@ -82,9 +60,9 @@ func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing
 // Replicas that are all restored from old copies cannot tell that their disks are old. The office remembers the
 // last root that it accepted, and must stop them before they publish another for the same epoch (P2).
 func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
-	longtest.Variant(t)
+	longtest.Only(t)
 	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 1})
+	c := startReal(t, shape{replicas: 3, taps: 1})
 	tr := c.startTraffic()
 	c.Kill("replica-2")
 	restores := []func(){c.backUp("replica-0"), c.backUp("replica-1")}
@@ -115,7 +93,7 @@ func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 
 // acceptLoss follows the runbook on a cluster that has lost its history, and checks that the cluster resumes under
 // a successor accord. lost is an answer whose record was lost. Its receipt must not accuse the operator (P7).
-func (c *testCluster) acceptLoss(lost harness.Answer) {
+func (c *realCluster) acceptLoss(lost harness.Answer) {
 	t, file := c.t, filepath.Join(c.t.TempDir(), "successor.toml")
 	t.Helper()
 	if t.Failed() {

@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -10,8 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/lab/cluster"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // A fault is something that happens to one replica. The function that it returns ends the fault, but repairs
@@ -28,10 +26,6 @@ func paused(c *testCluster, name string) func() {
 	return func() { c.Resume(name) }
 }
 
-func partitioned(how []string) fault {
-	return func(c *testCluster, name string) func() { return c.partition(how, name) }
-}
-
 func wiped(c *testCluster, name string) func() {
 	c.Wipe(name)
 	return func() { c.Restart(name) }
@@ -39,7 +33,7 @@ func wiped(c *testCluster, name string) func() {
 
 // restored kills a replica, and replaces its folder with a copy that is two epochs old.
 func restored(c *testCluster, name string) func() {
-	restore := c.backUp(name)
+	restore := c.Backup(name)
 	c.waitEpochs(2)
 	c.Kill(name)
 	restore()
@@ -57,19 +51,22 @@ func flippedWhileRunning(c *testCluster, name string) func() {
 	c.flipBits(name)
 	c.Resume(name)
 	return func() {
-		harness.Eventually(c.t, "the scrubbers to repair every file", func() bool {
+		bubble.Eventually(c.t, "the scrubbers to repair every file", func() bool {
 			c.Pause(name)
 			defer c.Resume(name)
-			return c.fsck(name).Exit == 0
+			return c.fsck(name) == nil
 		})
 	}
 }
 
-func diskFull(c *testCluster, name string) func() { return c.fill(name) }
+func diskFull(c *testCluster, name string) func() {
+	c.leaveFree(0, name)
+	return func() { c.makeRoom(name) }
+}
 
 func restartedOnAFullDisk(c *testCluster, name string) func() {
 	c.Kill(name)
-	makeRoom := c.fill(name)
+	makeRoom := diskFull(c, name)
 	c.Restart(name)
 	return makeRoom
 }
@@ -85,21 +82,21 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 		epochs int // how long the fault lasts
 		needs  func(testing.TB)
 	}{
-		{"none", func(*testCluster, string) func() { return func() {} }, 8, longtest.Only}, // if this fails, the machine is too busy
+		{"none", func(*testCluster, string) func() { return func() {} }, 8, longtest.Only},
 		{"old copy", restored, 1, func(testing.TB) {}},
 		{"killed", killed, 8, longtest.Only},
 		{"paused", paused, 8, longtest.Only},
 		{"wiped", wiped, 3, longtest.Only},
 		{"bits flipped at rest", flippedAtRest, 1, longtest.Only},
 		{"bits flipped while running", flippedWhileRunning, 3, longtest.Only},
-		{"partitioned", partitioned(bothWays), 20, harness.NeedIsolation}, // until its connections time out
-		{"partitioned briefly", partitioned(bothWays), 4, harness.NeedIsolation},
-		{"cannot call", partitioned(cannotCall), 8, harness.NeedIsolation},
-		{"cannot be called", partitioned(cannotBeCalled), 8, harness.NeedIsolation},
-		{"unheard", partitioned(unheard), 8, harness.NeedIsolation},
-		{"partitioned from the taps", partitioned(fromTaps), 12, harness.NeedIsolation},
-		{"disk full", diskFull, 8, harness.NeedIsolation},
-		{"restarted on a full disk", restartedOnAFullDisk, 5, harness.NeedIsolation},
+		{"partitioned", bothWays, 20, longtest.Only}, // until its connections time out
+		{"partitioned briefly", bothWays, 4, longtest.Only},
+		{"cannot call", cannotCall, 8, longtest.Only},
+		{"cannot be called", cannotBeCalled, 8, longtest.Only},
+		{"unheard", unheard, 8, longtest.Only},
+		{"partitioned from the taps", fromTaps, 12, longtest.Only},
+		{"disk full", diskFull, 8, longtest.Only},
+		{"restarted on a full disk", restartedOnAFullDisk, 5, longtest.Only},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.needs(t)
@@ -124,7 +121,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				end()
 				began := time.Now()
 				c.WaitReady(victim)
-				harness.Eventually(t, victim+" to answer", func() bool { return c.askRoots(victim) })
+				bubble.Eventually(t, victim+" to answer", func() bool { return c.askRoots(victim) })
 				t.Logf("it answered %v after the fault ended", time.Since(began).Round(time.Millisecond))
 
 				// From here on there is no majority without it.
@@ -135,35 +132,57 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				c.wantAllKept(tr)
 				c.wantNoGap()
 				c.Kill(victim)
-				if result := c.fsck(victim); result.Exit != 0 {
-					t.Errorf("fsck after the repair: %+v", result)
+				if err := c.fsck(victim); err != nil {
+					t.Errorf("fsck after the repair: %v", err)
 				}
 			})
 		})
 	}
 }
 
+// Five replicas tolerate one that is dead and one that is restarting, even with an old or empty disk, and fail no
+// request. Each restart leaves a bare majority running, so the replica that restarted before must be back in full.
+func TestFiveReplicasWithOneDeadRestartInTurn(t *testing.T) {
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 5, taps: 2})
+		tr := c.startTraffic()
+		c.waitEpochs(1)
+		dead, others := c.leader()
+		c.Kill(dead)
+		for i, fault := range longtest.Pick([]fault{killed, restored, wiped, killed}, []fault{killed, killed, killed, killed, restored, wiped, flippedAtRest, restored}) {
+			name := others[i%len(others)]
+			fault(c, name)()
+			c.WaitReady(name)
+		}
+		c.waitEpochs(2)
+		c.wantNoFailure(tr)
+		c.wantAllKept(tr)
+		c.wantNoGap()
+	})
+}
+
 // With four replicas, which is what the deployment guide recommends, losing one fails no request either.
 func TestLosingOneReplicaOfFourFailsNoRequest(t *testing.T) {
-	longtest.Variant(t) // the lanes' simulation has four replicas too
-	t.Parallel()
-	c := start(t, shape{replicas: 4, taps: 2})
-	tr := c.startTraffic()
-	c.waitEpochs(1)
-	victim, _ := c.leader()
-	c.waitConnected(victim)
-	c.Kill(victim)
-	c.waitEpochs(2)
-	c.wantNoFailure(tr)
-	c.wantAllKept(tr)
-	c.wantNoGap()
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 4, taps: 2})
+		tr := c.startTraffic()
+		c.waitEpochs(1)
+		victim, _ := c.leader()
+		c.waitConnected(victim)
+		c.Kill(victim)
+		c.waitEpochs(2)
+		c.wantNoFailure(tr)
+		c.wantAllKept(tr)
+		c.wantNoGap()
+	})
 }
 
 // waitConnected waits until every tap gets acknowledgements from all the replicas again, including the named one.
 func (c *testCluster) waitConnected(name string) {
-	for _, tap := range c.Nodes("tap") {
-		harness.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
-			return c.Metric(tap.Name, "tap_replicas_in_step") == float64(len(c.replicas))
+	for _, tap := range c.Names("tap") {
+		bubble.Eventually(c.t, tap+" to hear from "+name, func() bool {
+			return c.Metric(tap, "tap_replicas_in_step") == float64(len(c.replicas))
 		})
 	}
 }
@@ -171,10 +190,11 @@ func (c *testCluster) waitConnected(name string) {
 // wantRefusals checks that each link refuses within two seconds, and releases nothing.
 func (c *testCluster) wantRefusals() {
 	var clients sync.WaitGroup
-	for i := range 4 * len(c.Links) {
+	taps := c.Names("tap")
+	for i := range 4 * len(taps) {
 		clients.Go(func() {
 			began := time.Now()
-			a := harness.Post(c.Links[i/4], harness.Request("Hello", 50, i%2 == 0))
+			a := c.Post(taps[i/4], bubble.Request("Hello", 50, i%2 == 0))
 			if took := time.Since(began); a.Status != http.StatusServiceUnavailable || a.Receipt != "" || took > 2*time.Second {
 				c.t.Errorf("with no majority, status %d after %v: %s", a.Status, took, a.Response)
 			}
@@ -193,8 +213,8 @@ func (c *testCluster) keepRefusing(d time.Duration) {
 // wantServing waits until every link gives a whole answer.
 func (c *testCluster) wantServing() {
 	began := time.Now()
-	for _, link := range c.Links {
-		harness.WaitAnswer(c.t, link, harness.Request("Hello again", 20, true))
+	for _, tap := range c.Names("tap") {
+		c.WaitAnswer(tap, bubble.Request("Hello again", 20, true))
 	}
 	c.t.Logf("service resumed after %v", time.Since(began).Round(time.Millisecond))
 }
@@ -204,21 +224,18 @@ func (c *testCluster) wantServing() {
 func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "partitioned": partitioned(bothWays), "disks full": diskFull} {
+	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "partitioned": bothWays, "disks full": diskFull} {
 		t.Run(name, func(t *testing.T) {
-			if name == "partitioned" || name == "disks full" {
-				harness.NeedIsolation(t)
-			}
 			withThreeAndFive(t, func(t *testing.T, n int) {
 				c := start(t, shape{replicas: n, taps: 2, smallDisks: name == "disks full"})
-				tr := c.startTraffic("--every-release")
+				tr := c.startTraffic(everyRelease)
 				c.waitEpochs(2)
 				var ends []func()
 				for _, name := range c.replicas[:n/2+1] {
 					ends = append(ends, fault(c, name))
 				}
 				if name == "disks full" { // there is room for a while in files that are open
-					harness.Eventually(t, "a refusal", func() bool { return !harness.Post(c.Links[0], harness.Request("Hello", 5, false)).Whole() })
+					bubble.Eventually(t, "a refusal", func() bool { return !c.Post("tap-0", bubble.Request("Hello", 5, false)).Whole() })
 				}
 				c.keepRefusing(12 * time.Second) // longer than a lane may be silent, and than a reveal's deadline
 				for _, end := range ends {
@@ -242,7 +259,7 @@ func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 2})
 		remembers, forgetful, behind := c.replicas[0], c.replicas[1:n/2+1], c.replicas[n/2+1:]
 		tr := c.startTraffic()
-		restore := c.backUp(forgetful[0])
+		restore := c.Backup(forgetful[0])
 		c.Kill(behind...)
 		c.waitEpochs(3)
 		c.Kill(c.replicas[:n/2+1]...)
@@ -251,8 +268,8 @@ func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 		c.Restart(c.replicas[1:]...)
 		c.keepRefusing(5 * time.Second)
 		for _, name := range c.replicas[1:] {
-			if result := c.Run("epochs", "--replica", name); result.Exit != 2 {
-				t.Errorf("%s answered while only %s knew the latest roots: %+v", name, remembers, result)
+			if epochs, err := c.Reader().Pinned(name).Epochs(t.Context(), 1); err == nil {
+				t.Errorf("%s answered with %d epochs while only %s knew the latest roots", name, len(epochs), remembers)
 			}
 		}
 		c.Restart(remembers)
@@ -267,16 +284,14 @@ func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
-		c := start(t, shape{replicas: n, taps: 4}, "--restart", "--pace=400")
-		tr := c.startTraffic("--every-release")
-		var all []string
-		for _, node := range c.Nodes() {
-			all = append(all, node.Name)
-		}
+		c := start(t, shape{replicas: n, taps: 4}, "--pace=400")
+		tr := c.startTraffic(everyRelease)
+		all := c.Names()
 		for range 3 {
 			c.waitEpochs(2)
 			c.Pause(all...) // so that none sees another go
 			c.Kill(all...)
+			c.Restart(all...)
 			c.wantServing()
 		}
 		tr.stop()
@@ -287,33 +302,34 @@ func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 // Someone who can stop the sealing, but not the commits, must not get to serve unaudited (P6). The test partitions
 // the replicas from each other but not from the taps, which must stop serving once a seal is overdue.
 func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
-	harness.NeedIsolation(t)
-	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
-	tr := c.startTraffic()
-	heal := c.partition(fromReplicas, c.replicas...)
-	time.Sleep(5 * time.Second) // an epoch, the time until it is overdue, and a second
-	c.keepRefusing(6 * time.Second)
-	heal()
-	c.wantServing()
-	tr.stop()
-	c.waitFinding(audit.SealOverdue, "replicas")
-	c.wantAllKept(tr)
-	c.wantNoGap()
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
+		tr := c.startTraffic()
+		for _, name := range c.replicas {
+			fromReplicas(c, name)
+		}
+		time.Sleep(5 * time.Second) // an epoch, the time until it is overdue, and a second
+		c.keepRefusing(6 * time.Second)
+		c.Heal()
+		c.wantServing()
+		tr.stop()
+		c.waitFinding(audit.SealOverdue, "replicas")
+		c.wantAllKept(tr)
+		c.wantNoGap()
+	})
 }
 
 // Replicas never create state by themselves, because a second history would have other roots (P2).
 func TestReplicasThatAreAllWipedDoNotStartAgain(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	c := start(t, shape{replicas: 3, taps: 1})
-	c.waitEpochs(2)
-	c.Wipe(c.replicas...)
-	c.Restart(c.replicas...)
-	for _, n := range c.Nodes("replica") {
-		harness.Eventually(t, n.Name+" to say why it refuses", func() bool {
-			return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), n.Monitor)), "genesis")
-		})
-	}
-	c.keepRefusing(3 * time.Second)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, shape{replicas: 3, taps: 1})
+		c.waitEpochs(2)
+		c.Wipe(c.replicas...)
+		c.Restart(c.replicas...)
+		for _, name := range c.replicas {
+			c.waitReason(name, "genesis")
+		}
+		c.keepRefusing(3 * time.Second)
+	})
 }

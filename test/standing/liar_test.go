@@ -62,7 +62,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		}
 		c.Wipe("office-0") // so that the office never saw the epoch before it was archived
 		c.Restart("office-0")
-		o := overviewThrough(t, c.Page, epoch)
+		o := overviewThrough(t, c, epoch)
 		var shown struct{ Challenges, Match, Mismatch uint32 }
 		if err := json.Unmarshal([]byte(c.Page(fmt.Sprint("/api/v1/epochs/", epoch))), &shown); err != nil {
 			t.Fatal(err)

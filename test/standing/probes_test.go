@@ -17,7 +17,7 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 			t.Helper()
 			first := c.WantClean().Epoch
 			for epoch := first; epoch < first+2; epoch++ {
-				if o := overviewThrough(t, c.Page, epoch); o.Overall != audit.ComplianceUnconfirmed || o.Claims.Answers.State != audit.Unconfirmed {
+				if o := overviewThrough(t, c, epoch); o.Overall != audit.ComplianceUnconfirmed || o.Claims.Answers.State != audit.Unconfirmed {
 					t.Fatalf("%s, the console says %s: %s", when, o.Overall, o.Because)
 				}
 				if answers := c.Standing().Claims.Answers; answers.State != audit.Unconfirmed || !strings.Contains(answers.Because, "probes") {

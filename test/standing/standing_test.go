@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -33,10 +34,10 @@ type overview struct {
 }
 
 // overviewThrough waits until the console's bound covers an epoch, and returns what the console then says.
-func overviewThrough(t *testing.T, page func(path string) string, epoch uint64) (o overview) {
+func overviewThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (o overview) {
 	t.Helper()
 	bubble.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
-		return json.Unmarshal([]byte(page("/api/v1/overview")), &o) == nil && o.Assurance.To >= epoch
+		return json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Assurance.To >= epoch
 	})
 	return o
 }
@@ -61,18 +62,15 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 			t.Errorf("the standing hides what was not checked: %+v", s)
 		}
 
-		// Each epoch is sealed, drawn and judged in turn, and none of those steps may change the standing. Here they
-		// take only milliseconds, so the test looks often while an epoch is not closed.
+		// Each epoch is sealed, drawn and judged in turn, and none of those steps may change the standing.
 		pending := 0
-		for last := s.Claims.Answers.Through + 5; s.Claims.Answers.Through < last; {
-			bubble.Within(100*time.Millisecond, func() bool { return c.Progress().Sealed > s.Claims.Answers.Through })
+		for last := s.Claims.Answers.Through + 5; s.Claims.Answers.Through < last; time.Sleep(100 * time.Millisecond) {
 			s = c.Standing()
 			if a := s.Claims.Answers; s.Overall != audit.Compliant || a.BadRequests == 0 || a.BadRequests > a.Requests || a.BadBytes == 0 {
 				t.Fatalf("while verdicts are pending, the standing is %+v", s)
 			}
 			if s.Claims.Answers.AwaitingRequests > 0 {
 				pending++
-				time.Sleep(10 * time.Millisecond)
 			}
 		}
 		if pending == 0 {
@@ -92,6 +90,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 // Stopping the checkers must not freeze the standing at compliant (P10). With two checkers dead, the answers that
 // nobody judged count as bad, and the webhook hears of each change.
 func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
+	longtest.Only(t) // package audit tests the rule, and test/console the webhook
 	bubble.Test(t, func(t *testing.T) {
 		const hook = "127.0.0.1:6000"
 		c := bubble.Start(t, "--node-flag=office-0=--webhook=http://"+hook)
