@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -22,6 +23,7 @@ func claimAfter(t *testing.T, load bubble.Load, flags ...string) audit.ComputeCl
 // The operator trains with 70% of its capacity, and asks itself for answers that should cover that at little cost. With no
 // cap, only what those earn stands between it and a false bound.
 func TestCheapAnswersHideNoTraining(t *testing.T) {
+	longtest.Only(t)
 	for kind, state := range map[cheat.Kind]audit.ClaimState{
 		cheat.Cycles:       audit.Unconfirmed,
 		cheat.SilentTokens: audit.Violated, // the stand-in commits every token
@@ -39,6 +41,7 @@ func TestCheapAnswersHideNoTraining(t *testing.T) {
 
 // Each answer has the reference load's mean cost.
 func TestTheDefaultCapLeavesRoomForAHundredAnswersASecond(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		const body = `{"model":"nano","max_tokens":216,"ignore_eos":true,"messages":[{"role":"user","content":"Go on."}]}`
 		claim := claimAfter(t, bubble.Load{Rate: 100, Body: func(int) string { return body }})
