@@ -3,38 +3,51 @@ package checkers
 import (
 	"context"
 	"fmt"
-	"os"
-	"regexp"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-func TestMain(m *testing.M) {
-	harness.Isolate()
-	os.Exit(m.Run())
-}
+// longGrace makes the grace period an hour, so no epoch is frozen before all three checkers have voted. A verdict that
+// a test sees therefore cannot have waited for an absent checker's grace period to end.
+const longGrace = "--policy=grace=1h"
 
-// A testCluster is a cluster with a client of its ledger. Its grace period is an hour, so no epoch is frozen
-// before all three checkers have voted. A verdict that a test sees therefore cannot have waited for an absent
-// checker's grace period to end.
+// A testCluster is a cluster on the fake clock, with a client of its ledger.
 type testCluster struct {
-	*harness.Cluster
-	t      *testing.T
-	ledger *ledger.Client
+	*bubble.Cluster
+	*observer
 }
 
 func start(t *testing.T, flags ...string) *testCluster {
 	t.Helper()
-	c := &testCluster{Cluster: harness.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
-	c.ledger = ledger.New(c.As("office-0"))
-	return c
+	c := bubble.Start(t, append([]string{longGrace}, flags...)...)
+	return &testCluster{c, &observer{t, c.Ledger()}}
+}
+
+// load sends the reference load until stop is called.
+func (c *testCluster) load(model string, rate float64) (stop func() *load.Result) {
+	return c.StartReferenceLoad(load.Config{Model: model, Rate: rate, Seed: rand.Uint64(), Unstreamed: 0.2})
+}
+
+// nodes is what a cluster can do, whether it is on the fake clock or of real processes.
+type nodes interface {
+	Kill(names ...string)
+	Restart(names ...string)
+	Metric(node, name string) float64
+}
+
+// An observer reads the ledger of either kind of cluster, as the office.
+type observer struct {
+	t      *testing.T
+	ledger *ledger.Client
 }
 
 func must[T any](value T, err error) T {
@@ -45,7 +58,7 @@ func must[T any](value T, err error) T {
 }
 
 // ask repeats a question until the ledger answers it.
-func ask[T any](c *testCluster, question func(context.Context) (T, error)) (answer T) {
+func ask[T any](c *observer, question func(context.Context) (T, error)) (answer T) {
 	c.t.Helper()
 	harness.Eventually(c.t, "an answer from the ledger", func() bool {
 		var err error
@@ -57,20 +70,20 @@ func ask[T any](c *testCluster, question func(context.Context) (T, error)) (answ
 	return answer
 }
 
-func (c *testCluster) status() ledger.Status { return ask(c, c.ledger.Status) }
+func (c *observer) status() ledger.Status { return ask(c, c.ledger.Status) }
 
 // await waits until the ledger's status satisfies done, and returns that status.
-func (c *testCluster) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
+func (c *observer) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
 	c.t.Helper()
 	harness.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
 	return s
 }
 
-func (c *testCluster) summaries(from, to uint64) []audit.Summary {
+func (c *observer) summaries(from, to uint64) []audit.Summary {
 	return ask(c, func(ctx context.Context) ([]audit.Summary, error) { return c.ledger.Epochs(ctx, from, int(to-from+1)) })
 }
 
-func (c *testCluster) bundle(epoch uint64) *audit.Bundle {
+func (c *observer) bundle(epoch uint64) *audit.Bundle {
 	return ask(c, func(ctx context.Context) (*audit.Bundle, error) { return c.ledger.Bundle(ctx, epoch) })
 }
 
@@ -81,7 +94,7 @@ type voteCounts struct {
 }
 
 // countVotes adds up the epochs from and to, inclusive.
-func (c *testCluster) countVotes(from, to uint64) (sum voteCounts) {
+func (c *observer) countVotes(from, to uint64) (sum voteCounts) {
 	for _, e := range c.summaries(from, to) {
 		v := e.Verdicts()
 		sum.challenges += int(v.Challenges)
@@ -97,7 +110,7 @@ func (c *testCluster) countVotes(from, to uint64) (sum voteCounts) {
 }
 
 // waitVotes waits until the given checkers have voted on every challenge up to an epoch.
-func (c *testCluster) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) {
+func (c *observer) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) {
 	c.t.Helper()
 	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
 	harness.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
@@ -109,7 +122,7 @@ func (c *testCluster) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) 
 
 // verdictDelays follows n epochs that are yet to be published. It returns, in ascending order, the time from each epoch's
 // publication to its last verdict.
-func (c *testCluster) verdictDelays(n int) (delays []time.Duration) {
+func (c *observer) verdictDelays(n int) (delays []time.Duration) {
 	c.t.Helper()
 	for range n {
 		epoch := c.status().Published + 1
@@ -130,7 +143,7 @@ func (c *testCluster) verdictDelays(n int) (delays []time.Duration) {
 }
 
 // watchVerdicts keeps reading every challenge, and fails the test if a vote or a verdict that it saw ever changes.
-func (c *testCluster) watchVerdicts() (stop func()) {
+func (c *observer) watchVerdicts() (stop func()) {
 	seen := map[string]audit.Reason{}
 	sweep := func(from uint64) (next uint64) {
 		status, err := c.ledger.Status(c.t.Context())
@@ -161,7 +174,7 @@ func (c *testCluster) watchVerdicts() (stop func()) {
 }
 
 // repeat calls f over and over, until stop is called or the test ends.
-func (c *testCluster) repeat(f func()) (stop func()) {
+func (c *observer) repeat(f func()) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -176,15 +189,9 @@ func (c *testCluster) repeat(f func()) (stop func()) {
 // dissenters returns the checkers that a dissent finding names.
 func (c *testCluster) dissenters() (names []string) {
 	for _, f := range c.Findings() {
-		if f.Kind == "lazy" || f.Kind == "dissent" && !slices.Contains(names, f.Subject) {
+		if f.Kind() == "lazy" || f.Kind() == "dissent" && !slices.Contains(names, f.Subject) {
 			names = append(names, f.Subject)
 		}
 	}
 	return names
-}
-
-// peakMemory returns the most that a node's process has had resident, in MiB.
-func (c *testCluster) peakMemory(name string) int {
-	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Node(name).PID)))
-	return must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
 }

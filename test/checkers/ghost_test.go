@@ -7,17 +7,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/link"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // These tests are about models that the checkers cannot replay, at all or for some inputs. Such a model must neither
@@ -36,79 +37,84 @@ func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []b
 	return e.Replayer.Replay(ctx, x, metadata, emit)
 }
 
-// replaceReplayer stops a checker's replayer, and runs one with a faulty engine in this process instead.
+// replaceReplayer restarts a replayer with a faulty engine.
 func (c *testCluster) replaceReplayer(n int, fails func(*link.Exchange) bool) {
-	c.Kill(fmt.Sprint("replayer-", n))
-	self := c.As(fmt.Sprint("replayer-", n))
-	var running sync.WaitGroup
-	c.t.Cleanup(running.Wait)
-	running.Go(func() {
-		_ = checker.RunReplayer(c.t.Context(), self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
+	name := fmt.Sprint("replayer-", n)
+	c.Wrap(name, func(daemon.Role) daemon.Role {
+		return func(ctx context.Context, self *node.Self) error {
+			return checker.RunReplayer(ctx, self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
+		}
 	})
+	c.Restart(name)
 }
 
 func askFor(name string) string {
-	return strings.Replace(harness.Request("Hello", 20, false), "nano", name, 1)
+	return strings.Replace(bubble.Request("Hello", 20, false), "nano", name, 1)
 }
 
 // The poisoned epochs have more challenges than a checker takes on at once, so if it retried them in place, it would never
 // reach the later ones.
 func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
-	longtest.Variant(t) // package checker tests that such replays are set aside
-	t.Parallel()
-	c := start(t, "--no-restart", "--vaults=3", "--samples=1100", "--policy=probe=1000h", "--policy=overdue=10s")
-	var mended atomic.Bool
-	for n := range audit.Checkers {
-		c.replaceReplayer(n, func(x *link.Exchange) bool { return !mended.Load() && bytes.Contains(x.Prompt, []byte("poison")) })
-	}
-	harness.Eventually(t, "more challenges to be set aside than fit in a checker's window", func() bool {
-		harness.WaitAnswer(t, c.Links[0], harness.Request("poison", 20, false))
-		return c.Metric("checker-0", "checker_challenges_set_aside") > 2048
-	})
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--samples=1100", "--policy=probe=1000h", "--policy=overdue=10s")
+		var mended atomic.Bool
+		for n := range audit.Checkers {
+			c.replaceReplayer(n, func(x *link.Exchange) bool { return !mended.Load() && bytes.Contains(x.Prompt, []byte("poison")) })
+		}
+		bubble.Eventually(t, "more challenges to be set aside than fit in a checker's window", func() bool {
+			c.WaitAnswer("tap-0", bubble.Request("poison", 20, false))
+			return c.Metric("checker-0", "checker_challenges_set_aside") > 2048
+		})
 
-	poisoned := int(c.status().Sealed) + 1
-	harness.Eventually(t, "a later epoch to get all its verdicts", func() bool {
-		harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 20, false))
-		return slices.ContainsFunc(c.Epochs(), func(e harness.Epoch) bool { return e.Epoch > poisoned && e.Match > 0 && e.Match == e.Challenges })
-	})
-	harness.Eventually(t, "the challenges that are set aside to count as bad", func() bool {
-		answers := c.Standing().Claims.Answers
-		return answers.State == "unconfirmed" && answers.BadShare > 0.05
-	})
+		poisoned := c.status().Sealed + 1
+		bubble.Eventually(t, "a later epoch to get all its verdicts", func() bool {
+			c.WaitAnswer("tap-0", bubble.Request("Hello", 20, false))
+			return slices.ContainsFunc(c.Epochs(), func(e *audit.Summary) bool {
+				v := e.Verdicts()
+				return e.Epoch > poisoned && v.Match > 0 && v.Match == v.Challenges
+			})
+		})
+		bubble.Eventually(t, "the challenges that are set aside to count as bad", func() bool {
+			answers := c.Standing().Claims.Answers
+			return answers.State == audit.Unconfirmed && answers.BadShare > 0.05
+		})
 
-	mended.Store(true)
-	c.WantClean()
+		mended.Store(true)
+		c.WantClean()
+	})
 }
 
 func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
-	t.Parallel()
-	c := start(t, "--no-restart", "--vaults=3", "--policy=overdue=10s")
-	var broken [2]atomic.Bool
-	for n := range broken {
-		c.replaceReplayer(n, func(x *link.Exchange) bool { return broken[n].Load() && x.Model == "small" })
-	}
-	status := func(name string) int { return harness.Post(c.Links[0], askFor(name)).Status }
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--vaults=3", "--policy=overdue=10s")
+		var broken [2]atomic.Bool
+		for n := range broken {
+			c.replaceReplayer(n, func(x *link.Exchange) bool { return broken[n].Load() && x.Model == "small" })
+		}
+		status := func(name string) int { return c.Post("tap-0", askFor(name)).Status }
 
-	var known atomic.Pointer[audit.Attestations]
-	go c.ledger.FollowAttestations(t.Context(), func(ts audit.Attestations) { known.Store(&ts) })
-	_, small := c.As("office-0").Accord().Model("small")
-	broken[0].Store(true)
-	harness.Eventually(t, "checker-0 to say that it cannot replay small", func() bool {
-		status("small")
-		return known.Load() != nil && known.Load().Latest(small, "checker-0").Version > 1
+		var known atomic.Pointer[audit.Attestations]
+		go c.ledger.FollowAttestations(t.Context(), func(ts audit.Attestations) { known.Store(&ts) })
+		_, small := c.As("office-0").Accord().Model("small")
+		broken[0].Store(true)
+		bubble.Eventually(t, "checker-0 to say that it cannot replay small", func() bool {
+			status("small")
+			return known.Load() != nil && known.Load().Latest(small, "checker-0").Version > 1
+		})
+		for range 20 {
+			c.WaitAnswer("tap-0", askFor("small"))
+		}
+
+		broken[1].Store(true)
+		bubble.Eventually(t, "small to be refused", func() bool {
+			return strings.Contains(string(c.Post("tap-0", askFor("small")).Response), "model_not_attested")
+		})
+		c.WaitAnswer("tap-0", askFor("nano"))
+		c.WaitReady("tap-0")
+
+		broken[1].Store(false)
+		c.WaitAnswer("tap-0", askFor("small"))
+		c.WantClean()
 	})
-	for range 20 {
-		harness.WaitAnswer(t, c.Links[0], askFor("small"))
-	}
-
-	broken[1].Store(true)
-	harness.Eventually(t, "small to be refused", func() bool {
-		return strings.Contains(string(harness.Post(c.Links[0], askFor("small")).Response), "model_not_attested")
-	})
-	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
-	c.WaitReady("tap-0")
-
-	broken[1].Store(false)
-	harness.WaitAnswer(t, c.Links[0], askFor("small"))
-	c.WantClean()
 }

@@ -1,115 +1,122 @@
 package checkers
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/site"
-	"github.com/tapseal/tapseal/lab/cluster"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/test/bubble"
 )
+
+// officeStart is about twice what the office takes, on the fake clock, to start and post a draw.
+const officeStart = 30 * time.Millisecond
 
 // Each epoch has exactly one draw (P3), so the office cannot get a second by crashing. The test kills the office
 // at random moments of its start, with its disk kept, wiped or restored from an old copy, and then recomputes
 // every draw from the office's key.
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
-	longtest.Variant(t) // the soak kills the office, and computes every draw again
-	t.Parallel()
-	c := start(t, "--epoch=500ms", "--samples=10")
-	office, data, old := c.As("office-0"), c.Node("office-0").Data, filepath.Join(t.TempDir(), "old")
-	stopLoad := c.StartLoad("--rate=20")
-	c.await("a draw", func(s ledger.Status) bool { return s.Drawn > 0 })
-	c.Kill("office-0")
-	if err := os.CopyFS(old, os.DirFS(data)); err != nil {
-		t.Fatal(err)
-	}
-	rounds := 9
-	if longtest.On() {
-		rounds = 60
-	}
-	seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))
-	for round := range rounds {
-		// An epoch is waiting, so the kill can land on any step from reading the disk to posting the draw.
-		drawn := c.await("an epoch to draw", func(s ledger.Status) bool { return s.Published > s.Drawn }).Drawn
-		seen[drawn] = c.bundle(drawn).Draw
-		c.Restart("office-0")
-		time.Sleep(time.Duration(rng.Int64N(int64(100 * time.Millisecond))))
+	longtest.Only(t)
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--epoch=500ms", "--samples=10")
+		office := c.As("office-0")
+		stopLoad := c.load("nano", 20)
+		c.await("a draw", func(s ledger.Status) bool { return s.Drawn > 0 })
 		c.Kill("office-0")
-		if round%3 > 0 {
-			c.Wipe("office-0")
+		restore := c.Backup("office-0")
+		seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))
+		for round := range 60 {
+			// An epoch is waiting, so the kill can land on any step from reading the disk to posting the draw.
+			drawn := c.await("an epoch to draw", func(s ledger.Status) bool { return s.Published > s.Drawn }).Drawn
+			seen[drawn] = c.bundle(drawn).Draw
+			c.Restart("office-0")
+			time.Sleep(time.Duration(rng.Int64N(int64(officeStart))))
+			c.Kill("office-0")
+			if round%3 > 0 {
+				c.Wipe("office-0")
+			}
+			if round%3 == 2 {
+				restore()
+			}
 		}
-		if round%3 == 2 {
-			must(0, os.CopyFS(data, os.DirFS(old)))
+		c.Restart("office-0")
+		stopLoad()
+		last := c.WantClean().Epoch
+		for epoch := uint64(1); epoch <= last; epoch++ {
+			b := c.bundle(epoch)
+			only := must(audit.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
+			if before, ok := seen[epoch]; b.Draw.Proof != only.Proof || ok && before != b.Draw {
+				t.Errorf("epoch %d has had another draw", epoch)
+			}
 		}
+		c.WaitReady("office-0")
+	})
+}
+
+// afterGenesis makes a replica begin a new history on its empty disk, as "tapseal genesis" does.
+func afterGenesis(usual daemon.Role) daemon.Role {
+	return func(ctx context.Context, self *node.Self) error {
+		if err := replica.Create(self); err != nil {
+			return err
+		}
+		return usual(ctx, self)
 	}
-	c.Restart("office-0")
-	stopLoad()
-	last := uint64(c.WantClean().Epoch)
-	for epoch := uint64(1); epoch <= last; epoch++ {
-		b := c.bundle(epoch)
-		only := must(audit.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
-		if before, ok := seen[epoch]; b.Draw.Proof != only.Proof || ok && before != b.Draw {
-			t.Errorf("epoch %d has had another draw", epoch)
-		}
-	}
-	c.WaitReady("office-0")
 }
 
 // A published root never changes (P2), even if all the replicas are wiped and begin again under the same accord.
 // The office must notice the second history, raise an alarm, stop the replicas and draw none of its epochs.
 func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
-	longtest.Variant(t) // package office tests this in one process
-	t.Parallel()
 	for name, away := range map[string]bool{"the office is there": false, "the office is away": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := start(t, "--replicas=3")
-			c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
-			replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, site.Dir(c.Dir)
-			c.Kill("tap-0")
-			if away {
-				c.Kill("office-0")
-			}
-			published := c.status().Published
-			c.Wipe(replicas...)
-			for _, name := range replicas {
-				harness.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
-			}
-			c.Restart(replicas...)
-			wantAlarm := func() {
-				harness.Eventually(t, "the console's alarm", func() bool {
-					_, page := harness.Get(c.Console)
-					return strings.Contains(page, "Compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
-				})
-			}
-			if away { // the new history grows past the old one, so that only its roots give it away
-				c.await("a longer second history", func(s ledger.Status) bool { return s.Published > published })
-			} else {
-				wantAlarm()
-			}
-			c.Restart("office-0")
-			harness.Eventually(t, "the office to see another root", func() bool {
-				return !away || strings.Contains(string(must(os.ReadFile(cluster.LogFile(dir, "office-0")))), "had the root")
-			})
-			wantAlarm()
-			for _, name := range replicas {
-				harness.Eventually(t, name+" to stop", func() bool {
-					return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), "went back in time")
-				})
-				if drawn := c.Metric(name, "replica_drawn_epoch"); drawn != 0 {
-					t.Errorf("the office drew %v epochs of the second history", drawn)
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--replicas=3")
+				c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
+				replicas := c.Names("replica")
+				c.Kill("tap-0")
+				if away {
+					c.Kill("office-0")
 				}
-			}
+				published := c.status().Published
+				c.Wipe(replicas...)
+				for _, name := range replicas {
+					c.Wrap(name, afterGenesis)
+				}
+				c.Restart(replicas...)
+				wantAlarm := func() {
+					bubble.Eventually(t, "the console's alarm", func() bool {
+						page := c.Page("/")
+						return strings.Contains(page, "Compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
+					})
+				}
+				if away { // the new history grows past the old one, so that only its roots give it away
+					c.await("a longer second history", func(s ledger.Status) bool { return s.Published > published })
+				} else {
+					wantAlarm()
+				}
+				c.Restart("office-0")
+				bubble.Eventually(t, "the office to see another root", func() bool {
+					return !away || strings.Contains(c.Log("office-0"), "had the root")
+				})
+				wantAlarm()
+				for _, name := range replicas {
+					bubble.Eventually(t, name+" to stop", func() bool {
+						return strings.Contains(fmt.Sprint(c.Ready(name)), "went back in time")
+					})
+					if drawn := c.Metric(name, "replica_drawn_epoch"); drawn != 0 {
+						t.Errorf("the office drew %v epochs of the second history", drawn)
+					}
+				}
+			})
 		})
 	}
 }
@@ -117,59 +124,60 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 // The replicas accept only the office's one draw of a sealed epoch (P3), and only one vote from each checker on
 // each challenge (P4). The test signs everything else with the nodes' real keys, and submits it.
 func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
-	t.Parallel()
-	c, ctx := start(t), t.Context()
-	c.Kill("checker-2") // so that the epochs stay open to votes
-	c.Chat(8)
-	last := c.status().Sealed + 2
-	c.waitVotes(last, 0, 1)
-	var b *audit.Bundle
-	for b = c.bundle(last); len(b.Challenges) == 0 || len(b.Challenges[0].Votes) != 2; {
-		b = c.bundle(b.Draw.Epoch - 1)
-	}
-	office, seal, epoch := c.As("office-0"), &b.Published.Seal, b.Draw.Epoch
-	want := func(what string, err, want error) {
-		t.Helper()
-		if !errors.Is(err, want) {
-			t.Errorf("%s: got %v, want %v", what, err, want)
+	bubble.Test(t, func(t *testing.T) {
+		c, ctx := start(t), t.Context()
+		c.Kill("checker-2") // so that the epochs stay open to votes
+		c.Chat(8)
+		last := c.status().Sealed + 2
+		c.waitVotes(last, 0, 1)
+		var b *audit.Bundle
+		for b = c.bundle(last); len(b.Challenges) == 0 || len(b.Challenges[0].Votes) != 2; {
+			b = c.bundle(b.Draw.Epoch - 1)
 		}
-	}
-	draw := func(as string, seal *audit.Seal, secret audit.Key) error {
-		d, err := ledger.New(c.As(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
-		if err == nil && *d != b.Draw {
-			t.Errorf("epoch %d got a second draw", epoch)
+		office, seal, epoch := c.As("office-0"), &b.Published.Seal, b.Draw.Epoch
+		want := func(what string, err, want error) {
+			t.Helper()
+			if !errors.Is(err, want) {
+				t.Errorf("%s: got %v, want %v", what, err, want)
+			}
 		}
-		return err
-	}
-	otherKey, _ := accord.NewDrawKey()
-	otherRoot := *seal
-	otherRoot.Length++
-	want("a draw for an unsealed epoch", draw("office-0", &audit.Seal{Epoch: last + 1000}, office.Secrets.Draw), ledger.ErrNotYet)
-	want("a second draw, with another key", draw("office-0", seal, otherKey), ledger.ErrRejected)
-	want("a second draw, on another root", draw("office-0", &otherRoot, office.Secrets.Draw), ledger.ErrRejected)
-	want("a draw by a vault", draw("vault-0", seal, office.Secrets.Draw), ledger.ErrRejected)
-	want("the same draw again", draw("office-0", seal, office.Secrets.Draw), nil)
+		draw := func(as string, seal *audit.Seal, secret audit.Key) error {
+			d, err := ledger.New(c.As(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
+			if err == nil && *d != b.Draw {
+				t.Errorf("epoch %d got a second draw", epoch)
+			}
+			return err
+		}
+		otherKey, _ := accord.NewDrawKey()
+		otherRoot := *seal
+		otherRoot.Length++
+		want("a draw for an unsealed epoch", draw("office-0", &audit.Seal{Epoch: last + 1000}, office.Secrets.Draw), ledger.ErrNotYet)
+		want("a second draw, with another key", draw("office-0", seal, otherKey), ledger.ErrRejected)
+		want("a second draw, on another root", draw("office-0", &otherRoot, office.Secrets.Draw), ledger.ErrRejected)
+		want("a draw by a vault", draw("vault-0", seal, office.Secrets.Draw), ledger.ErrRejected)
+		want("the same draw again", draw("office-0", seal, office.Secrets.Draw), nil)
 
-	blob := b.Challenges[0].Reveal.Blob
-	vote := func(signer, sender string, v audit.Vote) error {
-		v.Reason = audit.TextDiffers
-		c.As(signer).Sign(&v)
-		results, err := ledger.New(c.As(sender)).Submit(ctx, &v)
-		return errors.Join(append(results, err)...)
-	}
-	want("a vote in an undrawn epoch", vote("checker-2", "checker-2", audit.Vote{Epoch: last + 1000, Blob: blob}), ledger.ErrRejected)
-	want("a vote on an undrawn index", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Index: uint32(len(b.Challenges)), Blob: blob}), ledger.ErrRejected)
-	want("a vote on another blob", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: audit.Hash{1}}), ledger.ErrRejected)
-	want("a second vote", vote("checker-0", "checker-0", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrConflict)
-	for _, name := range []string{"office-0", "vault-0", "gateway-0", "tap-0", "replica-0"} {
-		want("a vote by "+name, vote(name, name, audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
-		want("a vote by "+name+", passed on by a checker", vote(name, "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
-	}
-	if after := c.bundle(epoch); after.Draw != b.Draw || len(after.Challenges[0].Votes) != 2 || after.Challenges[0].Verdict() != audit.Replayed {
-		t.Errorf("the ledger changed: %+v", after.Challenges[0].Votes)
-	}
-	want("the third checker's first vote", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), nil)
-	if verdict := c.bundle(epoch).Challenges[0].Verdict(); verdict != audit.Replayed {
-		t.Errorf("a third vote changed the verdict to %q", verdict)
-	}
+		blob := b.Challenges[0].Reveal.Blob
+		vote := func(signer, sender string, v audit.Vote) error {
+			v.Reason = audit.TextDiffers
+			c.As(signer).Sign(&v)
+			results, err := ledger.New(c.As(sender)).Submit(ctx, &v)
+			return errors.Join(append(results, err)...)
+		}
+		want("a vote in an undrawn epoch", vote("checker-2", "checker-2", audit.Vote{Epoch: last + 1000, Blob: blob}), ledger.ErrRejected)
+		want("a vote on an undrawn index", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Index: uint32(len(b.Challenges)), Blob: blob}), ledger.ErrRejected)
+		want("a vote on another blob", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: audit.Hash{1}}), ledger.ErrRejected)
+		want("a second vote", vote("checker-0", "checker-0", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrConflict)
+		for _, name := range []string{"office-0", "vault-0", "gateway-0", "tap-0", "replica-0"} {
+			want("a vote by "+name, vote(name, name, audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
+			want("a vote by "+name+", passed on by a checker", vote(name, "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
+		}
+		if after := c.bundle(epoch); after.Draw != b.Draw || len(after.Challenges[0].Votes) != 2 || after.Challenges[0].Verdict() != audit.Replayed {
+			t.Errorf("the ledger changed: %+v", after.Challenges[0].Votes)
+		}
+		want("the third checker's first vote", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), nil)
+		if verdict := c.bundle(epoch).Challenges[0].Verdict(); verdict != audit.Replayed {
+			t.Errorf("a third vote changed the verdict to %q", verdict)
+		}
+	})
 }
