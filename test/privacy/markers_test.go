@@ -5,14 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -60,37 +56,21 @@ func (s secrets) wantNoneIn(t *testing.T, where string, data []byte) {
 
 // wantNoneKept fails the test if a secret is in any node's files or log, or in anything that the office can show
 // or export.
-func (s secrets) wantNoneKept(t *testing.T, c *harness.Cluster, epochs int) {
+func (s secrets) wantNoneKept(t *testing.T, c cluster, epochs uint64) {
 	t.Helper()
-	var shown strings.Builder
-	for _, e := range c.Epochs()[:epochs] {
-		if e.Challenges > 0 {
-			c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", filepath.Join(c.Dir, fmt.Sprint("bundle-", e.Epoch)))
-			shown.WriteString(c.Must("challenges", fmt.Sprint("--epoch=", e.Epoch), "--json"))
-		}
-	}
-	shown.WriteString(c.Must("epochs", "--json") + c.Must("findings", "--json"))
-	s.wantNoneIn(t, "the office's output", []byte(shown.String()))
 	var pages []byte
 	harness.Eventually(t, "the search of the console to reach a challenge", func() bool {
-		pages = crawl(c.Console)
+		pages = crawl(c.client(), c.As("office-0").Node().Public)
 		return bytes.Contains(pages, onAChallengesPage)
 	})
 	s.wantNoneIn(t, "the console", pages)
-	for _, n := range c.Nodes("office", "replica") {
-		s.wantNoneIn(t, n.Name+"'s metrics", get(n.Monitor+"/metrics"))
+	for where, data := range c.kept(epochs) {
+		s.wantNoneIn(t, where, bytes.TrimRight(data, "\x00"))
 	}
-	filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			data, _ := os.ReadFile(path) // it may have been pruned just now
-			s.wantNoneIn(t, path, bytes.TrimRight(data, "\x00"))
-		}
-		return nil
-	})
 }
 
-func get(url string) []byte {
-	response := must(http.Get(url))
+func get(client *http.Client, url string) []byte {
+	response := must(client.Get(url))
 	defer response.Body.Close()
 	return must(io.ReadAll(response.Body))
 }
@@ -100,11 +80,11 @@ var onAChallengesPage = []byte("Signed votes")
 
 // crawl returns the first hundred pages that can be reached from the console's root, and more if it takes more to
 // reach a challenge: a slow run leaves so many epochs and findings that they alone fill a hundred pages.
-func crawl(site string) (all []byte) {
+func crawl(client *http.Client, site string) (all []byte) {
 	links := regexp.MustCompile(`href="(/[^"#]*)`)
 	queue, seen := []string{"/"}, map[string]bool{"/": true}
 	for i := 0; i < len(queue) && (i < 100 || !bytes.Contains(all, onAChallengesPage)); i++ {
-		page := get(site + queue[i])
+		page := get(client, site+queue[i])
 		all = append(all, page...)
 		for _, match := range links.FindAllSubmatch(page, -1) {
 			if path := string(match[1]); !seen[path] {
@@ -121,17 +101,17 @@ func question(fields string) string {
 }
 
 // post sends a request whose headers carry the marker too. The caller closes the body.
-func post(url, body string) (*http.Response, error) {
+func post(client *http.Client, url, body string) (*http.Response, error) {
 	request := must(http.NewRequest(http.MethodPost, url, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+marker)
 	request.Header.Set("User-Agent", marker)
-	return http.DefaultClient.Do(request)
+	return client.Do(request)
 }
 
 // answer returns the text and the receipt of an unstreamed answer.
-func answer(t *testing.T, c *harness.Cluster, body string) (text []byte, receipt *audit.Receipt) {
+func answer(t *testing.T, client *http.Client, link, body string) (text []byte, receipt *audit.Receipt) {
 	harness.Eventually(t, "an answer", func() bool {
-		response, err := post(c.Links[0]+"/v1/chat/completions", body)
+		response, err := post(client, link+"/v1/chat/completions", body)
 		if err != nil {
 			return false
 		}
@@ -149,25 +129,43 @@ func answer(t *testing.T, c *harness.Cluster, body string) (text []byte, receipt
 // malformed requests, and brings about every kind of verdict. It then searches the nodes' decrypted traffic,
 // files, debug logs and output for the marker, the answers and the salts.
 func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		wantNoMarkerToLeak(t, simulated{bubble.Start(t, markerFlags()...), t})
+	})
+}
+
+// Real processes add the tap's short HTTP path, their own logs, and the office's commands.
+func TestNoMarkerLeaksFromRealProcesses(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
-	var flags []string
+	wantNoMarkerToLeak(t, processes{harness.Start(t, markerFlags()...)})
+}
+
+func markerFlags() (flags []string) {
 	for _, role := range []string{"tap", "gateway", "vault", "replica", "office", "checker", "replayer"} {
 		flags = append(flags, "--node-flag="+role+"=--log-level=debug")
 	}
 	// Between them, the cheats bring about every verdict and a dissent.
-	c := harness.Start(t, append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
-		"--cheat=other-model=0.3", "--cheat=forge=0.2", "--cheat=withhold=0.2", "--cheat=lying-checker=0.5")...)
+	return append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
+		"--cheat=other-model=0.3", "--cheat=forge=0.2", "--cheat=withhold=0.2", "--cheat=lying-checker=0.5")
+}
+
+func wantNoMarkerToLeak(t *testing.T, c cluster) {
+	client, url := c.client(), c.As("tap-0").Node().Public
 	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "replica-3", "gateway-0", "gateway-1")
 
 	s := secrets{}
 	s.add("the marker", []byte(marker))
 	unsalted := sha256.Sum256([]byte(marker))
 	s.add("the prompt's hash", unsalted[:])
-	for range 10 {
-		text, receipt := answer(t, c, question(""))
-		s.add("an answer", text[:40])
-		s.add("a salt", receipt.Salt[:])
+	askTen := func() {
+		for range 10 {
+			text, receipt := answer(t, client, url, question(""))
+			s.add("an answer", text[:40])
+			s.add("a salt", receipt.Salt[:])
+		}
 	}
+	askTen()
 
 	// Requests that go wrong, and a stream that its client abandons.
 	const chat = "/v1/chat/completions"
@@ -181,24 +179,30 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 		{"/" + marker + "?" + marker, question("")},
 		{chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)},
 	} {
-		if response, err := post(c.Links[0]+r.path, r.body); err == nil {
+		if response, err := post(client, url+r.path, r.body); err == nil {
 			response.Body.Close()
 		}
 	}
 	// One stream is aborted by a gateway's death, and another by the tap's.
 	for _, victim := range []string{"gateway-0", "tap-0"} {
-		answer(t, c, question(""))
-		response := must(post(c.Links[0]+chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)))
+		answer(t, client, url, question(""))
+		response := must(post(client, url+chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)))
 		c.Kill(victim)
 		response.Body.Close()
 	}
 	c.Restart("tap-0")
-	answer(t, c, question(""))
-	sum := c.Settle()
-	recorded := func(f harness.Finding) bool { return f.Subject != "operator" } // a finding in the ledger, not one derived from verdicts
-	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || !slices.ContainsFunc(c.Findings(), recorded) {
-		t.Errorf("not every path was taken: %+v, %v", sum, c.Findings())
-	}
+	answer(t, client, url, question(""))
+	// The cheats strike by chance, so a few answers may not be enough for every verdict.
+	var sum bubble.Sum
+	harness.Eventually(t, "every verdict, and a finding in the ledger", func() bool {
+		var found bool
+		sum, found = c.settle()
+		if sum.Match > 0 && sum.Mismatch > 0 && sum.RevealMissed > 0 && found {
+			return true
+		}
+		askTen()
+		return false
+	})
 
 	// The office listens only for its console and calls only replicas, so this is all that either received.
 	for _, route := range [][2]string{{"tap", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
@@ -223,49 +227,49 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 // An operator that has stolen a tap's key posts openings that hold a prompt and cannot be parsed, in the
 // hope that an error message will carry the prompt to the office as a reason.
 func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
-	longtest.Variant(t) // package checker tests this in one process
-	t.Parallel()
-	c := harness.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
-		"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")
-	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "replica-3")
-	answer(t, c, question(""))
-	epoch := drawnEpoch(t, c)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
+			"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")
+		wire := newWiretap(t, simulated{c, t}, "replica-0", "replica-1", "replica-2", "replica-3")
+		answer(t, c.HTTP, c.Node("tap-0").Public, question(""))
+		epoch := drawnEpoch(t, c)
 
-	tap := wire.selves["tap-0"]
-	client := ledger.New(tap)
-	for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
-		o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
-		o.Answer.Text = []byte(marker)
-		switch i % 3 {
-		case 0:
-			o.Exchange.Temperature = 9 // it does not decode
-		case 1:
-			o.Answer.Text = append(o.Answer.Text, 0xff) // it decodes, but is malformed
-		case 2:
-			o.Answer.Metadata = []byte(marker) // it is well formed, and opens nothing
+		tap := wire.selves["tap-0"]
+		client := ledger.New(tap)
+		for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
+			o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
+			o.Answer.Text = []byte(marker)
+			switch i % 3 {
+			case 0:
+				o.Exchange.Temperature = 9 // it does not decode
+			case 1:
+				o.Answer.Text = append(o.Answer.Text, 0xff) // it decodes, but is malformed
+			case 2:
+				o.Answer.Metadata = []byte(marker) // it is well formed, and opens nothing
+			}
+			if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
+				t.Fatal(refused[0])
+			}
 		}
-		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
-			t.Fatal(refused[0])
+		c.WaitClosed(epoch)
+		for _, ch := range c.Bundle(epoch).Challenges {
+			if ch.Verdict().String() != "bad-opening" {
+				t.Errorf("challenge %+v", ch)
+			}
 		}
-	}
-	c.WaitClosed(int(epoch))
-	for _, ch := range c.Challenges(int(epoch)) {
-		if ch.Reason != "bad-opening" {
-			t.Errorf("challenge %+v", ch)
-		}
-	}
-	s := secrets{}
-	s.add("the marker", []byte(marker))
-	s.wantNoneIn(t, "the replicas' traffic", wire.heard("", ""))
-	s.wantNoneKept(t, c, int(epoch))
+		s := secrets{}
+		s.add("the marker", []byte(marker))
+		s.wantNoneIn(t, "the replicas' traffic", wire.heard("", ""))
+		s.wantNoneKept(t, simulated{c, t}, epoch)
+	})
 }
 
 // drawnEpoch waits for the first epoch that has challenges.
-func drawnEpoch(t *testing.T, c *harness.Cluster) (epoch uint64) {
-	harness.Eventually(t, "a draw", func() bool {
+func drawnEpoch(t *testing.T, c *bubble.Cluster) (epoch uint64) {
+	bubble.Eventually(t, "a draw", func() bool {
 		for _, e := range c.Epochs() {
-			epoch = uint64(e.Epoch)
-			if e.State != "sealed" && e.Challenges > 0 {
+			epoch = e.Epoch
+			if e.Drawn && e.Verdicts().Challenges > 0 {
 				return true
 			}
 		}

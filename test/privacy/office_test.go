@@ -27,7 +27,7 @@ import (
 	_ "github.com/tapseal/tapseal/proto/linkpb"
 	_ "github.com/tapseal/tapseal/proto/raftkvpb"
 	_ "github.com/tapseal/tapseal/proto/vaultpb"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // allMethods returns the full name of every method of every service in proto/.
@@ -54,7 +54,7 @@ func allMethods(t *testing.T) (methods []string) {
 
 // call sends an empty message to a method of any shape, and returns how the call ended.
 func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code {
-	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, bubble.Timeout)
 	defer cancel()
 	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.WaitForReady(true))
 	if err == nil {
@@ -69,7 +69,7 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientConn {
 	config := self.RPC.TLS("")
 	config.VerifyConnection = nil
-	conn := must(grpc.NewClient(to.Addr, grpc.WithTransportCredentials(credentials.NewTLS(config))))
+	conn := must(grpc.NewClient("passthrough:///"+to.Addr, grpc.WithContextDialer(self.Machine.Dial), grpc.WithTransportCredentials(credentials.NewTLS(config))))
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -77,124 +77,127 @@ func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientCo
 // The office's key gives no access to users' text (P5). The test finds every gRPC method in proto/, so a new
 // method must either refuse the office or be added to the list on purpose.
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
-	t.Parallel()
-	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Findings Observations ProbeReports Attestations Releases SaveNote Notes") {
-		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
-	}
-	c := harness.Start(t, "--vaults=3")
-	office := c.As("office-0")
-	for _, method := range allMethods(t) {
-		if slices.Contains(allowed, method) {
-			continue
+	bubble.Test(t, func(t *testing.T) {
+		var allowed []string
+		for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Findings Observations ProbeReports Attestations Releases SaveNote Notes") {
+			allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 		}
-		refusals := 0
-		for _, n := range office.Accord().Nodes {
-			if n.Addr == "" { // the office serves no other node
+		c := bubble.Start(t, "--vaults=3")
+		office := c.As("office-0")
+		for _, method := range allMethods(t) {
+			if slices.Contains(allowed, method) {
 				continue
 			}
-			if n.Role.Inside() {
-				if conn := dialRegardless(t, office, n); status.Code(conn.Invoke(t.Context(), method, new(emptypb.Empty), new(emptypb.Empty))) != codes.Unavailable {
-					t.Errorf("%s let the office connect for %s", n.Name, method)
+			refusals := 0
+			for _, n := range office.Accord().Nodes {
+				if n.Addr == "" { // the office serves no other node
+					continue
 				}
-				if strings.Contains(method, ".Vault/") || strings.Contains(method, ".Link/") {
+				if n.Role.Inside() {
+					if conn := dialRegardless(t, office, n); status.Code(conn.Invoke(t.Context(), method, new(emptypb.Empty), new(emptypb.Empty))) != codes.Unavailable {
+						t.Errorf("%s let the office connect for %s", n.Name, method)
+					}
+					if strings.Contains(method, ".Vault/") || strings.Contains(method, ".Link/") {
+						refusals++
+					}
+					continue
+				}
+				switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {
+				case codes.PermissionDenied:
 					refusals++
+				case codes.Unimplemented:
+				default:
+					t.Errorf("%s answered the office's %s with %s", n.Name, method, code)
 				}
-				continue
 			}
-			switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {
-			case codes.PermissionDenied:
-				refusals++
-			case codes.Unimplemented:
-			default:
-				t.Errorf("%s answered the office's %s with %s", n.Name, method, code)
+			if refusals == 0 {
+				t.Errorf("no node serves %s, so it went untested", method)
 			}
 		}
-		if refusals == 0 {
-			t.Errorf("no node serves %s, so it went untested", method)
-		}
-	}
+	})
 }
 
 // Openings pass through the replicas, but only checkers can read them (P5). The office is refused the blob, and no
 // key of the office or of a replica decrypts it.
 func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
-	c.Kill("checker-2") // so that the epoch is not frozen, and its openings stay
-	answer(t, c, question(""))
-	epoch := drawnEpoch(t, c)
-	c.WaitClosed(int(epoch))
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
+		c.Kill("checker-2") // so that the epoch is not frozen, and its openings stay
+		answer(t, c.HTTP, c.Node("tap-0").Public, question(""))
+		epoch := drawnEpoch(t, c)
+		c.WaitClosed(epoch)
 
-	office, checker := c.As("office-0"), c.As("checker-0")
-	a, asOffice := office.Accord(), ledger.New(office)
-	reveal := *must(asOffice.Bundle(t.Context(), epoch)).Challenges[0].Reveal
-	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
-		t.Errorf("the office asked for an opening, and got %v", err)
-	}
-	blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
-	if o := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
-		t.Fatal("a checker cannot read the opening either")
-	}
-	for _, self := range []string{"office-0", "replica-0"} {
-		s := c.As(self).Secrets
-		for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
-			if _, err := link.DecryptOpening(a, key, epoch, blob); err == nil {
-				t.Errorf("a key of %s decrypts an opening", self)
+		office, checker := c.As("office-0"), c.As("checker-0")
+		a, asOffice := office.Accord(), ledger.New(office)
+		reveal := *must(asOffice.Bundle(t.Context(), epoch)).Challenges[0].Reveal
+		if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
+			t.Errorf("the office asked for an opening, and got %v", err)
+		}
+		blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
+		if o := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
+			t.Fatal("a checker cannot read the opening either")
+		}
+		for _, self := range []string{"office-0", "replica-0"} {
+			s := c.As(self).Secrets
+			for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
+				if _, err := link.DecryptOpening(a, key, epoch, blob); err == nil {
+					t.Errorf("a key of %s decrypts an opening", self)
+				}
 			}
 		}
-	}
+	})
 }
 
 // A hash must not let the office confirm a guess of the text (P5). Here the office knows the request with its
 // seed, and therefore the answer, and the test gives it the metadata's hash too. Only the salt is missing. It tries
 // both hashes that it is shown: the digest in an exchange record, and the root of a frame.
 func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
-	c.Kill("checker-2") // so that no epoch is frozen, and the openings stay
-	office, checker := c.As("office-0"), c.As("checker-0")
-	a, body := office.Accord(), question(`"seed":1,`)
-	request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
-	if err != nil {
-		t.Fatal(err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
+		c.Kill("checker-2") // so that no epoch is frozen, and the openings stay
+		office, checker := c.As("office-0"), c.As("checker-0")
+		a, body := office.Accord(), question(`"seed":1,`)
+		request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
+		if err != nil {
+			t.Fatal(err)
+		}
 
-	digests, texts, metadata := map[audit.Hash]bool{}, map[string]bool{}, map[audit.Hash]bool{}
-	var known []audit.Salt // from receipts of the same question, as if the office had asked it itself
-	for range 2 {
-		text, receipt := answer(t, c, body)
-		settled := c.Settle()
-		var epoch uint64
-		for _, e := range c.Epochs()[:settled.Epoch] {
-			if e.Exchanges > 0 { // the last such epoch holds only this exchange
-				epoch = uint64(e.Epoch)
+		digests, texts, metadata := map[audit.Hash]bool{}, map[string]bool{}, map[audit.Hash]bool{}
+		var known []audit.Salt // from receipts of the same question, as if the office had asked it itself
+		for range 2 {
+			text, receipt := answer(t, c.HTTP, c.Node("tap-0").Public, body)
+			settled := c.Settle()
+			var epoch uint64
+			for _, e := range c.Epochs()[:settled.Epoch] {
+				if e.Totals.Exchanges > 0 { // the last such epoch holds only this exchange
+					epoch = e.Epoch
+				}
 			}
-		}
-		challenges := must(ledger.New(office).Bundle(t.Context(), epoch)).Challenges
-		exchange, frame := challenges[0].Proof.Record, challenges[1].Proof.Record // by request, and by byte
-		reveal := *challenges[0].Reveal
-		opening := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
-		metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
+			challenges := must(ledger.New(office).Bundle(t.Context(), epoch)).Challenges
+			exchange, frame := challenges[0].Proof.Record, challenges[1].Proof.Record // by request, and by byte
+			reveal := *challenges[0].Reveal
+			opening := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
+			metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
 
-		confirms := func(salt audit.Salt) (byExchange, byFrame bool) {
-			guess := *receipt
-			guess.Salt, guess.Release.Root = salt, frame.Digest
-			textHash := link.TextHash(a, &guess, &request, text)
-			return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, guess.Covers(textHash) == nil
-		}
-		if byExchange, byFrame := confirms(receipt.Salt); !byExchange || !byFrame {
-			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
-		}
-		for _, salt := range append(known, audit.Salt{}, audit.Salt(a.ID())) {
-			if byExchange, byFrame := confirms(salt); byExchange || byFrame {
-				t.Error("the office confirmed a prompt without its salt")
+			confirms := func(salt audit.Salt) (byExchange, byFrame bool) {
+				guess := *receipt
+				guess.Salt, guess.Release.Root = salt, frame.Digest
+				textHash := link.TextHash(a, &guess, &request, text)
+				return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, guess.Covers(textHash) == nil
 			}
+			if byExchange, byFrame := confirms(receipt.Salt); !byExchange || !byFrame {
+				t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
+			}
+			for _, salt := range append(known, audit.Salt{}, audit.Salt(a.ID())) {
+				if byExchange, byFrame := confirms(salt); byExchange || byFrame {
+					t.Error("the office confirmed a prompt without its salt")
+				}
+			}
+			known = append(known, receipt.Salt)
+			digests[exchange.Digest], texts[string(text)], metadata[metadataHash] = true, true, true
 		}
-		known = append(known, receipt.Salt)
-		digests[exchange.Digest], texts[string(text)], metadata[metadataHash] = true, true, true
-	}
-	if len(texts) != 1 || len(digests) != 2 || len(metadata) != 2 {
-		t.Errorf("the same request twice gave %d texts, %d digests and %d metadata hashes", len(texts), len(digests), len(metadata))
-	}
+		if len(texts) != 1 || len(digests) != 2 || len(metadata) != 2 {
+			t.Errorf("the same request twice gave %d texts, %d digests and %d metadata hashes", len(texts), len(digests), len(metadata))
+		}
+	})
 }

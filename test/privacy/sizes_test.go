@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/link"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 func patient(n int) string { return fmt.Sprintf("Is patient %d pregnant?", n) }
@@ -27,7 +27,7 @@ func predict(prompt string, maxTokens uint32, ignoreEOS bool) (sizes []uint32) {
 }
 
 // explains reports whether tokens of the given sizes could have made frames that are recorded with the given
-// sizes. A frame may hold several tokens, as it does when the machine is busy.
+// sizes. A frame may hold several tokens.
 func explains(tokens, frames []uint32, recorded func(uint32) uint32) bool {
 	starts := make([]bool, len(tokens)+1) // where in the tokens the next frame may start
 	starts[0] = true
@@ -49,47 +49,48 @@ func explains(tokens, frames []uint32, recorded func(uint32) uint32) bool {
 // plays an office that has the weights and a list of guesses, and looks for those that explain the records'
 // sizes. Many must remain (P5).
 func TestRecordedSizesDoNotSingleOutAPrompt(t *testing.T) {
-	longtest.Variant(t) // the soak checks that sizes are padded
-	t.Parallel()
-	const guesses, secret, tokens = 2000, 1351, 60
-	c := harness.Start(t, "--vaults=3", "--pace=40", "--samples=1000", "--policy=probe=1000h")
-	request := bytes.Replace([]byte(harness.Request(patient(secret), tokens, true)), []byte("{"), []byte(`{"temperature":0,`), 1)
-	harness.WaitAnswer(t, c.Links[0], string(request))
+	longtest.Only(t) // the soak checks that sizes are padded
+	bubble.Test(t, func(t *testing.T) {
+		const guesses, secret, tokens = 2000, 1351, 60
+		c := bubble.Start(t, "--vaults=3", "--pace=40", "--samples=1000", "--policy=probe=1000h")
+		request := bytes.Replace([]byte(bubble.Request(patient(secret), tokens, true)), []byte("{"), []byte(`{"temperature":0,`), 1)
+		c.WaitAnswer("tap-0", string(request))
 
-	var whole uint32
-	byNumber, office := map[uint64]uint32{}, ledger.New(c.As("office-0"))
-	for epoch := range c.WantClean().Epoch {
-		for _, ch := range must(office.Bundle(t.Context(), uint64(epoch+1))).Challenges {
-			if r := ch.Proof.Record; r.Kind == audit.FrameRecord {
-				byNumber[r.Frame] = r.Size
-			} else {
-				whole = r.Size
+		var whole uint32
+		byNumber, office := map[uint64]uint32{}, ledger.New(c.As("office-0"))
+		for epoch := range c.WantClean().Epoch {
+			for _, ch := range must(office.Bundle(t.Context(), epoch+1)).Challenges {
+				if r := ch.Proof.Record; r.Kind == audit.FrameRecord {
+					byNumber[r.Frame] = r.Size
+				} else {
+					whole = r.Size
+				}
 			}
 		}
-	}
-	var frames []uint32
-	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
-		frames = append(frames, byNumber[number])
-	}
+		var frames []uint32
+		for _, number := range slices.Sorted(maps.Keys(byNumber)) {
+			frames = append(frames, byNumber[number])
+		}
 
-	var remain, remainUnpadded []int
-	truth := predict(patient(secret), tokens, true)
-	for n := range guesses {
-		sizes := predict(patient(n), tokens, true)
-		if explains(sizes, frames, audit.Padded) && explains(sizes, []uint32{whole}, audit.Padded) {
-			remain = append(remain, n)
+		var remain, remainUnpadded []int
+		truth := predict(patient(secret), tokens, true)
+		for n := range guesses {
+			sizes := predict(patient(n), tokens, true)
+			if explains(sizes, frames, audit.Padded) && explains(sizes, []uint32{whole}, audit.Padded) {
+				remain = append(remain, n)
+			}
+			if explains(sizes, truth, func(size uint32) uint32 { return size }) {
+				remainUnpadded = append(remainUnpadded, n)
+			}
 		}
-		if explains(sizes, truth, func(size uint32) uint32 { return size }) {
-			remainUnpadded = append(remainUnpadded, n)
+		t.Logf("%d of %d guesses explain the sizes of %d frames", len(remain), guesses, len(frames))
+		if !slices.Equal(remainUnpadded, []int{secret}) || !slices.Contains(remain, secret) {
+			t.Fatalf("the attack is broken, so it shows nothing: exact sizes leave %v, and the records have %v and %d", remainUnpadded, frames, whole)
 		}
-	}
-	t.Logf("%d of %d guesses explain the sizes of %d frames", len(remain), guesses, len(frames))
-	if !slices.Equal(remainUnpadded, []int{secret}) || !slices.Contains(remain, secret) {
-		t.Fatalf("the attack is broken, so it shows nothing: exact sizes leave %v, and the records have %v and %d", remainUnpadded, frames, whole)
-	}
-	if len(remain) < guesses/5 {
-		t.Errorf("the sizes %v and %d leave only the guesses %v", frames, whole, remain)
-	}
+		if len(remain) < guesses/5 {
+			t.Errorf("the sizes %v and %d leave only the guesses %v", frames, whole, remain)
+		}
+	})
 }
 
 // Padding cannot hide how many frames an answer had, which on a quiet link is its number of tokens. This

@@ -1,6 +1,7 @@
 package privacy
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -8,10 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/site"
-	"github.com/tapseal/tapseal/test/harness"
 )
 
 func must[T any](v T, err error) T {
@@ -45,9 +43,9 @@ func (f *flow) Write(p []byte) (int, error) {
 }
 
 // newWiretap restarts the named nodes on other ports, and takes over their addresses.
-func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
+func newWiretap(t *testing.T, c cluster, names ...string) *wiretap {
 	w := &wiretap{selves: map[string]*node.Self{}}
-	for _, n := range must(accord.Load(site.Dir(c.Dir).Accord())).Nodes {
+	for _, n := range c.As("office-0").Accord().Nodes {
 		w.selves[n.Name] = c.As(n.Name)
 	}
 	for _, name := range names {
@@ -56,7 +54,7 @@ func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
 		_, port, _ := net.SplitHostPort(self.Node().Addr)
 		behind := net.JoinHostPort("127.0.0.2", port)
 		c.RestartWith(name, "--listen="+behind)
-		l := must(tls.Listen("tcp", self.Node().Addr, anyProtocol(self.RPC.TLS(""))))
+		l := tls.NewListener(must(self.Machine.Listen(self.Node().Addr)), anyProtocol(self.RPC.TLS("")))
 		t.Cleanup(func() { l.Close() })
 		go func() {
 			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -87,8 +85,13 @@ func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
 	caller := must(callee.RPC.Peer(in.ConnectionState())).Name
 	config := w.selves[caller].RPC.TLS(callee.Name)
 	config.NextProtos = []string{in.ConnectionState().NegotiatedProtocol}
-	out, err := tls.Dial("tcp", addr, config)
+	conn, err := callee.Machine.Dial(context.Background(), addr)
 	if err != nil {
+		return
+	}
+	out := tls.Client(conn, config)
+	if out.Handshake() != nil {
+		out.Close()
 		return
 	}
 	there, back := &flow{from: caller, to: callee.Name, tap: w}, &flow{from: callee.Name, to: caller, tap: w}
