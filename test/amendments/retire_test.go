@@ -14,14 +14,12 @@ import (
 )
 
 func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
+	longtest.Only(t)
 	for _, k := range kinds {
 		if !strings.HasPrefix(k.name, "retire-") && k.name != "replace-all-gateways" && k.name != "replace-vault" {
 			continue
 		}
 		t.Run(k.name, func(t *testing.T) {
-			if k.name != "replace-all-gateways" {
-				longtest.Only(t)
-			}
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, k.flags...)
 				stop := c.StartLoad(bubble.Load{})

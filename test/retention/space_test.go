@@ -86,6 +86,8 @@ func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 	c.WantClean()
 }
 
+// Vaults spread their reveals over time on purpose, so an epoch is pruned about half an epoch after its end. With the files that
+// straddle a cut, the peak is then about 1.7 epochs' worth, and each second of delay would add 0.2.
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
