@@ -172,7 +172,6 @@ func TestAProfileIsNotServedBeforeItIsDeclared(t *testing.T) {
 // One amendment adds a tap, and moves a replica and a vault to new hosts with empty disks. No request may fail,
 // and every receipt must be sealed (P1).
 func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
-	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--replicas=3", "--pace=200")
 		tr := startTraffic(t, direct(poster(c), "tap-0"))
