@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -64,46 +65,50 @@ func TestAReplayersKeyFileCanNeitherSignNorDecrypt(t *testing.T) {
 
 // Every node of the accord may make a health check, so no method is more open than that.
 func TestAReplayersKeyIsRefusedEverywhereButAtItsOwnCheckersReplay(t *testing.T) {
-	b := newBench(t)
-	// A thief would not run our program, which refuses to dial anybody but its own checker. So it runs as a tap, which
-	// may dial everybody, under an accord that it has altered to suit.
-	stolen, terms := b.Secrets["checker-0"].Replayer(), b.Accord.Terms
-	terms.Nodes = append([]audit.Node{}, terms.Nodes...)
-	terms.Nodes[0].Key = stolen.Public()
-	altered := *b.Cluster
-	altered.Accord, _ = audit.NewAccord(terms)
-	altered.Secrets = map[string]accord.Secrets{"tap-0": {Signing: stolen.Signing}}
-	thief, honest := altered.Self("tap-0"), b.Self("tap-0")
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		// A thief would not run our program, which refuses to dial anybody but its own checker. So it runs as a tap, which
+		// may dial everybody, under an accord that it has altered to suit.
+		stolen, terms := b.Secrets["checker-0"].Replayer(), b.Accord.Terms
+		terms.Nodes = append([]audit.Node{}, terms.Nodes...)
+		terms.Nodes[0].Key = stolen.Public()
+		altered := *b.Cluster
+		altered.Accord, _ = audit.NewAccord(terms)
+		altered.Secrets = map[string]accord.Secrets{"tap-0": {Signing: stolen.Signing}}
+		thief, honest := altered.Self("tap-0"), b.Self("tap-0")
 
-	b.pool()
-	for _, n := range b.Accord.Nodes[1:] {
-		if n.Addr == "" {
-			continue
+		b.pool()
+		for _, n := range b.Accord.Nodes[1:] {
+			if n.Addr == "" {
+				continue
+			}
+			want := codes.PermissionDenied
+			if n.Name != "checker-0" {
+				want = codes.Unavailable // the handshake fails
+				self := b.Self(n.Name)
+				b.background(func(ctx context.Context) error { return self.RPC.Serve(ctx, newPool(self).server()) })
+			}
+			if _, err := grpc_health_v1.NewHealthClient(honest.RPC.Dial(n.Name)).Check(t.Context(), nil, grpc.WaitForReady(true)); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := grpc_health_v1.NewHealthClient(thief.RPC.Dial(n.Name)).Check(t.Context(), nil); status.Code(err) != want {
+				t.Errorf("%s answered with %v", n.Name, err)
+			}
 		}
-		want := codes.PermissionDenied
-		if n.Name != "checker-0" {
-			want = codes.Unavailable // the handshake fails
-			self := b.Self(n.Name)
-			b.background(func(ctx context.Context) error { return self.RPC.Serve(ctx, newPool(self).server()) })
-		}
-		if _, err := grpc_health_v1.NewHealthClient(honest.RPC.Dial(n.Name)).Check(t.Context(), nil, grpc.WaitForReady(true)); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := grpc_health_v1.NewHealthClient(thief.RPC.Dial(n.Name)).Check(t.Context(), nil); status.Code(err) != want {
-			t.Errorf("%s answered with %v", n.Name, err)
-		}
-	}
+	})
 }
 
 func TestAReplayerLearnsOfAmendmentsFromItsCheckerAlone(t *testing.T) {
-	b := newBench(t) // no replica is running
-	p, replayer := b.pool(), b.Replayer("checker-0")
-	m := &audit.Amendment{Number: 1, From: 2, Terms: b.Accord.Terms}
-	m.Agree(b.Accord, b.Secrets[accord.OperatorName].SigningKey())
-	b.Sign(m, "office-0")
-	if _, err := p.self.Adopt([]audit.Amendment{*m}); err != nil {
-		t.Fatal(err)
-	}
-	b.background(func(ctx context.Context) error { ledger.Follow(ctx, replayer); return nil })
-	nodetest.Eventually(t, "the amendment", func() bool { return len(replayer.Accord().Amendments()) == 1 })
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t) // no replica is running
+		p, replayer := b.pool(), b.Replayer("checker-0")
+		m := &audit.Amendment{Number: 1, From: 2, Terms: b.Accord.Terms}
+		m.Agree(b.Accord, b.Secrets[accord.OperatorName].SigningKey())
+		b.Sign(m, "office-0")
+		if _, err := p.self.Adopt([]audit.Amendment{*m}); err != nil {
+			t.Fatal(err)
+		}
+		b.background(func(ctx context.Context) error { ledger.Follow(ctx, replayer); return nil })
+		nodetest.Eventually(t, "the amendment", func() bool { return len(replayer.Accord().Amendments()) == 1 })
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -38,33 +39,34 @@ func (r rememberingReplica) Submit(_ context.Context, req *pb.Submission) (*pb.R
 // The liar shows the checker an opening of a challenge that was missed, and a miss of one that was opened. It bears both out,
 // and so does one honest replica, to which it showed them first (P9).
 func TestAVoteLeavesOnlyIfAMajoritySawItsRevealFirst(t *testing.T) {
-	t.Parallel()
-	nodes, sent := nodetest.New(t, nodetest.Counts{audit.Replica: 4}), make(chan audit.Vote, 1000)
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	for i, name := range nodes.Accord.Names(audit.Replica) {
-		self := nodes.Self(name)
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Reveals_FullMethodName: {audit.Checker}, pb.Replica_Submit_FullMethodName: {audit.Checker}})
-		pb.RegisterReplicaServer(srv, rememberingReplica{missed: []byte{0b0010, 0b1010, 0b1001, 0b1001}[i], sent: sent})
-		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
-	}
-	self := nodes.Self("checker-0")
-	c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *audit.Vote, 10)}
-	c.registerMetrics()
-	opened, missed := decision{reason: audit.Replayed}, decision{reason: audit.DeadlinePassed}
-	c.cast(t.Context(), audit.Reveal{Epoch: 1, Index: 0, Blob: audit.Hash{1}}, opened) // nobody remembers an archived epoch
-	c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 0, Blob: audit.Hash{1}}, opened)
-	c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 1}, missed)
-	c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 2, Blob: audit.Hash{1}}, opened)
-	c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 3}, missed) // the liar alone denies this one
-	running.Go(func() { c.submit(t.Context()) })
-
-	nodetest.Eventually(t, "two votes", func() bool { return len(sent) >= 2 })
-	for range 2 {
-		if vote := <-sent; vote.Index < 2 {
-			t.Errorf("the checker voted %s on challenge %d of epoch %d", vote.Reason, vote.Index, vote.Epoch)
+	sim.Test(t, func(t *testing.T) {
+		nodes, sent := nodetest.New(t, nodetest.Counts{audit.Replica: 4}), make(chan audit.Vote, 1000)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for i, name := range nodes.Accord.Names(audit.Replica) {
+			self := nodes.Self(name)
+			srv := self.RPC.Server(rpc.Access{pb.Replica_Reveals_FullMethodName: {audit.Checker}, pb.Replica_Submit_FullMethodName: {audit.Checker}})
+			pb.RegisterReplicaServer(srv, rememberingReplica{missed: []byte{0b0010, 0b1010, 0b1001, 0b1001}[i], sent: sent})
+			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
 		}
-	}
+		self := nodes.Self("checker-0")
+		c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *audit.Vote, 10)}
+		c.registerMetrics()
+		opened, missed := decision{reason: audit.Replayed}, decision{reason: audit.DeadlinePassed}
+		c.cast(t.Context(), audit.Reveal{Epoch: 1, Index: 0, Blob: audit.Hash{1}}, opened) // nobody remembers an archived epoch
+		c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 0, Blob: audit.Hash{1}}, opened)
+		c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 1}, missed)
+		c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 2, Blob: audit.Hash{1}}, opened)
+		c.cast(t.Context(), audit.Reveal{Epoch: 2, Index: 3}, missed) // the liar alone denies this one
+		running.Go(func() { c.submit(t.Context()) })
+
+		nodetest.Eventually(t, "two votes", func() bool { return len(sent) >= 2 })
+		for range 2 {
+			if vote := <-sent; vote.Index < 2 {
+				t.Errorf("the checker voted %s on challenge %d of epoch %d", vote.Reason, vote.Index, vote.Epoch)
+			}
+		}
+	})
 }
 
 // A linkingReplica lists the links that it is given, and passes on the probes that it is sent.

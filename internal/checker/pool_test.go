@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -101,107 +102,114 @@ func (s *swappable) Replay(ctx context.Context, x *link.Exchange, metadata []byt
 }
 
 func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
-	t.Parallel()
-	b, engine := newBench(t), new(swappable)
-	engine.Store(model.Named("nano"))
-	p, job := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
-	r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
-		return map[string]link.Replayer{"nano": engine}[m.Name]
-	}}
-	b.run(r)
-	nodetest.Eventually(t, "the pool to see the replayer", p.connected)
-	if _, err := p.replay(t.Context(), &link.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
-		t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
-	}
-	if n := p.begun.Load(); n != 0 {
-		t.Errorf("%d replays were counted, though no slot took the job", n)
-	}
+	sim.Test(t, func(t *testing.T) {
+		b, engine := newBench(t), new(swappable)
+		engine.Store(model.Named("nano"))
+		p, job := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
+		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
+			return map[string]link.Replayer{"nano": engine}[m.Name]
+		}}
+		b.run(r)
+		nodetest.Eventually(t, "the pool to see the replayer", p.connected)
+		if _, err := p.replay(t.Context(), &link.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
+			t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
+		}
+		if n := p.begun.Load(); n != 0 {
+			t.Errorf("%d replays were counted, though no slot took the job", n)
+		}
 
-	engine.Store(model.Reseeded(model.Named("nano"), 1))
-	if _, err := p.replay(t.Context(), job, true); err == nil {
-		t.Error("other weights confirmed a replay")
-	}
-	nodetest.Eventually(t, "the replayer to abstain", func() bool {
-		return p.lacks(nano.Digest()) && errors.Is(r.self.Ready(), link.ErrWrongAnswer)
+		engine.Store(model.Reseeded(model.Named("nano"), 1))
+		if _, err := p.replay(t.Context(), job, true); err == nil {
+			t.Error("other weights confirmed a replay")
+		}
+		nodetest.Eventually(t, "the replayer to abstain", func() bool {
+			return p.lacks(nano.Digest()) && errors.Is(r.self.Ready(), link.ErrWrongAnswer)
+		})
+
+		engine.Store(model.Named("nano"))
+		nodetest.Eventually(t, "the replayer to resume", func() bool { return p.offers(nano.Digest()) && r.self.Ready() == nil })
+		if _, err := p.replay(t.Context(), job, true); err != nil {
+			t.Error(err)
+		}
 	})
-
-	engine.Store(model.Named("nano"))
-	nodetest.Eventually(t, "the replayer to resume", func() bool { return p.offers(nano.Digest()) && r.self.Ready() == nil })
-	if _, err := p.replay(t.Context(), job, true); err != nil {
-		t.Error(err)
-	}
 }
 
 func TestAVeryLongReplayHoldsUpNothingAndIsNotCutOff(t *testing.T) {
-	t.Parallel()
-	b := newBench(t)
-	p, began, finish := b.pool(), make(chan error, 1), make(chan struct{})
-	b.replayer(2, func(ctx context.Context, j *link.Job) {
-		if j.Exchange.Number == 0 {
-			began <- nil
-			hold(ctx, finish)
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p, began, finish := b.pool(), make(chan error, 1), make(chan struct{})
+		b.replayer(2, func(ctx context.Context, j *link.Job) {
+			if j.Exchange.Number == 0 {
+				began <- nil
+				hold(ctx, finish)
+			}
+		})
+		long := b.start(p, 0)
+		b.await("the wait for the long replay to begin", began, nil)
+		outlasted := time.After(slotTimeout + 2*heartbeatInterval)
+		for number := range byte(200) {
+			b.await("a short replay", b.start(p, number+1), nil)
 		}
+		<-outlasted
+		close(finish)
+		b.await("the long replay", long, nil)
 	})
-	long := b.start(p, 0)
-	b.await("the wait for the long replay to begin", began, nil)
-	outlasted := time.After(slotTimeout + 2*heartbeatInterval)
-	for number := range byte(200) {
-		b.await("a short replay", b.start(p, number+1), nil)
-	}
-	<-outlasted
-	close(finish)
-	b.await("the long replay", long, nil)
 }
 
 func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
-	b := newBench(t)
-	p, began, finish := b.pool(), make(chan error, 12), make(chan struct{})
-	var jobs []<-chan error
-	for number := range byte(12) {
-		jobs = append(jobs, b.start(p, number))
-	}
-	for range 4 {
-		b.replayer(3, func(ctx context.Context, _ *link.Job) { began <- nil; hold(ctx, finish) })
-		for range 3 {
-			b.await("the wait for a new slot to take a job", began, nil)
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p, began, finish := b.pool(), make(chan error, 12), make(chan struct{})
+		var jobs []<-chan error
+		for number := range byte(12) {
+			jobs = append(jobs, b.start(p, number))
 		}
-	}
-	close(finish)
-	for _, done := range jobs {
-		b.await("a replay", done, nil)
-	}
+		for range 4 {
+			b.replayer(3, func(ctx context.Context, _ *link.Job) { began <- nil; hold(ctx, finish) })
+			for range 3 {
+				b.await("the wait for a new slot to take a job", began, nil)
+			}
+		}
+		close(finish)
+		for _, done := range jobs {
+			b.await("a replay", done, nil)
+		}
+	})
 }
 
 // Otherwise, while samples come faster than they are replayed, some old one would always be left waiting.
 func TestJobsAreTakenInTheOrderInWhichTheyCame(t *testing.T) {
-	t.Parallel()
-	b := newBench(t)
-	const jobs = 4
-	p := b.pool()
-	for number := range byte(jobs) {
-		b.start(p, number)
-		time.Sleep(heartbeatInterval * 2 / 3) // so that the first jobs wait for longer than the pool's timer
-	}
-	q := p.queue(nano.Digest())
-	for want := range uint64(jobs) {
-		var j link.Job
-		o := <-q.offers
-		if err := canon.Decode(o.job.Data, j.Code); err != nil || j.Exchange.Number != want {
-			t.Fatalf("job %d was taken in place %d: %v", j.Exchange.Number, want, err)
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		const jobs = 4
+		p := b.pool()
+		for number := range byte(jobs) {
+			b.start(p, number)
+			time.Sleep(heartbeatInterval * 2 / 3) // so that the first jobs wait for longer than the pool's timer
 		}
-	}
+		q := p.queue(nano.Digest())
+		for want := range uint64(jobs) {
+			var j link.Job
+			o := <-q.offers
+			if err := canon.Decode(o.job.Data, j.Code); err != nil || j.Exchange.Number != want {
+				t.Fatalf("job %d was taken in place %d: %v", j.Exchange.Number, want, err)
+			}
+		}
+	})
 }
 
 func TestALostReplayerGivesItsJobBack(t *testing.T) {
-	b := newBench(t)
-	p, began := b.pool(), make(chan error, 1)
-	stop := b.replayer(1, func(ctx context.Context, _ *link.Job) { began <- nil; <-ctx.Done() })
-	done := b.start(p, 1)
-	b.await("the wait for the replay to begin", began, nil)
-	stop()
-	if err := <-done; !errors.Is(err, errSlotLost) && !errors.Is(err, errFailed) {
-		t.Fatalf("the job ended with %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p, began := b.pool(), make(chan error, 1)
+		stop := b.replayer(1, func(ctx context.Context, _ *link.Job) { began <- nil; <-ctx.Done() })
+		done := b.start(p, 1)
+		b.await("the wait for the replay to begin", began, nil)
+		stop()
+		if err := <-done; !errors.Is(err, errSlotLost) && !errors.Is(err, errFailed) {
+			t.Fatalf("the job ended with %v", err)
+		}
+	})
 }
 
 // fragile is nano on an engine that dies, until it is restarted, when it is given the exchange numbered 1.
@@ -218,73 +226,77 @@ func (f *fragile) Replay(ctx context.Context, x *link.Exchange, metadata []byte,
 }
 
 func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.T) {
-	t.Parallel()
-	b := newBench(t)
-	p, fatal := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
-	harmless := *fatal
-	harmless.Exchange.Number++
-	var engines [2]fragile
-	var stops [2]func()
-	for i := range engines {
-		stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
-			return map[string]link.Replayer{"nano": &engines[i]}[m.Name]
-		}})
-	}
-	nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })
-	tryFatal := func() {
-		if _, err := p.replay(t.Context(), fatal, false); err == nil {
-			t.Fatal("the job was replayed")
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p, fatal := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
+		harmless := *fatal
+		harmless.Exchange.Number++
+		var engines [2]fragile
+		var stops [2]func()
+		for i := range engines {
+			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
+				return map[string]link.Replayer{"nano": &engines[i]}[m.Name]
+			}})
 		}
-	}
-	tryFatal()
-	hit := 0
-	if engines[1].dead.Load() {
-		hit = 1
-	}
-	other := &engines[1-hit]
-	for range 2 {
-		nodetest.Eventually(t, "the replayer to abstain", func() bool { return p.queue(nano.Digest()).slots.Load() <= 2 })
+		nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })
+		tryFatal := func() {
+			if _, err := p.replay(t.Context(), fatal, false); err == nil {
+				t.Fatal("the job was replayed")
+			}
+		}
 		tryFatal()
-		if other.dead.Load() {
-			t.Fatal("the job has ended a second engine")
+		hit := 0
+		if engines[1].dead.Load() {
+			hit = 1
 		}
-		if _, err := p.replay(t.Context(), &harmless, false); err != nil {
-			t.Fatal(err)
+		other := &engines[1-hit]
+		for range 2 {
+			nodetest.Eventually(t, "the replayer to abstain", func() bool { return p.queue(nano.Digest()).slots.Load() <= 2 })
+			tryFatal()
+			if other.dead.Load() {
+				t.Fatal("the job has ended a second engine")
+			}
+			if _, err := p.replay(t.Context(), &harmless, false); err != nil {
+				t.Fatal(err)
+			}
+			engines[hit].dead.Store(false)
+			nodetest.Eventually(t, "the job to be tried on the restarted engine", func() bool { tryFatal(); return engines[hit].dead.Load() })
 		}
-		engines[hit].dead.Store(false)
-		nodetest.Eventually(t, "the job to be tried on the restarted engine", func() bool { tryFatal(); return engines[hit].dead.Load() })
-	}
-	stops[hit]()
-	nodetest.Eventually(t, "the job to go elsewhere", func() bool { tryFatal(); return other.dead.Load() })
+		stops[hit]()
+		nodetest.Eventually(t, "the job to go elsewhere", func() bool { tryFatal(); return other.dead.Load() })
+	})
 }
 
 func TestASilentReplayerGivesItsJobBack(t *testing.T) {
-	t.Parallel()
-	b := newBench(t)
-	p := b.pool()
-	stream, err := checkerpb.NewCheckerClient(b.Replayer("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
-	if profile := nano.Digest(); err == nil {
-		err = stream.Send(&checkerpb.Report{Profile: profile[:]})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	b.await("the job", b.start(p, 1), errSlotLost)
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p := b.pool()
+		stream, err := checkerpb.NewCheckerClient(b.Replayer("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+		if profile := nano.Digest(); err == nil {
+			err = stream.Send(&checkerpb.Report{Profile: profile[:]})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.await("the job", b.start(p, 1), errSlotLost)
+	})
 }
 
 func TestOnlyACheckersOwnReplayersAreGivenJobs(t *testing.T) {
-	b := newBench(t)
-	p := b.pool()
-	b.start(p, 1)
-	for _, name := range []string{"office-0", "checker-0", "checker-1", "replica-0", "tap-0"} { // The operator's keys cannot even connect.
-		stream, err := checkerpb.NewCheckerClient(b.Self(name).RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
-		if err == nil {
-			_, err = stream.Recv()
+	sim.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		p := b.pool()
+		b.start(p, 1)
+		for _, name := range []string{"office-0", "checker-0", "checker-1", "replica-0", "tap-0"} { // The operator's keys cannot even connect.
+			stream, err := checkerpb.NewCheckerClient(b.Self(name).RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+			if err == nil {
+				_, err = stream.Recv()
+			}
+			if status.Code(err) != codes.PermissionDenied {
+				t.Errorf("%s got %v", name, err)
+			}
 		}
-		if status.Code(err) != codes.PermissionDenied {
-			t.Errorf("%s got %v", name, err)
-		}
-	}
+	})
 }
 
 func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {

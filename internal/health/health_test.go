@@ -6,6 +6,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
@@ -48,16 +49,18 @@ func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 }
 
 func TestANodeThatLacksAnAmendmentIsBehind(t *testing.T) {
-	for _, name := range []string{"replica-0", "checker-1", "tap-0", "gateway-0", "vault-0"} {
-		c := nodetest.New(t, nil)
-		self := c.Self(name)
-		go self.RPC.Serve(t.Context(), self.RPC.Server())
-		c.Amend(func(t *audit.Terms) { t.Policy.Samples++ })
-		outside, inside := c.Self("office-0"), c.Self("vault-0")
-		nodetest.Eventually(t, name+" to be found behind", func() bool { return lacksAmendments(t.Context(), outside, inside, self.Node()) })
-		self.SetAccord(c.Accord)
-		if lacksAmendments(t.Context(), outside, inside, self.Node()) {
-			t.Errorf("%s is behind, though it has the amendment", name)
+	sim.Test(t, func(t *testing.T) {
+		for _, name := range []string{"replica-0", "checker-1", "tap-0", "gateway-0", "vault-0"} {
+			c := nodetest.New(t, nil)
+			self := c.Self(name)
+			go self.RPC.Serve(t.Context(), self.RPC.Server())
+			c.Amend(func(t *audit.Terms) { t.Policy.Samples++ })
+			outside, inside := c.Self("office-0"), c.Self("vault-0")
+			nodetest.Eventually(t, name+" to be found behind", func() bool { return lacksAmendments(t.Context(), outside, inside, self.Node()) })
+			self.SetAccord(c.Accord)
+			if lacksAmendments(t.Context(), outside, inside, self.Node()) {
+				t.Errorf("%s is behind, though it has the amendment", name)
+			}
 		}
-	}
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -60,7 +61,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 		self := c.Self(c.Accord.Names(audit.Replica)[i])
 		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles, pb.Replica_Unvoted_FullMethodName: audit.Roles})
 		pb.RegisterReplicaServer(srv, f)
-		l, err := rpc.Listen(self.Node().Addr)
+		l, err := self.Machine.Listen(self.Node().Addr)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -88,55 +89,57 @@ func published(c *nodetest.Cluster, length time.Duration, cosigners ...string) [
 }
 
 func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nodetest.Counts{audit.Replica: 5})
-	majority := []string{"replica-0", "replica-1", "replica-2"}
-	paused, good := &fake{paused: true}, &fake{facts: published(c, time.Second, majority...)}
-	otherRoot := append(published(c, time.Hour), good.facts[1:]...)
-	client := serve(t, c, nil, paused, &fake{facts: published(c, time.Hour, majority[:2]...)}, &fake{facts: otherRoot}, good)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nodetest.Counts{audit.Replica: 5})
+		majority := []string{"replica-0", "replica-1", "replica-2"}
+		paused, good := &fake{paused: true}, &fake{facts: published(c, time.Second, majority...)}
+		otherRoot := append(published(c, time.Hour), good.facts[1:]...)
+		client := serve(t, c, nil, paused, &fake{facts: published(c, time.Hour, majority[:2]...)}, &fake{facts: otherRoot}, good)
 
-	if p, err := client.Seal(t.Context(), 1); err != nil || p.Seal.Length != time.Second {
-		t.Fatal(p, err)
-	}
-	if client.preferred.Load() != 4 {
-		t.Fatal("the next call would not start with the replica that answered")
-	}
-	for _, name := range []string{"replica-0", "replica-2", "replica-3"} {
-		if _, err := client.Pinned(name).Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("pinned to %s: %v", name, err)
+		if p, err := client.Seal(t.Context(), 1); err != nil || p.Seal.Length != time.Second {
+			t.Fatal(p, err)
 		}
-	}
-	if _, err := client.Pinned("replica-4").Seal(t.Context(), 2); err == nil {
-		t.Error("the seal of one epoch passed for another's")
-	}
+		if client.preferred.Load() != 4 {
+			t.Fatal("the next call would not start with the replica that answered")
+		}
+		for _, name := range []string{"replica-0", "replica-2", "replica-3"} {
+			if _, err := client.Pinned(name).Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) {
+				t.Errorf("pinned to %s: %v", name, err)
+			}
+		}
+		if _, err := client.Pinned("replica-4").Seal(t.Context(), 2); err == nil {
+			t.Error("the seal of one epoch passed for another's")
+		}
+	})
 }
 
 func TestOneReplicaWithABadBundleCannotBlockAnExport(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	good := &fake{facts: published(c, time.Second, "replica-0", "replica-1")}
-	client := serve(t, c, &fake{bundle: []byte("not a bundle")}, good, nil)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		good := &fake{facts: published(c, time.Second, "replica-0", "replica-1")}
+		client := serve(t, c, &fake{bundle: []byte("not a bundle")}, good, nil)
 
-	// An epoch with no traffic has no challenges, so its evidence is only the seal and the draw.
-	sealed, err := client.Pinned("replica-1").Seal(t.Context(), 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Sign(draw, "replica-1")
-	bundle := &audit.Bundle{Published: *sealed, Draw: *draw}
-	c.Sign(bundle, "replica-1")
-	good.bundle = audit.Marshal(bundle)
+		// An epoch with no traffic has no challenges, so its evidence is only the seal and the draw.
+		sealed, err := client.Pinned("replica-1").Seal(t.Context(), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Sign(draw, "replica-1")
+		bundle := &audit.Bundle{Published: *sealed, Draw: *draw}
+		c.Sign(bundle, "replica-1")
+		good.bundle = audit.Marshal(bundle)
 
-	if _, err := client.Bundle(t.Context(), 1); err != nil {
-		t.Error(err)
-	}
-	if _, err := client.Pinned("replica-0").Bundle(t.Context(), 1); err == nil {
-		t.Error("a bad bundle was accepted")
-	}
+		if _, err := client.Bundle(t.Context(), 1); err != nil {
+			t.Error(err)
+		}
+		if _, err := client.Pinned("replica-0").Bundle(t.Context(), 1); err == nil {
+			t.Error("a bad bundle was accepted")
+		}
+	})
 }
 
 func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
@@ -157,29 +160,32 @@ func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
 }
 
 func TestASlowAnswerIsStillTaken(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	slow := &fake{delay: 4 * checkEvery, facts: published(c, time.Second, "replica-0", "replica-1")}
-	if _, err := serve(t, c, slow, nil, nil).Seal(t.Context(), 1); err != nil || slow.calls.Load() != 1 {
-		t.Fatal(err, slow.calls.Load())
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		slow := &fake{delay: 4 * checkEvery, facts: published(c, time.Second, "replica-0", "replica-1")}
+		if _, err := serve(t, c, slow, nil, nil).Seal(t.Context(), 1); err != nil || slow.calls.Load() != 1 {
+			t.Fatal(err, slow.calls.Load())
+		}
+	})
 }
 
 func TestARefusalIsFinal(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	client := serve(t, c, &fake{err: status.Error(codes.FailedPrecondition, "epoch 1 is not published")}, nil, nil)
-	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrNotYet) {
-		t.Fatal(err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		client := serve(t, c, &fake{err: status.Error(codes.FailedPrecondition, "epoch 1 is not published")}, nil, nil)
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrNotYet) {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestACallGivesUpWhenEveryReplicaIsPaused(t *testing.T) {
-	t.Parallel()
-	client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
-	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callTimeout {
-		t.Fatal(err, time.Since(start))
-	}
+	sim.Test(t, func(t *testing.T) {
+		client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callTimeout {
+			t.Fatal(err, time.Since(start))
+		}
+	})
 }
 
 func FuzzParseProofs(f *testing.F) {

@@ -12,22 +12,24 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A tap passes a replica's reply on to the vaults, and their deadline runs while they read and verify it.
 func TestASealsReplyCannotBePadded(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	facts := published(c, time.Second, "replica-0", "replica-1")
-	repeated := slices.Concat(facts, slices.Repeat(facts[1:], 10))
-	bulky := append(slices.Clone(facts), audit.Marshal(&audit.Finding{Votes: slices.Repeat([]audit.Vote{{Reason: audit.Replayed}}, 20_000)}))
-	client := serve(t, c, &fake{facts: repeated}, &fake{facts: bulky}, &fake{facts: facts})
-	for name, want := range map[string]bool{"replica-0": false, "replica-1": false, "replica-2": true} {
-		if _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {
-			t.Errorf("the reply of %s gave the error %v", name, err)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		facts := published(c, time.Second, "replica-0", "replica-1")
+		repeated := slices.Concat(facts, slices.Repeat(facts[1:], 10))
+		bulky := append(slices.Clone(facts), audit.Marshal(&audit.Finding{Votes: slices.Repeat([]audit.Vote{{Reason: audit.Replayed}}, 20_000)}))
+		client := serve(t, c, &fake{facts: repeated}, &fake{facts: bulky}, &fake{facts: facts})
+		for name, want := range map[string]bool{"replica-0": false, "replica-1": false, "replica-2": true} {
+			if _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {
+				t.Errorf("the reply of %s gave the error %v", name, err)
+			}
 		}
-	}
+	})
 }
 
 // amended returns the cluster's accord with an amendment that sets the number of samples.
@@ -58,18 +60,20 @@ func TestNoNodeTakesASealUnderOtherTermsThanItNames(t *testing.T) {
 		"an amendment that lost its number": {sealed: 7, known: 8, from: 9},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := nodetest.New(t, nil)
-			sealer := *nodes
-			if c.sealed > 0 {
-				sealer.Accord = amended(t, nodes, c.from, c.sealed)
-			}
-			client := serve(t, nodes, &fake{facts: published(&sealer, time.Second, "replica-0", "replica-1")})
-			if c.known > 0 {
-				client.self.SetAccord(amended(t, nodes, c.from, c.known))
-			}
-			if _, err := client.Pinned("replica-0").Seal(t.Context(), 1); (err == nil) != c.ok {
-				t.Errorf("got the error %v", err)
-			}
+			sim.Test(t, func(t *testing.T) {
+				nodes := nodetest.New(t, nil)
+				sealer := *nodes
+				if c.sealed > 0 {
+					sealer.Accord = amended(t, nodes, c.from, c.sealed)
+				}
+				client := serve(t, nodes, &fake{facts: published(&sealer, time.Second, "replica-0", "replica-1")})
+				if c.known > 0 {
+					client.self.SetAccord(amended(t, nodes, c.from, c.known))
+				}
+				if _, err := client.Pinned("replica-0").Seal(t.Context(), 1); (err == nil) != c.ok {
+					t.Errorf("got the error %v", err)
+				}
+			})
 		})
 	}
 }
@@ -77,28 +81,30 @@ func TestNoNodeTakesASealUnderOtherTermsThanItNames(t *testing.T) {
 // A checker that judged under old terms would vote against an honest operator, so it waits until it has those that the seal
 // names. Here every replica knows of an amendment, but a liar has erased it, so no status mentions it.
 func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	checker := c.Self("checker-0")
-	c.Accord = amended(t, c, 5, c.Accord.Policy.Samples+1)
-	serve(t, c, new(fake), new(fake), new(fake))
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		checker := c.Self("checker-0")
+		c.Accord = amended(t, c, 5, c.Accord.Policy.Samples+1)
+		serve(t, c, new(fake), new(fake), new(fake))
 
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	go func() {
-		for len(checker.Accord().Amendments()) == 0 && sleep.For(ctx, 20*time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		go func() {
+			for len(checker.Accord().Amendments()) == 0 && sleep.For(ctx, 20*time.Millisecond) {
+			}
+			cancel()
+		}()
+		Follow(ctx, checker)
+		if len(checker.Accord().Amendments()) == 0 {
+			t.Error("the checker still has the old terms")
 		}
-		cancel()
-	}()
-	Follow(ctx, checker)
-	if len(checker.Accord().Amendments()) == 0 {
-		t.Error("the checker still has the old terms")
-	}
+	})
 }
 
 func TestOneReplicaCannotRefuseAComplaint(t *testing.T) {
-	t.Parallel()
-	client := serve(t, nodetest.New(t, nil), &fake{err: status.Error(codes.InvalidArgument, "no")}, new(fake), new(fake))
-	if s, err := client.Complain(t.Context(), audit.Release{}); err != nil || s.State != Missing {
-		t.Errorf("got %v, and the error %v", s, err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		client := serve(t, nodetest.New(t, nil), &fake{err: status.Error(codes.InvalidArgument, "no")}, new(fake), new(fake))
+		if s, err := client.Complain(t.Context(), audit.Release{}); err != nil || s.State != Missing {
+			t.Errorf("got %v, and the error %v", s, err)
+		}
+	})
 }

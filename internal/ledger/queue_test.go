@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -26,39 +27,41 @@ func (f *fake) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 }
 
 func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
-	t.Parallel()
-	c := nodetest.New(t, nil)
-	var reveals [][]byte
-	for index := range uint32(3) {
-		r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
-		c.Sign(r, "tap-0")
-		reveals = append(reveals, audit.Marshal(r))
-	}
-	queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
-	queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
-	queue.client.preferred.Store(2)             // beginning with the liar.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for index := range uint32(len(reveals)) {
-		if got, err := queue.Next(ctx); err != nil || len(got) != 1 || got[0].Index != index {
-			t.Fatalf("in place of reveal %d: %v, %v", index, got, err)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		var reveals [][]byte
+		for index := range uint32(3) {
+			r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
+			c.Sign(r, "tap-0")
+			reveals = append(reveals, audit.Marshal(r))
 		}
-	}
+		queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
+		queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
+		queue.client.preferred.Store(2)             // beginning with the liar.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for index := range uint32(len(reveals)) {
+			if got, err := queue.Next(ctx); err != nil || len(got) != 1 || got[0].Index != index {
+				t.Fatalf("in place of reveal %d: %v, %v", index, got, err)
+			}
+		}
+	})
 }
 
 func TestOneReplicaCannotTellACheckerThatVotingIsOver(t *testing.T) {
-	t.Parallel()
-	frozen := func() *fake { return &fake{err: status.Error(codes.OutOfRange, "frozen")} }
-	c := nodetest.New(t, nil)
-	client := serve(t, c, frozen(), &fake{facts: published(c, time.Second, "replica-0", "replica-1")}, nil)
-	client.wary = true
-	if _, err := client.Seal(t.Context(), 1); err != nil {
-		t.Errorf("on one replica's word: %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		frozen := func() *fake { return &fake{err: status.Error(codes.OutOfRange, "frozen")} }
+		c := nodetest.New(t, nil)
+		client := serve(t, c, frozen(), &fake{facts: published(c, time.Second, "replica-0", "replica-1")}, nil)
+		client.wary = true
+		if _, err := client.Seal(t.Context(), 1); err != nil {
+			t.Errorf("on one replica's word: %v", err)
+		}
 
-	client = serve(t, nodetest.New(t, nil), frozen(), nil, frozen())
-	client.wary = true
-	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrFrozen) {
-		t.Errorf("on the word of two: %v", err)
-	}
+		client = serve(t, nodetest.New(t, nil), frozen(), nil, frozen())
+		client.wary = true
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrFrozen) {
+			t.Errorf("on the word of two: %v", err)
+		}
+	})
 }

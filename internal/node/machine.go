@@ -14,7 +14,8 @@ type Machine interface {
 	Now() time.Time
 }
 
-// system is the operating system's Machine.
-type system struct{ rpc.TCP }
+// System is the operating system's Machine.
+type System struct{ rpc.TCP }
 
-func (system) Now() time.Time { return time.Now() }
+// Now implements [Machine].
+func (System) Now() time.Time { return time.Now() }

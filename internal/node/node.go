@@ -49,7 +49,7 @@ type Self struct {
 
 // New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
 func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
-	return NewOn(system{}, a, name, secrets, dir, log)
+	return NewOn(System{}, a, name, secrets, dir, log)
 }
 
 // NewOn is like [New], for a node that runs on the given machine.

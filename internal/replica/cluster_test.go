@@ -29,7 +29,7 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// A cluster is whole replicas in this process, with real disks and real gRPC. The test plays every other role.
+// A cluster is whole replicas in this process, with real gRPC. The test plays every other role.
 type cluster struct {
 	*nodetest.Cluster
 	t        *testing.T

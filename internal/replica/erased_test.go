@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // In these tests the liar erases what has no vote that would give the erasure away: the latest epochs, and the evidence of
@@ -50,80 +51,83 @@ func (c *cluster) wantEpochOrError() {
 }
 
 func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
-	t.Parallel()
-	c := newPublishedCluster(t, Options{})
-	for _, name := range honestReplicas {
-		c.eventually(name+" has cosigned", func() bool {
-			_, cosigned := c.replicas[eraser].local().View.Get((&audit.Cosignature{Epoch: 1, Signed: audit.Signed{Signer: name}}).Key())
-			return cosigned
-		})
-	}
-	c.tamper(kv.Txn{DeletePrefix: []string{"seal/", "sealed/"}})
-	c.wantEpochOrError()
+	sim.Test(t, func(t *testing.T) {
+		c := newPublishedCluster(t, Options{})
+		for _, name := range honestReplicas {
+			c.eventually(name+" has cosigned", func() bool {
+				_, cosigned := c.replicas[eraser].local().View.Get((&audit.Cosignature{Epoch: 1, Signed: audit.Signed{Signer: name}}).Key())
+				return cosigned
+			})
+		}
+		c.tamper(kv.Txn{DeletePrefix: []string{"seal/", "sealed/"}})
+		c.wantEpochOrError()
 
-	// The coordinator seals epoch 1 again, with another root. A restart does not make the replicas forget the first.
-	for _, name := range honestReplicas {
-		c.stops[name]()
-		c.start(name)
-		c.awaitReading(name)
-	}
-	c.wantEpochOrError()
+		// The coordinator seals epoch 1 again, with another root. A restart does not make the replicas forget the first.
+		for _, name := range honestReplicas {
+			c.stops[name]()
+			c.start(name)
+			c.awaitReading(name)
+		}
+		c.wantEpochOrError()
+	})
 }
 
 func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testing.T) {
-	t.Parallel()
-	// Honest replicas would cosign again at once. Holding them up stands for a lying leader that drops their proposals.
-	var held atomic.Bool
-	c := newPublishedCluster(t, Options{BeforeSigning: func(s audit.Statement) {
-		if _, cosigning := s.(*audit.Cosignature); cosigning && held.Load() {
-			<-t.Context().Done()
+	sim.Test(t, func(t *testing.T) {
+		// Honest replicas would cosign again at once. Holding them up stands for a lying leader that drops their proposals.
+		var held atomic.Bool
+		c := newPublishedCluster(t, Options{BeforeSigning: func(s audit.Statement) {
+			if _, cosigning := s.(*audit.Cosignature); cosigning && held.Load() {
+				<-t.Context().Done()
+			}
+		}})
+		for _, name := range honestReplicas {
+			c.eventually(name+" lists the epoch", func() bool {
+				summaries, _ := c.office.Pinned(name).Epochs(c.ctx, 1, 0)
+				return len(summaries) > 0
+			})
 		}
-	}})
-	for _, name := range honestReplicas {
-		c.eventually(name+" lists the epoch", func() bool {
-			summaries, _ := c.office.Pinned(name).Epochs(c.ctx, 1, 0)
-			return len(summaries) > 0
-		})
-	}
-	held.Store(true)
-	var erase kv.Txn
-	for epoch := range c.status().Sealed + 2 {
-		erase.DeletePrefix = append(erase.DeletePrefix, fmt.Sprintf("%s/", (&audit.Seal{Epoch: epoch}).Key()))
-	}
-	c.tamper(erase)
-	c.wantEpochOrError()
+		held.Store(true)
+		var erase kv.Txn
+		for epoch := range c.status().Sealed + 2 {
+			erase.DeletePrefix = append(erase.DeletePrefix, fmt.Sprintf("%s/", (&audit.Seal{Epoch: epoch}).Key()))
+		}
+		c.tamper(erase)
+		c.wantEpochOrError()
+	})
 }
 
 func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
-	t.Parallel()
-	c := newPublishedCluster(t, Options{})
-	report := func(version uint32, sent uint16) *audit.ProbeReport {
-		r := &audit.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]audit.LinkProbes{{Sent: sent}}, len(c.Accord.Names(audit.Tap)))}
-		c.Sign(r, "checker-0")
-		return r
-	}
-	c.save("checker-0", report(2, 7))
-	list := func(name string) (o ledger.Observations) {
-		c.eventually(name+" lists watches", func() bool {
-			o, _, _ = c.office.Pinned(name).Observations(c.ctx, 0)
-			return len(o.Watches) > 0
-		})
-		return o
-	}
-	before := map[string]*audit.Watch{}
-	for _, name := range honestReplicas {
-		before[name] = list(name).Watches[0]
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := newPublishedCluster(t, Options{})
+		report := func(version uint32, sent uint16) *audit.ProbeReport {
+			r := &audit.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]audit.LinkProbes{{Sent: sent}}, len(c.Accord.Names(audit.Tap)))}
+			c.Sign(r, "checker-0")
+			return r
+		}
+		c.save("checker-0", report(2, 7))
+		list := func(name string) (o ledger.Observations) {
+			c.eventually(name+" lists watches", func() bool {
+				o, _, _ = c.office.Pinned(name).Observations(c.ctx, 0)
+				return len(o.Watches) > 0
+			})
+			return o
+		}
+		before := map[string]*audit.Watch{}
+		for _, name := range honestReplicas {
+			before[name] = list(name).Watches[0]
+		}
 
-	older := report(1, 0)
-	c.tamper(kv.Txn{DeletePrefix: []string{"watch/", "probes/"}, Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
-	for name, watch := range before {
-		o := list(name)
-		if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {
-			t.Errorf("%s lists the reports %+v", name, o.Reports)
+		older := report(1, 0)
+		c.tamper(kv.Txn{DeletePrefix: []string{"watch/", "probes/"}, Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
+		for name, watch := range before {
+			o := list(name)
+			if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {
+				t.Errorf("%s lists the reports %+v", name, o.Reports)
+			}
+			if !slices.ContainsFunc(o.Watches, func(w *audit.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
+				t.Errorf("%s has lost %s", name, watch.Key())
+			}
 		}
-		if !slices.ContainsFunc(o.Watches, func(w *audit.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
-			t.Errorf("%s has lost %s", name, watch.Key())
-		}
-	}
+	})
 }

@@ -8,10 +8,12 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/proto/lanepb"
@@ -20,63 +22,66 @@ import (
 
 // The liar asks for a fence, with a true receipt and a forged finding as its grounds (P9).
 func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}, nil)
-	tap, liar := c.tap("tap-0"), c.replicas[eraser]
-	release := tap.serve(2)
-	c.sealed(release)
-	c.eventually("the liar has caught up", func() bool { return liar.lanes.Err() == nil })
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}, nil)
+		tap, liar := c.tap("tap-0"), c.replicas[eraser]
+		release := tap.serve(2)
+		c.sealed(release)
+		c.eventually("the liar has caught up", func() bool { return liar.lanes.Err() == nil })
 
-	forged := release
-	forged.Index += 100
-	c.tamper(liar.local().Complain(&release)...)
-	c.tamper(liar.local().Report(&audit.Finding{Cause: audit.LaneForked, Subject: tap.id.Tap, Lane: tap.id.Number, Fork: new(audit.Fork)})...)
-	for _, shown := range []*audit.Release{nil, &release, &forged} {
-		_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: audit.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
-		want(t, err, lanes.ErrNoMajority)
-	}
-	c.sealed(tap.serve(2))
+		forged := release
+		forged.Index += 100
+		c.tamper(liar.local().Complain(&release)...)
+		c.tamper(liar.local().Report(&audit.Finding{Cause: audit.LaneForked, Subject: tap.id.Tap, Lane: tap.id.Number, Fork: new(audit.Fork)})...)
+		for _, shown := range []*audit.Release{nil, &release, &forged} {
+			_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: audit.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
+			want(t, err, lanes.ErrNoMajority)
+		}
+		c.sealed(tap.serve(2))
 
-	// Nor does that lane hold up the fencing of another, whose tap does lie.
-	other := c.tap("tap-1")
-	other.serve(1)
-	c.complain(other.release(9, audit.Hash{1}))
-	c.finding(audit.ReceiptMissing, "tap-1")
-	c.sealed(tap.serve(2))
+		// Nor does that lane hold up the fencing of another, whose tap does lie.
+		other := c.tap("tap-1")
+		other.serve(1)
+		c.complain(other.release(9, audit.Hash{1}))
+		c.finding(audit.ReceiptMissing, "tap-1")
+		c.sealed(tap.serve(2))
+	})
 }
 
 func TestFourReplicasFenceALaneThatHasAReceiptButWasNeverOpened(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 7}, Pieces: 1}
-	c.Sign(&release, "tap-0")
-	c.complain(release)
-	c.finding(audit.ReceiptMissing, "tap-0")
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 7}, Pieces: 1}
+		c.Sign(&release, "tap-0")
+		c.complain(release)
+		c.finding(audit.ReceiptMissing, "tap-0")
+	})
 }
 
 // The liar erases a lane's claim, and the tap restarts. If it got the same lane again, it would sign a second history
 // of that lane, which is concealment (P9).
 func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	first := c.tap("tap-0")
-	first.serve(2)
-	first.kill()
-	for _, name := range honestReplicas {
-		c.stops[name]()
-		c.start(name)
-		c.status()
-	}
-	c.tamper(kv.Txn{DeletePrefix: []string{"lane/", "open/"}})
-	var second audit.LaneID
-	c.eventually("the tap has a lane", func() bool {
-		var err error
-		second, err = c.client("tap-0").OpenLane(c.ctx)
-		return err == nil
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		first := c.tap("tap-0")
+		first.serve(2)
+		first.kill()
+		for _, name := range honestReplicas {
+			c.stops[name]()
+			c.start(name)
+			c.status()
+		}
+		c.tamper(kv.Txn{DeletePrefix: []string{"lane/", "open/"}})
+		var second audit.LaneID
+		c.eventually("the tap has a lane", func() bool {
+			var err error
+			second, err = c.client("tap-0").OpenLane(c.ctx)
+			return err == nil
+		})
+		if second.Number <= first.id.Number {
+			t.Fatalf("the tap got %s again", second)
+		}
 	})
-	if second.Number <= first.id.Number {
-		t.Fatalf("the tap got %s again", second)
-	}
 }
 
 // A spoiler answers every survey with a head whose records nobody has, and agrees to all else.
@@ -100,33 +105,34 @@ func (s spoiler) Ask(_ context.Context, q *lanepb.Question) (*lanepb.Answer, err
 
 // One honest replica is down, so that the liar is in every majority, and spoils every attempt (P9).
 func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = time.Second })
-	for name, r := range c.replicas {
-		c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
-	}
-	c.stops[eraser]()
-	self := c.Self(eraser)
-	store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
-	store.Register(srv)
-	replicapb.RegisterReplicaServer(srv, spoiler{})
-	lanepb.RegisterLanesServer(srv, spoiler{head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
-	ctx, stop := context.WithCancel(c.ctx)
-	var running sync.WaitGroup
-	running.Go(func() { self.RPC.Serve(ctx, srv) })
-	running.Go(func() { store.Run(ctx) })
-	defer func() { stop(); running.Wait() }()
-	c.eventually("the liar takes part in the ledger", func() bool { return store.Err() == nil })
-	c.stops["replica-3"]()
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = time.Second })
+		for name, r := range c.replicas {
+			c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
+		}
+		c.stops[eraser]()
+		self := c.Self(eraser)
+		store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
+		store.Register(srv)
+		replicapb.RegisterReplicaServer(srv, spoiler{})
+		lanepb.RegisterLanesServer(srv, spoiler{head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
+		ctx, stop := context.WithCancel(c.ctx)
+		var running sync.WaitGroup
+		running.Go(func() { self.RPC.Serve(ctx, srv) })
+		running.Go(func() { store.Run(ctx) })
+		defer func() { stop(); running.Wait() }()
+		c.eventually("the liar takes part in the ledger", func() bool { return store.Err() == nil })
+		c.stops["replica-3"]()
 
-	claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}}
-	c.Sign(claim, "tap-0")
-	c.eventually("the tap has claimed a lane, and died", func() bool {
-		results, err := c.client("tap-0").Pinned("replica-1").Submit(c.ctx, claim)
-		return err == nil && results[0] == nil
-	})
-	c.eventually("the gap has a finding", func() bool {
-		return c.replicas["replica-1"].local().HasSavedFinding(claim.Lane, audit.TapSilent)
+		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		c.Sign(claim, "tap-0")
+		c.eventually("the tap has claimed a lane, and died", func() bool {
+			results, err := c.client("tap-0").Pinned("replica-1").Submit(c.ctx, claim)
+			return err == nil && results[0] == nil
+		})
+		c.eventually("the gap has a finding", func() bool {
+			return c.replicas["replica-1"].local().HasSavedFinding(claim.Lane, audit.TapSilent)
+		})
 	})
 }
 
@@ -141,50 +147,53 @@ func (c *cluster) complain(release audit.Release) {
 
 // The tap dies before its lane has a record, and the liar then spoils the signature on the lane's claim (P9).
 func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = 2 * time.Second })
-	for name, r := range c.replicas {
-		c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
-	}
-	id, err := c.client("tap-0").OpenLane(c.ctx)
-	must(t, err)
-	for name, r := range c.replicas {
-		c.eventually(name+" listens to the lane", func() bool {
-			_, listening := (*r.lastHeard.Load())[id]
-			return listening || r.local().HasGap(id)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = 2 * time.Second })
+		for name, r := range c.replicas {
+			c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
+		}
+		id, err := c.client("tap-0").OpenLane(c.ctx)
+		must(t, err)
+		for name, r := range c.replicas {
+			c.eventually(name+" listens to the lane", func() bool {
+				_, listening := (*r.lastHeard.Load())[id]
+				return listening || r.local().HasGap(id)
+			})
+		}
+		spoiled := &audit.LaneClaim{Lane: id}
+		c.Sign(spoiled, eraser)
+		c.tamper(kv.Txn{Put: []kv.Entry{{Key: spoiled.Key(), Value: audit.Marshal(spoiled)}}})
+		c.eventually("the gap has a finding", func() bool {
+			return c.replicas["replica-1"].local().HasSavedFinding(id, audit.TapSilent)
 		})
-	}
-	spoiled := &audit.LaneClaim{Lane: id}
-	c.Sign(spoiled, eraser)
-	c.tamper(kv.Txn{Put: []kv.Entry{{Key: spoiled.Key(), Value: audit.Marshal(spoiled)}}})
-	c.eventually("the gap has a finding", func() bool {
-		return c.replicas["replica-1"].local().HasSavedFinding(id, audit.TapSilent)
 	})
 }
 
 // The links open more lanes than one seal could list.
 func TestLinksThatRestartAgainAndAgainServeWithinAnEpochOfAnHour(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
-	var links sync.WaitGroup
-	for _, name := range c.Accord.Names(audit.Tap) {
-		links.Go(func() {
-			client := c.client(name)
-			for opened := 0; opened < 20 && c.ctx.Err() == nil; {
-				id, err := client.OpenLane(c.ctx)
-				if err != nil {
-					sleep.For(c.ctx, 250*time.Millisecond)
-					continue
+	longtest.Only(t)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
+		var links sync.WaitGroup
+		for _, name := range c.Accord.Names(audit.Tap) {
+			links.Go(func() {
+				client := c.client(name)
+				for opened := 0; opened < 20 && c.ctx.Err() == nil; {
+					id, err := client.OpenLane(c.ctx)
+					if err != nil {
+						sleep.For(c.ctx, 250*time.Millisecond)
+						continue
+					}
+					tap := c.writer(id)
+					for tap.try(1) == lanewriter.ErrNoMajority && sleep.For(c.ctx, 100*time.Millisecond) {
+					}
+					tap.kill()
+					opened++
 				}
-				tap := c.writer(id)
-				for tap.try(1) == lanewriter.ErrNoMajority && sleep.For(c.ctx, 100*time.Millisecond) {
-				}
-				tap.kill()
-				opened++
-			}
-		})
-	}
-	links.Wait()
-	must(t, c.ctx.Err())
-	c.await(func(s ledger.Status) bool { return s.Published > 0 })
+			})
+		}
+		links.Wait()
+		must(t, c.ctx.Err())
+		c.await(func(s ledger.Status) bool { return s.Published > 0 })
+	})
 }

@@ -12,79 +12,83 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // A blob that no reveal names gets no verdict, so no checker has any business with it.
 func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, nil)
-	epoch := c.sealed(c.tap("tap-0").serve(5))
-	c.drawThrough(epoch)
-	weights, checker := []byte("weights"), c.client("checker-0")
-	_, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: nil}, ledger.Opening{Index: 0, Blob: weights})
-	must(t, err)
-	for index := range uint32(2) {
-		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
-		want(t, err, ledger.ErrRejected)
-	}
-	// A checker must be able to fetch an empty blob too, or its challenge would never get a vote.
-	_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(nil)})
-	must(t, err)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		weights, checker := []byte("weights"), c.client("checker-0")
+		_, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: nil}, ledger.Opening{Index: 0, Blob: weights})
+		must(t, err)
+		for index := range uint32(2) {
+			_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
+			want(t, err, ledger.ErrRejected)
+		}
+		// A checker must be able to fetch an empty blob too, or its challenge would never get a vote.
+		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(nil)})
+		must(t, err)
+	})
 }
 
 func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, nil)
-	epoch := c.sealed(c.tap("tap-0").serve(5))
-	c.drawThrough(epoch)
-	r := c.replicas["replica-0"]
-	stale, err := r.read(c.ctx)
-	must(t, err)
-	hungUp, cancel := context.WithCancel(c.ctx)
-	cancel()
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		r := c.replicas["replica-0"]
+		stale, err := r.read(c.ctx)
+		must(t, err)
+		hungUp, cancel := context.WithCancel(c.ctx)
+		cancel()
 
-	var hashes []audit.Hash
-	var calls sync.WaitGroup
-	for call := range 8 {
-		var offers []rules.Offer
-		for i := range 4 {
-			blob := fmt.Append(nil, call, i)
-			reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
-			c.Sign(reveal, "tap-0")
-			offers, hashes = append(offers, rules.Offer{Caller: "tap-0", Data: audit.Marshal(reveal), Blobs: rules.NewBlobSet(blob)}), append(hashes, reveal.Blob)
+		var hashes []audit.Hash
+		var calls sync.WaitGroup
+		for call := range 8 {
+			var offers []rules.Offer
+			for i := range 4 {
+				blob := fmt.Append(nil, call, i)
+				reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
+				c.Sign(reveal, "tap-0")
+				offers, hashes = append(offers, rules.Offer{Caller: "tap-0", Data: audit.Marshal(reveal), Blobs: rules.NewBlobSet(blob)}), append(hashes, reveal.Blob)
+			}
+			calls.Go(func() { r.submit(hungUp, stale, offers) })
+			if call == 3 {
+				calls.Wait()
+			}
 		}
-		calls.Go(func() { r.submit(hungUp, stale, offers) })
-		if call == 3 {
-			calls.Wait()
+		calls.Wait()
+		named := r.local().Reveal(epoch, 0)
+		for _, hash := range hashes {
+			if _, err := r.lanes.Blob(c.ctx, epoch, hash); err == nil && (named == nil || hash != named.Blob) {
+				t.Errorf("the blob %s was kept, and will never be judged", hash)
+			}
 		}
-	}
-	calls.Wait()
-	named := r.local().Reveal(epoch, 0)
-	for _, hash := range hashes {
-		if _, err := r.lanes.Blob(c.ctx, epoch, hash); err == nil && (named == nil || hash != named.Blob) {
-			t.Errorf("the blob %s was kept, and will never be judged", hash)
-		}
-	}
+	})
 }
 
 func TestACallerThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
-	links := func(name string, timeout time.Duration) error {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		defer cancel()
-		_, err := c.client(name).Pinned("replica-0").Links(ctx)
-		return err
-	}
-	c.eventually("the replica answers", func() bool { return links("tap-1", time.Minute) == nil })
-	slots := c.replicas["replica-0"].queue.slots("tap-1")
-	must(t, slots.Acquire(c.ctx, slotsPerCaller))
-	if links("tap-1", time.Second) == nil {
-		t.Error("a caller got more than its slots")
-	}
-	for _, name := range []string{"checker-0", "office-0", "tap-0"} {
-		c.eventually(name+" is answered", func() bool { return links(name, time.Minute) == nil })
-	}
-	slots.Release(1)
-	c.eventually("the tap has its turn", func() bool { return links("tap-1", time.Minute) == nil })
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
+		links := func(name string, timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(c.ctx, timeout)
+			defer cancel()
+			_, err := c.client(name).Pinned("replica-0").Links(ctx)
+			return err
+		}
+		c.eventually("the replica answers", func() bool { return links("tap-1", time.Minute) == nil })
+		slots := c.replicas["replica-0"].queue.slots("tap-1")
+		must(t, slots.Acquire(c.ctx, slotsPerCaller))
+		if links("tap-1", time.Second) == nil {
+			t.Error("a caller got more than its slots")
+		}
+		for _, name := range []string{"checker-0", "office-0", "tap-0"} {
+			c.eventually(name+" is answered", func() bool { return links(name, time.Minute) == nil })
+		}
+		slots.Release(1)
+		c.eventually("the tap has its turn", func() bool { return links("tap-1", time.Minute) == nil })
+	})
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -11,78 +9,82 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // The operator opens every challenge while one replica is down, and may then prune. The liar erases the reveals, and one
 // honest replica restarts. If that replica forgot the reveals, a majority would now sign that they never came (P9).
 func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
-	t.Parallel()
-	const liar, restarted, away = "replica-0", "replica-1", "replica-3"
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
-	epoch := c.sealed(c.tap("tap-0").serve(5))
-	c.drawThrough(epoch)
-	c.stops[away]()
-	c.reveal(epoch, 0)
-	for _, name := range []string{liar, restarted, "replica-2"} {
-		replica := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial(name))
-		c.eventually(name+" tells the taps that the vaults may prune", func() bool {
-			reply, _ := replica.StandBy(c.ctx, new(pb.Data))
-			return reply.GetProgress().GetSettled() >= epoch
+	sim.Test(t, func(t *testing.T) {
+		const liar, restarted, away = "replica-0", "replica-1", "replica-3"
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		c.stops[away]()
+		c.reveal(epoch, 0)
+		for _, name := range []string{liar, restarted, "replica-2"} {
+			replica := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial(name))
+			c.eventually(name+" tells the taps that the vaults may prune", func() bool {
+				reply, _ := replica.StandBy(c.ctx, new(pb.Data))
+				return reply.GetProgress().GetSettled() >= epoch
+			})
+		}
+
+		erase := kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "reveal/"}}
+		c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
+		c.start(away)
+		c.stops[liar]()
+		must(t, nodedisk.Of(c.Self(liar)).Remove(revealedName)) // so that it denies the reveals, as a liar would
+		c.start(liar)
+		c.stops[restarted]()
+		c.start(restarted)
+		c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })
+
+		c.standBy()
+		c.eventually("the liar has signed its lapses", func() bool {
+			state := c.replicas[liar].local()
+			_, signed := state.View.Get((&audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}).Key())
+			return c.replicas[liar].commit(c.ctx, state.SignLapses(epoch, liar, nil)...) == nil && signed
 		})
-	}
-
-	erase := kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "reveal/"}}
-	c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
-	c.start(away)
-	c.stops[liar]()
-	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, revealedName))) // so that it denies the reveals, as a liar would
-	c.start(liar)
-	c.stops[restarted]()
-	c.start(restarted)
-	c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })
-
-	c.standBy()
-	c.eventually("the liar has signed its lapses", func() bool {
-		state := c.replicas[liar].local()
-		_, signed := state.View.Get((&audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}).Key())
-		return c.replicas[liar].commit(c.ctx, state.SignLapses(epoch, liar, nil)...) == nil && signed
+		c.pass(5 * time.Second)
+		if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
+			t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
+		}
 	})
-	c.pass(5 * time.Second)
-	if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
-		t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
-	}
 }
 
 // The operator misses its deadline, and a tap signs its opening afterwards. The liar puts that in the place of the miss, and
 // the honest replicas restart. Checkers that could now vote on it would give the challenge a second verdict (P9).
 func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
-	epoch := c.sealed(c.tap("tap-0").serve(5))
-	c.drawThrough(epoch)
-	c.standBy()
-	for name, r := range c.replicas {
-		c.eventually(name+" has seen the misses", func() bool { return r.revealed.Load().Settled >= epoch })
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		c.standBy()
+		for name, r := range c.replicas {
+			c.eventually(name+" has seen the misses", func() bool { return r.revealed.Load().Settled >= epoch })
+		}
 
-	late := &audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
-	c.Sign(late, "tap-0")
-	swap := kv.Txn{Put: []kv.Entry{{Key: late.Key(), Value: audit.Marshal(late)}}}
-	c.eventually("the miss is replaced", func() bool { return c.replicas["replica-0"].commit(c.ctx, swap) == nil })
-	for _, name := range c.Accord.Names(audit.Replica)[1:] {
-		c.stops[name]()
-		c.start(name)
-		c.status()
-	}
+		late := &audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
+		c.Sign(late, "tap-0")
+		swap := kv.Txn{Put: []kv.Entry{{Key: late.Key(), Value: audit.Marshal(late)}}}
+		c.eventually("the miss is replaced", func() bool { return c.replicas["replica-0"].commit(c.ctx, swap) == nil })
+		for _, name := range c.Accord.Names(audit.Replica)[1:] {
+			c.stops[name]()
+			c.start(name)
+			c.status()
+		}
 
-	results, err := c.client("checker-0").Confirm(c.ctx, &audit.Vote{Epoch: epoch}, &audit.Vote{Epoch: epoch, Blob: late.Blob})
-	must(t, err)
-	must(t, results[0])
-	want(t, results[1], ledger.ErrConflict)
+		results, err := c.client("checker-0").Confirm(c.ctx, &audit.Vote{Epoch: epoch}, &audit.Vote{Epoch: epoch, Blob: late.Blob})
+		must(t, err)
+		must(t, results[0])
+		want(t, results[1], ledger.ErrConflict)
+	})
 }
 
 func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
@@ -106,42 +108,44 @@ func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
 
 // Whichever replica seals the epoch is the first to sign the finding, and writes another in its place (P9).
 func TestABudgetFindingThatTheSealerLeavesOutIsMadeByTheCosigners(t *testing.T) {
-	t.Parallel()
-	c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
-		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration, terms.Policy.RestartBudget = 500*time.Millisecond, time.Minute, 0
-	}))
-	var once sync.Once
-	c.options.BeforeSigning = func(s audit.Statement) {
-		if f, ok := s.(*audit.Finding); ok && f.Cause == audit.RestartsOverBudget {
-			once.Do(func() { f.Subject = "tap-9" })
+	sim.Test(t, func(t *testing.T) {
+		c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+			terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration, terms.Policy.RestartBudget = 500*time.Millisecond, time.Minute, 0
+		}))
+		var once sync.Once
+		c.options.BeforeSigning = func(s audit.Statement) {
+			if f, ok := s.(*audit.Finding); ok && f.Cause == audit.RestartsOverBudget {
+				once.Do(func() { f.Subject = "tap-9" })
+			}
 		}
-	}
-	for _, name := range c.Accord.Names(audit.Replica) {
-		must(t, Create(c.Self(name)))
-		c.start(name)
-	}
-	c.tap("tap-0").serve(1)
-	c.tap("tap-0").serve(1)
-	c.finding(audit.RestartsOverBudget, "tap-0")
+		for _, name := range c.Accord.Names(audit.Replica) {
+			must(t, Create(c.Self(name)))
+			c.start(name)
+		}
+		c.tap("tap-0").serve(1)
+		c.tap("tap-0").serve(1)
+		c.finding(audit.RestartsOverBudget, "tap-0")
+	})
 }
 
 // The liar freezes an epoch as soon as it has its verdicts, though the third checker should have an hour more (P9).
 func TestAnEarlyFreezeMakesNoCheckerAbsent(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	c.reviewedBundle(epoch)
-	c.tamper(rules.Freeze(epoch))
-	c.eventually("the epoch is archived", func() bool { return c.replicas[eraser].local().LastArchived() >= epoch })
-	c.wantMismatches(epoch, n)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.reviewedBundle(epoch)
+		c.tamper(rules.Freeze(epoch))
+		c.eventually("the epoch is archived", func() bool { return c.replicas[eraser].local().LastArchived() >= epoch })
+		c.wantMismatches(epoch, n)
 
-	// A later finding shows that the replicas have had their chance to make this one.
-	c.pass(3 * safeguardEvery)
-	c.reportBypass()
-	c.finding(audit.Bypassed, "tap-0")
-	findings, _, err := c.office.Findings(c.ctx, 0)
-	must(t, err)
-	if slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
-		t.Error("checker-2 is called absent")
-	}
+		// A later finding shows that the replicas have had their chance to make this one.
+		c.pass(3 * safeguardEvery)
+		c.reportBypass()
+		c.finding(audit.Bypassed, "tap-0")
+		findings, _, err := c.office.Findings(c.ctx, 0)
+		must(t, err)
+		if slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
+			t.Error("checker-2 is called absent")
+		}
+	})
 }

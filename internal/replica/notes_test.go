@@ -3,13 +3,13 @@ package replica
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/saved"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 func signedNote(c *nodetest.Cluster, signer string, number int) *audit.Note {
@@ -26,29 +26,36 @@ func (c *cluster) notesOnDisk(replica string) int {
 }
 
 func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
-	c := newCluster(t, nil, nil)
-	c.stops["replica-2"]()
-	const count = ledger.NotesPage + 1
-	var earlier []audit.Note
-	for i := 1; i < count; i++ {
-		earlier = append(earlier, *signedNote(c.Cluster, "office-0", i))
-	}
-	must(t, c.office.SaveNote(c.ctx, signedNote(c.Cluster, "office-0", 0)))
-	if a, b := c.notesOnDisk("replica-0"), c.notesOnDisk("replica-1"); a != 1 || b != 1 {
-		t.Fatalf("the two running replicas have %d and %d notes on disk", a, b)
-	}
-	want(t, c.office.SaveNote(c.ctx, signedNote(c.Cluster, "replica-0", count)), ledger.ErrRejected)
-	want(t, c.client("checker-0").SaveNote(c.ctx, signedNote(c.Cluster, "office-0", count)), ledger.ErrRejected)
-	must(t, c.replicas["replica-0"].notes.add(earlier))
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		c.stops["replica-2"]()
+		const count = ledger.NotesPage + 1
+		var earlier []audit.Note
+		for i := 1; i < count; i++ {
+			earlier = append(earlier, *signedNote(c.Cluster, "office-0", i))
+		}
+		must(t, c.office.SaveNote(c.ctx, signedNote(c.Cluster, "office-0", 0)))
+		if a, b := c.notesOnDisk("replica-0"), c.notesOnDisk("replica-1"); a != 1 || b != 1 {
+			t.Fatalf("the two running replicas have %d and %d notes on disk", a, b)
+		}
+		want(t, c.office.SaveNote(c.ctx, signedNote(c.Cluster, "replica-0", count)), ledger.ErrRejected)
+		want(t, c.client("checker-0").SaveNote(c.ctx, signedNote(c.Cluster, "office-0", count)), ledger.ErrRejected)
+		must(t, c.replicas["replica-0"].notes.add(earlier))
 
-	// Only replica-0 is left with any notes.
-	c.stops["replica-1"]()
-	must(t, os.RemoveAll(filepath.Join(c.replicas["replica-1"].self.Dir, notesFolder)))
-	c.stops["replica-0"]()
-	for _, name := range c.Accord.Names(audit.Replica) {
-		c.start(name)
-	}
-	c.eventually("the notes to spread", func() bool { return c.notesOnDisk("replica-1") == count && c.notesOnDisk("replica-2") == count })
+		// Only replica-0 is left with any notes.
+		c.stops["replica-1"]()
+		folder := c.replicas["replica-1"].notes.folder()
+		files, err := folder.List()
+		must(t, err)
+		for _, name := range files {
+			must(t, folder.Remove(name))
+		}
+		c.stops["replica-0"]()
+		for _, name := range c.Accord.Names(audit.Replica) {
+			c.start(name)
+		}
+		c.eventually("the notes to spread", func() bool { return c.notesOnDisk("replica-1") == count && c.notesOnDisk("replica-2") == count })
+	})
 }
 
 func TestAReplicaThatCannotWriteDoesNotConfirmANote(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 )
@@ -22,322 +22,334 @@ import (
 func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
 	for _, replicas := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {
-				p.Deadline.Duration, p.ReceiptWindow.Duration = 5*time.Second, time.Second
-			})
-			release := c.tap("tap-0").serve(50)
-			epoch := c.sealed(release)
-			published, err := c.office.Seal(c.ctx, epoch)
-			must(t, err)
-			c.drawThrough(epoch)
-			n := c.reveal(epoch, 2)
-			c.standBy()
+			sim.Test(t, func(t *testing.T) {
+				c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {
+					p.Deadline.Duration, p.ReceiptWindow.Duration = 5*time.Second, time.Second
+				})
+				release := c.tap("tap-0").serve(50)
+				epoch := c.sealed(release)
+				published, err := c.office.Seal(c.ctx, epoch)
+				must(t, err)
+				c.drawThrough(epoch)
+				n := c.reveal(epoch, 2)
+				c.standBy()
 
-			reveal := &audit.Reveal{Epoch: epoch, Index: 2, Blob: sha256.Sum256(opening(epoch, 2))}
-			_, err = c.office.Opening(c.ctx, reveal)
-			want(t, err, ledger.ErrRejected)
-			if b, err := c.office.Bundle(c.ctx, epoch); err != nil || b.Verify(c.Accord) == nil {
-				t.Fatalf("the bundle so far should be there, and not pass as closed: %v", err)
-			}
+				reveal := &audit.Reveal{Epoch: epoch, Index: 2, Blob: sha256.Sum256(opening(epoch, 2))}
+				_, err = c.office.Opening(c.ctx, reveal)
+				want(t, err, ledger.ErrRejected)
+				if b, err := c.office.Bundle(c.ctx, epoch); err != nil || b.Verify(c.Accord) == nil {
+					t.Fatalf("the bundle so far should be there, and not pass as closed: %v", err)
+				}
 
-			c.eventually("every replica is ready", func() (ready bool) {
-				for _, r := range c.replicas {
-					if r.self.Ready() != nil {
-						return false
+				c.eventually("every replica is ready", func() (ready bool) {
+					for _, r := range c.replicas {
+						if r.self.Ready() != nil {
+							return false
+						}
+					}
+					return true
+				})
+				coordinator := c.replicas["replica-0"].local().Coordinator()
+				c.stops[coordinator]()
+				c.checkAll(n)
+				c.drawThrough(epoch + 1)
+				c.eventually("the release expires", func() bool { return c.releaseStatus(release).State == ledger.Expired })
+
+				c.Wipe(coordinator)
+				c.start(coordinator)
+				c.eventually("the seal leaves the ledger", func() bool { return c.replicas[coordinator].local().LastForgotten() >= epoch })
+				for name := range c.replicas {
+					pinned := c.office.Pinned(name)
+					var summaries []audit.Summary
+					c.eventually(name+" answers", func() bool { summaries, _ = pinned.Epochs(c.ctx, epoch, 1); return summaries != nil })
+					s, verdicts := summaries[0], audit.Verdicts{Challenges: uint32(n), Match: uint32(n - 2), Missed: 2}
+					if s.Root != published.Seal.Root() || s.Verdicts() != verdicts || s.ByByte.Missed != 1 {
+						t.Fatalf("%s sums the epoch up as %+v", name, s)
 					}
 				}
-				return true
-			})
-			coordinator := c.replicas["replica-0"].local().Coordinator()
-			c.stops[coordinator]()
-			c.checkAll(n)
-			c.drawThrough(epoch + 1)
-			c.eventually("the release expires", func() bool { return c.releaseStatus(release).State == ledger.Expired })
-
-			must(t, os.RemoveAll(c.Self(coordinator).Dir))
-			c.start(coordinator)
-			c.eventually("the seal leaves the ledger", func() bool { return c.replicas[coordinator].local().LastForgotten() >= epoch })
-			for name := range c.replicas {
-				pinned := c.office.Pinned(name)
-				var summaries []audit.Summary
-				c.eventually(name+" answers", func() bool { summaries, _ = pinned.Epochs(c.ctx, epoch, 1); return summaries != nil })
-				s, verdicts := summaries[0], audit.Verdicts{Challenges: uint32(n), Match: uint32(n - 2), Missed: 2}
-				if s.Root != published.Seal.Root() || s.Verdicts() != verdicts || s.ByByte.Missed != 1 {
-					t.Fatalf("%s sums the epoch up as %+v", name, s)
+				bundle, err := c.office.Bundle(c.ctx, epoch)
+				must(t, errors.Join(err, bundle.Verify(c.Accord)))
+				if again, err := c.office.Seal(c.ctx, epoch); err != nil || again.Seal.Root() != published.Seal.Root() {
+					t.Fatal("the seal cannot be had from the bundle: ", err)
 				}
-			}
-			bundle, err := c.office.Bundle(c.ctx, epoch)
-			must(t, errors.Join(err, bundle.Verify(c.Accord)))
-			if again, err := c.office.Seal(c.ctx, epoch); err != nil || again.Seal.Root() != published.Seal.Root() {
-				t.Fatal("the seal cannot be had from the bundle: ", err)
-			}
-			_, err = c.client("checker-0").Opening(c.ctx, reveal)
-			want(t, err, ledger.ErrFrozen)
-			c.eventually("the openings are deleted", func() bool {
-				_, err := c.replicas[coordinator].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
-				return errors.Is(err, lanes.ErrDropped)
+				_, err = c.client("checker-0").Opening(c.ctx, reveal)
+				want(t, err, ledger.ErrFrozen)
+				c.eventually("the openings are deleted", func() bool {
+					_, err := c.replicas[coordinator].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+					return errors.Is(err, lanes.ErrDropped)
+				})
 			})
 		})
 	}
 }
 
 func TestTwinsNeverGetTheSameLane(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, nil)
-	lanes, seen := make(chan audit.LaneID), map[audit.LaneID]bool{}
-	for range 8 {
-		twin := c.client("tap-0")
-		go func() { id, _ := twin.OpenLane(c.ctx); lanes <- id }()
-	}
-	for range 8 {
-		seen[<-lanes] = true
-	}
-	if len(seen) != 8 || seen[audit.LaneID{}] {
-		t.Fatal(seen)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		lanes, seen := make(chan audit.LaneID), map[audit.LaneID]bool{}
+		for range 8 {
+			twin := c.client("tap-0")
+			go func() { id, _ := twin.OpenLane(c.ctx); lanes <- id }()
+		}
+		for range 8 {
+			seen[<-lanes] = true
+		}
+		if len(seen) != 8 || seen[audit.LaneID{}] {
+			t.Fatal(seen)
+		}
+	})
 }
 
 // The tap signs a head that covers the batch, but never a release.
 func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 3 * time.Second })
-	paused := c.tap("tap-0")
-	release := paused.serve(3)
-	c.finding(audit.TapSilent, "tap-0")
-	paused.try(1)
-	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanewriter.ErrFenced) })
-	c.tap("tap-0")
-	if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
-		t.Fatal(f.Head.Size, f.Detail())
-	}
-	c.sealed(release)
-	s, err := c.office.Complain(c.ctx, release)
-	must(t, err)
-	if s.State != ledger.Sealed {
-		t.Fatal(s)
-	}
-	findings, _, err := c.office.Findings(c.ctx, 0)
-	must(t, err)
-	for _, f := range findings {
-		if f.Kind() == "concealment" {
-			t.Fatal(f.Detail())
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 3 * time.Second })
+		paused := c.tap("tap-0")
+		release := paused.serve(3)
+		c.finding(audit.TapSilent, "tap-0")
+		paused.try(1)
+		c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanewriter.ErrFenced) })
+		c.tap("tap-0")
+		if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
+			t.Fatal(f.Head.Size, f.Detail())
 		}
-	}
+		c.sealed(release)
+		s, err := c.office.Complain(c.ctx, release)
+		must(t, err)
+		if s.State != ledger.Sealed {
+			t.Fatal(s)
+		}
+		findings, _, err := c.office.Findings(c.ctx, 0)
+		must(t, err)
+		for _, f := range findings {
+			if f.Kind() == "concealment" {
+				t.Fatal(f.Detail())
+			}
+		}
+	})
 }
 
 func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Tap: 3}, nil)
-	complain := func(r audit.Release) *audit.NonInclusionProof {
-		c.eventually("the complaint is taken", func() bool {
-			s, _ := c.office.Complain(c.ctx, r)
-			return s.State == ledger.Missing
-		})
-		return c.finding(audit.ReceiptMissing, r.Lane.Tap).NonInclusion
-	}
-	replaced, beyond := c.tap("tap-0"), c.tap("tap-1")
-	replaced.serve(2)
-	beyond.serve(2)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Tap: 3}, nil)
+		complain := func(r audit.Release) *audit.NonInclusionProof {
+			c.eventually("the complaint is taken", func() bool {
+				s, _ := c.office.Complain(c.ctx, r)
+				return s.State == ledger.Missing
+			})
+			return c.finding(audit.ReceiptMissing, r.Lane.Tap).NonInclusion
+		}
+		replaced, beyond := c.tap("tap-0"), c.tap("tap-1")
+		replaced.serve(2)
+		beyond.serve(2)
 
-	unsigned := replaced.release(0, audit.Hash{1})
-	unsigned.Index++
-	_, err := c.office.Complain(c.ctx, unsigned)
-	want(t, err, ledger.ErrRejected)
+		unsigned := replaced.release(0, audit.Hash{1})
+		unsigned.Index++
+		_, err := c.office.Complain(c.ctx, unsigned)
+		want(t, err, ledger.ErrRejected)
 
-	proof := complain(replaced.release(0, audit.Hash{1}))
-	if proof.Head == nil {
-		t.Fatal("the evidence lacks the record that is there instead")
-	}
-	proof.Release = replaced.release(0, proof.Record.Digest)
-	if proof.Verify(c.Accord) == nil {
-		t.Error("the same evidence convicts a true release")
-	}
-	proof = complain(beyond.release(4, audit.Hash{1}))
-	if proof.Closing == nil {
-		t.Fatal("the evidence lacks the seal that closed the lane")
-	}
-	proof.Release = beyond.release(3, audit.Hash{1})
-	if proof.Verify(c.Accord) == nil {
-		t.Error("the same evidence convicts a release inside the lane")
-	}
-	unopened := audit.Release{Lane: audit.LaneID{Tap: "tap-2", Number: 7}}
-	c.Sign(&unopened, "tap-2")
-	complain(unopened)
+		proof := complain(replaced.release(0, audit.Hash{1}))
+		if proof.Head == nil {
+			t.Fatal("the evidence lacks the record that is there instead")
+		}
+		proof.Release = replaced.release(0, proof.Record.Digest)
+		if proof.Verify(c.Accord) == nil {
+			t.Error("the same evidence convicts a true release")
+		}
+		proof = complain(beyond.release(4, audit.Hash{1}))
+		if proof.Closing == nil {
+			t.Fatal("the evidence lacks the seal that closed the lane")
+		}
+		proof.Release = beyond.release(3, audit.Hash{1})
+		if proof.Verify(c.Accord) == nil {
+			t.Error("the same evidence convicts a release inside the lane")
+		}
+		unopened := audit.Release{Lane: audit.LaneID{Tap: "tap-2", Number: 7}}
+		c.Sign(&unopened, "tap-2")
+		complain(unopened)
 
-	// The same key can sign for any number of such lanes. Findings are kept for ever, so only the first may make one.
-	unopened.Lane.Number = 1 << 60
-	c.Sign(&unopened, "tap-2")
-	complain(unopened)
-	findings, _, err := c.office.Findings(c.ctx, 0)
-	if err != nil || slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Lane == 1<<60 }) {
-		t.Errorf("each made-up lane gets a finding: %v", err)
-	}
+		// The same key can sign for any number of such lanes. Findings are kept for ever, so only the first may make one.
+		unopened.Lane.Number = 1 << 60
+		c.Sign(&unopened, "tap-2")
+		complain(unopened)
+		findings, _, err := c.office.Findings(c.ctx, 0)
+		if err != nil || slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Lane == 1<<60 }) {
+			t.Errorf("each made-up lane gets a finding: %v", err)
+		}
+	})
 }
 
 func TestAClonedKeyThatForksALaneIsConcealmentAndStopsNoSeal(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
-	original := c.tap("tap-0")
-	release := original.serve(2)
-	c.writer(original.id).try(2)
-	c.finding(audit.LaneForked, "tap-0")
-	c.sealed(release)
-	c.sealed(c.tap("tap-1").serve(1))
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
+		original := c.tap("tap-0")
+		release := original.serve(2)
+		c.writer(original.id).try(2)
+		c.finding(audit.LaneForked, "tap-0")
+		c.sealed(release)
+		c.sealed(c.tap("tap-1").serve(1))
+	})
 }
 
 func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, nil)
-	c.tap("tap-0").serve(1)
-	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanewriter.ErrNoMajority)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		c.tap("tap-0").serve(1)
+		want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanewriter.ErrNoMajority)
+	})
 }
 
 func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
-	c.deaf = "replica-0"
-	c.stops[c.deaf]()
-	c.start(c.deaf)
-	deaf := c.replicas[c.deaf]
-	c.eventually("it is ready", func() bool { return deaf.self.Ready() == nil })
-	tap := c.tap("tap-0")
-	var release audit.Release
-	for from := c.status().Time; deaf.local().Now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
-		if b := deaf.local(); !deaf.isCoordinator(b) {
-			deaf.commit(c.ctx, b.NextTick(c.deaf, time.Millisecond))
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
+		c.deaf = "replica-0"
+		c.stops[c.deaf]()
+		c.start(c.deaf)
+		deaf := c.replicas[c.deaf]
+		c.eventually("it is ready", func() bool { return deaf.self.Ready() == nil })
+		tap := c.tap("tap-0")
+		var release audit.Release
+		for from := c.status().Time; deaf.local().Now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
+			if b := deaf.local(); !deaf.isCoordinator(b) {
+				deaf.commit(c.ctx, b.NextTick(c.deaf, time.Millisecond))
+			}
+			release = tap.serve(1)
 		}
-		release = tap.serve(1)
-	}
-	if findings := c.status().Findings; findings > 0 || deaf.local().View.Count("gap/") > 0 {
-		t.Fatal("a live lane was fenced")
-	}
-	c.sealed(release)
+		if findings := c.status().Findings; findings > 0 || deaf.local().View.Count("gap/") > 0 {
+			t.Fatal("a live lane was fenced")
+		}
+		c.sealed(release)
+	})
 }
 
 func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Overdue.Duration, p.Silence.Duration = 2*time.Second, 4*time.Second })
-	tap := c.tap("tap-0")
-	tap.serve(1)
-	before := c.status().Time
-	c.ledgerDown.Store(true)
-	blocked := time.Now()
-	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanewriter.ErrNoMajority) })
-	for time.Since(blocked) < 6*time.Second {
-		want(t, tap.try(1), lanewriter.ErrNoMajority)
-		sleep.For(c.ctx, 100*time.Millisecond)
-	}
-	c.ledgerDown.Store(false)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Overdue.Duration, p.Silence.Duration = 2*time.Second, 4*time.Second })
+		tap := c.tap("tap-0")
+		tap.serve(1)
+		before := c.status().Time
+		c.ledgerDown.Store(true)
+		blocked := time.Now()
+		c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanewriter.ErrNoMajority) })
+		for time.Since(blocked) < 6*time.Second {
+			want(t, tap.try(1), lanewriter.ErrNoMajority)
+			sleep.For(c.ctx, 100*time.Millisecond)
+		}
+		c.ledgerDown.Store(false)
 
-	epoch := c.sealed(tap.serve(1)) // on the same lane: that time was neither silence nor a gap
-	if f := c.finding(audit.SealOverdue, "replicas"); f.Epoch > epoch {
-		t.Fatal(f.Detail())
-	}
-	if ran, passed := c.status().Time-before, time.Since(blocked); ran > passed-4*time.Second {
-		t.Fatalf("ledger time ran for %v of %v", ran, passed)
-	}
+		epoch := c.sealed(tap.serve(1)) // on the same lane: that time was neither silence nor a gap
+		if f := c.finding(audit.SealOverdue, "replicas"); f.Epoch > epoch {
+			t.Fatal(f.Detail())
+		}
+		if ran, passed := c.status().Time-before, time.Since(blocked); ran > passed-4*time.Second {
+			t.Fatalf("ledger time ran for %v of %v", ran, passed)
+		}
+	})
 }
 
 func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, nil)
-	c.await(func(s ledger.Status) bool { return s.Published > 0 })
-	for name, stop := range c.stops {
-		stop()
-		if Create(c.Self(name)) == nil {
-			t.Fatal("a genesis was written over a history")
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, nil)
+		c.await(func(s ledger.Status) bool { return s.Published > 0 })
+		for name, stop := range c.stops {
+			stop()
+			if Create(c.Self(name)) == nil {
+				t.Fatal("a genesis was written over a history")
+			}
+			c.Wipe(name)
 		}
-		must(t, os.RemoveAll(c.Self(name).Dir))
-	}
-	for name := range c.replicas {
-		c.start(name)
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
-	defer cancel()
-	_, err := c.office.Status(ctx)
-	want(t, err, ledger.ErrUnavailable)
-	for name, r := range c.replicas {
-		if r.self.Ready() == nil || r.local().View.Revision() > 0 {
-			t.Fatalf("%s started afresh", name)
+		for name := range c.replicas {
+			c.start(name)
 		}
-	}
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		_, err := c.office.Status(ctx)
+		want(t, err, ledger.ErrUnavailable)
+		for name, r := range c.replicas {
+			if r.self.Ready() == nil || r.local().View.Revision() > 0 {
+				t.Fatalf("%s started afresh", name)
+			}
+		}
+	})
 }
 
 // The replicas keep ticking. But for more than a whole window no tap is running, and for a second one they get to none
 // of the tap's calls for the draw's proofs.
 func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
-	epoch := c.sealed(c.tap("tap-0").serve(5))
-	c.drawThrough(epoch)
-	drawn, err := c.office.Challenges(c.ctx, epoch)
-	must(t, err)
-	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+time.Second })
-	results, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
-	must(t, errors.Join(append(results, err)...))
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		drawn, err := c.office.Challenges(c.ctx, epoch)
+		must(t, err)
+		c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+time.Second })
+		results, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+		must(t, errors.Join(append(results, err)...))
 
-	for _, r := range c.replicas {
-		must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
-	}
-	c.standBy()
-	c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
-	if c.status().Settled >= epoch {
-		t.Error("reveals were missed that no vault could learn of")
-	}
-	for _, r := range c.replicas {
-		r.queue.slots("tap-0").Release(slotsPerCaller)
-	}
-	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
+		for _, r := range c.replicas {
+			must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
+		}
+		c.standBy()
+		c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
+		if c.status().Settled >= epoch {
+			t.Error("reveals were missed that no vault could learn of")
+		}
+		for _, r := range c.replicas {
+			r.queue.slots("tap-0").Release(slotsPerCaller)
+		}
+		c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
+	})
 }
 
 // A tap stands by throughout. But for more than a whole window the replicas get to none of its calls, while it holds an
 // opening. For a second window they have lost the draw's proofs, so that it has nothing to offer.
 func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
-	epoch, tap := c.sealed(c.tap("tap-0").serve(5)), c.client("tap-0")
-	for _, r := range c.replicas {
-		must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
-	}
-	stop := c.keepStating(audit.Standby{Offered: epoch, Waiting: epoch})
-	c.drawThrough(epoch)
-	var posting sync.WaitGroup
-	var results []error
-	posting.Go(func() {
-		for results == nil && c.ctx.Err() == nil {
-			results, _ = tap.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
+		epoch, tap := c.sealed(c.tap("tap-0").serve(5)), c.client("tap-0")
+		for _, r := range c.replicas {
+			must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
 		}
-	})
-	drawn, err := c.office.Challenges(c.ctx, epoch)
-	must(t, err)
-	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+2*time.Second })
-	for _, r := range c.replicas {
-		r.queue.slots("tap-0").Release(slotsPerCaller)
-	}
-	posting.Wait()
-	stop()
-	if len(results) != 1 || results[0] != nil {
-		t.Fatalf("the opening that waited got %v", results)
-	}
+		stop := c.keepStating(audit.Standby{Offered: epoch, Waiting: epoch})
+		c.drawThrough(epoch)
+		var posting sync.WaitGroup
+		var results []error
+		posting.Go(func() {
+			for results == nil && c.ctx.Err() == nil {
+				results, _ = tap.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+			}
+		})
+		drawn, err := c.office.Challenges(c.ctx, epoch)
+		must(t, err)
+		c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+2*time.Second })
+		for _, r := range c.replicas {
+			r.queue.slots("tap-0").Release(slotsPerCaller)
+		}
+		posting.Wait()
+		stop()
+		if len(results) != 1 || results[0] != nil {
+			t.Fatalf("the opening that waited got %v", results)
+		}
 
-	for _, r := range c.replicas {
-		must(t, r.lanes.DropBlobs(epoch))
-	}
-	stop = c.standBy()
-	c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
-	if c.status().Settled >= epoch {
-		t.Error("reveals were missed that no vault could learn of")
-	}
-	stop()
-	c.keepStating(audit.Standby{Offered: epoch})
-	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
+		for _, r := range c.replicas {
+			must(t, r.lanes.DropBlobs(epoch))
+		}
+		stop = c.standBy()
+		c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
+		if c.status().Settled >= epoch {
+			t.Error("reveals were missed that no vault could learn of")
+		}
+		stop()
+		c.keepStating(audit.Standby{Offered: epoch})
+		c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
+	})
 }
 
 // The vaults cannot hand in an opening while every tap is down (P7).
 func TestOpeningsThatNoTapCouldTakeAreAFindingAboutTheTaps(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Deadline.Duration, p.Overdue.Duration = 6*time.Second, 3*time.Second })
-	c.drawThrough(c.sealed(c.tap("tap-0").serve(5)))
-	c.finding(audit.RevealsOverdue, "taps")
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Deadline.Duration, p.Overdue.Duration = 6*time.Second, 3*time.Second })
+		c.drawThrough(c.sealed(c.tap("tap-0").serve(5)))
+		c.finding(audit.RevealsOverdue, "taps")
+	})
 }

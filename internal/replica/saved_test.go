@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"crypto/sha256"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // In these tests one replica of four erases evidence from the ledger (P9). The test makes its writes for it.
@@ -110,68 +110,72 @@ func (c *cluster) reportBypass() {
 }
 
 func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	c.reportBypass()
-	c.finding(audit.Bypassed, "tap-0")
-	c.finding(audit.Dissented, "checker-2")
-	c.wantFindings(audit.Bypassed, audit.Dissented)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.reportBypass()
+		c.finding(audit.Bypassed, "tap-0")
+		c.finding(audit.Dissented, "checker-2")
+		c.wantFindings(audit.Bypassed, audit.Dissented)
 
-	c.tamper(kv.Txn{DeletePrefix: []string{"finding/", "bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
-	c.wantMismatches(epoch, n)
-	c.wantFindings(audit.Bypassed, audit.Dissented)
+		c.tamper(kv.Txn{DeletePrefix: []string{"finding/", "bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
+		c.wantMismatches(epoch, n)
+		c.wantFindings(audit.Bypassed, audit.Dissented)
 
-	for _, stop := range c.stops {
-		stop()
-	}
-	must(t, os.RemoveAll(c.Self("replica-3").Dir))
-	for _, name := range c.Accord.Names(audit.Replica) {
-		c.start(name)
-	}
-	c.wantMismatches(epoch, n)
-	c.wantFindings(audit.Bypassed, audit.Dissented)
+		for _, stop := range c.stops {
+			stop()
+		}
+		c.Wipe("replica-3")
+		for _, name := range c.Accord.Names(audit.Replica) {
+			c.start(name)
+		}
+		c.wantMismatches(epoch, n)
+		c.wantFindings(audit.Bypassed, audit.Dissented)
+	})
 }
 
 func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/"}})
-	last := &audit.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: audit.TextDiffers}
-	c.Sign(last, "checker-2")
-	c.save("checker-2", last)
-	for name, r := range c.replicas {
-		c.eventually(name+" has only the bundle", func() bool { return r.local().LastArchived() >= epoch && r.local().SavedCount(epoch) == 0 })
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/"}})
+		last := &audit.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: audit.TextDiffers}
+		c.Sign(last, "checker-2")
+		c.save("checker-2", last)
+		for name, r := range c.replicas {
+			c.eventually(name+" has only the bundle", func() bool { return r.local().LastArchived() >= epoch && r.local().SavedCount(epoch) == 0 })
+		}
+	})
 }
 
 func TestAFindingIsMadeThoughItsKeyWasTaken(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	c.tap("tap-0").serve(1)
-	// The decoy is valid under its own key, so no reader refuses it. The second copy makes the coordinator skip the probes.
-	decoy := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Lane: 99, Epoch: 1}
-	c.Sign(decoy, eraser)
-	for _, lane := range []uint64{1, 99} {
-		taken := audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane}
-		c.tamper(kv.Txn{Put: []kv.Entry{{Key: taken.Key(), Value: audit.Marshal(decoy)}}})
-	}
-	c.reportBypass()
-	c.finding(audit.Bypassed, "tap-0")
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		c.tap("tap-0").serve(1)
+		// The decoy is valid under its own key, so no reader refuses it. The second copy makes the coordinator skip the probes.
+		decoy := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Lane: 99, Epoch: 1}
+		c.Sign(decoy, eraser)
+		for _, lane := range []uint64{1, 99} {
+			taken := audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane}
+			c.tamper(kv.Txn{Put: []kv.Entry{{Key: taken.Key(), Value: audit.Marshal(decoy)}}})
+		}
+		c.reportBypass()
+		c.finding(audit.Bypassed, "tap-0")
+	})
 }
 
 func TestAnErasedComplaintStillBecomesAFinding(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	tap := c.tap("tap-0")
-	tap.serve(2)
-	c.eventually("the complaint is taken", func() bool {
-		s, _ := c.office.Complain(c.ctx, tap.release(4, audit.Hash{1}))
-		return s.State == ledger.Missing
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		tap := c.tap("tap-0")
+		tap.serve(2)
+		c.eventually("the complaint is taken", func() bool {
+			s, _ := c.office.Complain(c.ctx, tap.release(4, audit.Hash{1}))
+			return s.State == ledger.Missing
+		})
+		c.tamper(kv.Txn{DeletePrefix: []string{"complaint/"}})
+		c.finding(audit.ReceiptMissing, "tap-0")
 	})
-	c.tamper(kv.Txn{DeletePrefix: []string{"complaint/"}})
-	c.finding(audit.ReceiptMissing, "tap-0")
 }
 
 // archiveWithout has the liar archive an epoch, or archive it again, with none of some checkers' votes.
@@ -204,29 +208,31 @@ func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
 }
 
 func TestAnEpochThatIsArchivedWithoutItsVotesKeepsItsCounts(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	c.archiveWithout(*c.reviewedBundle(epoch), c.Accord.Names(audit.Checker)...)
-	c.wantMismatches(epoch, n)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.archiveWithout(*c.reviewedBundle(epoch), c.Accord.Names(audit.Checker)...)
+		c.wantMismatches(epoch, n)
+	})
 }
 
 func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	bundle := c.reviewedBundle(epoch)
-	c.archiveWithout(*bundle, "checker-2")
-	c.wantMismatches(epoch, n)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		bundle := c.reviewedBundle(epoch)
+		c.archiveWithout(*bundle, "checker-2")
+		c.wantMismatches(epoch, n)
 
-	// Once the replicas have given up the votes that are in that bundle, the liar swaps it for another.
-	for _, name := range honestReplicas {
-		c.eventually(name+" keeps only the third votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 2*int(n-1) })
-	}
-	c.archiveWithout(*bundle, "checker-0")
-	c.wantMismatches(epoch, n)
-	c.finding(audit.Dissented, "checker-2") // It may still be waiting for its second signature.
-	c.wantFindings(audit.Dissented)
+		// Once the replicas have given up the votes that are in that bundle, the liar swaps it for another.
+		for _, name := range honestReplicas {
+			c.eventually(name+" keeps only the third votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 2*int(n-1) })
+		}
+		c.archiveWithout(*bundle, "checker-0")
+		c.wantMismatches(epoch, n)
+		c.finding(audit.Dissented, "checker-2") // It may still be waiting for its second signature.
+		c.wantFindings(audit.Dissented)
+	})
 }
 
 // eraseEpoch erases an epoch's draw, reveals and votes, once the coordinator has noted the reveals. If that note came after
@@ -240,120 +246,125 @@ func (c *cluster) eraseEpoch(epoch uint64) {
 }
 
 func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, _ := c.mismatchedEpoch()
-	c.eraseEpoch(epoch)
-	for _, name := range honestReplicas {
-		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
-			t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, _ := c.mismatchedEpoch()
+		c.eraseEpoch(epoch)
+		for _, name := range honestReplicas {
+			if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
+				t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
+			}
 		}
-	}
+	})
 }
 
 func TestABackdatedFindingOfConcealmentGetsItsTrueEpoch(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	c.await(func(s ledger.Status) bool { return s.Sealed >= 1 })
-	// The honest replicas must have looked once since epoch 1 ended. That takes a while, so the liar tries several lanes.
-	var lane uint64
-	c.eventually("a finding has a later date", func() bool {
-		lane++
-		backdated := &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane, Epoch: 1, Time: time.Unix(1, 0), Probes: c.bypassProbes(lane)}
-		c.Sign(backdated, eraser)
-		c.tamper(kv.Txn{Put: []kv.Entry{{Key: backdated.Key(), Value: audit.Marshal(backdated)}}})
-		c.pass(safeguardEvery)
-		findings, _, _ := c.office.Findings(c.ctx, 0)
-		return slices.ContainsFunc(findings, func(f audit.Finding) bool {
-			return f.Cause == audit.Bypassed && f.Epoch > 1 && f.Time.After(backdated.Time)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		c.await(func(s ledger.Status) bool { return s.Sealed >= 1 })
+		// The honest replicas must have looked once since epoch 1 ended. That takes a while, so the liar tries several lanes.
+		var lane uint64
+		c.eventually("a finding has a later date", func() bool {
+			lane++
+			backdated := &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane, Epoch: 1, Time: time.Unix(1, 0), Probes: c.bypassProbes(lane)}
+			c.Sign(backdated, eraser)
+			c.tamper(kv.Txn{Put: []kv.Entry{{Key: backdated.Key(), Value: audit.Marshal(backdated)}}})
+			c.pass(safeguardEvery)
+			findings, _, _ := c.office.Findings(c.ctx, 0)
+			return slices.ContainsFunc(findings, func(f audit.Finding) bool {
+				return f.Cause == audit.Bypassed && f.Epoch > 1 && f.Time.After(backdated.Time)
+			})
 		})
 	})
 }
 
 // A finding that is erased may be made again, with another time and length, and replicas may see either first.
 func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) {
-	t.Parallel()
-	c := uncreated(t, nodetest.New(t, nil))
-	r := newReplica(c.Self("replica-1"))
-	offer := func(second int64) (kept int64) {
-		f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0), Seen: true}
-		c.Sign(f, eraser)
-		f = f.Seconding()
-		c.Sign(f, "replica-2")
-		must(t, r.addVerified(f))
-		e, _ := r.local().Saved.Get(f.Key())
-		must(t, audit.Unmarshal(e.Value, f))
-		return f.Time.Unix()
-	}
-	started := time.Now()
-	if first, later, earlier := offer(5), offer(6), offer(4); first != 5 || later != 5 || earlier != 4 && time.Since(started) < agreeWithin {
-		t.Errorf("it kept the versions %d, %d and %d", first, later, earlier)
-	}
-	c.eventually("the finding is no longer new", func() bool {
-		_, recent := r.evidence.recent.Load((&audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1}).Key())
-		return !recent
+	sim.Test(t, func(t *testing.T) {
+		c := uncreated(t, nodetest.New(t, nil))
+		r := newReplica(c.Self("replica-1"))
+		offer := func(second int64) (kept int64) {
+			f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0), Seen: true}
+			c.Sign(f, eraser)
+			f = f.Seconding()
+			c.Sign(f, "replica-2")
+			must(t, r.addVerified(f))
+			e, _ := r.local().Saved.Get(f.Key())
+			must(t, audit.Unmarshal(e.Value, f))
+			return f.Time.Unix()
+		}
+		started := time.Now()
+		if first, later, earlier := offer(5), offer(6), offer(4); first != 5 || later != 5 || earlier != 4 && time.Since(started) < agreeWithin {
+			t.Errorf("it kept the versions %d, %d and %d", first, later, earlier)
+		}
+		c.eventually("the finding is no longer new", func() bool {
+			_, recent := r.evidence.recent.Load((&audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1}).Key())
+			return !recent
+		})
+		if offer(1) == 1 {
+			t.Error("the finding was rewritten")
+		}
 	})
-	if offer(1) == 1 {
-		t.Error("the finding was rewritten")
-	}
 }
 
 // Replicas that each signed a version of their own during an outage would list different ones afterwards.
 func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	c.pass(time.Second)
-	c.ledgerDown.Store(true)
-	r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
-	confirmed := func() bool {
-		f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
-		c.Sign(f, eraser)
-		return r.observer.Confirms(r.local(), f)
-	}
-	second := func() error {
-		c.eventually("the replica has seen the same", confirmed)
-		ctx, cancel := context.WithTimeout(c.ctx, readLimit)
-		defer cancel()
-		return r.second(ctx, f)
-	}
-	if err := second(); err == nil || r.local().HasSaved(f.Key()) {
-		t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		c.pass(time.Second)
+		c.ledgerDown.Store(true)
+		r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
+		confirmed := func() bool {
+			f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
+			c.Sign(f, eraser)
+			return r.observer.Confirms(r.local(), f)
+		}
+		second := func() error {
+			c.eventually("the replica has seen the same", confirmed)
+			ctx, cancel := context.WithTimeout(c.ctx, readLimit)
+			defer cancel()
+			return r.second(ctx, f)
+		}
+		if err := second(); err == nil || r.local().HasSaved(f.Key()) {
+			t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
+		}
 
-	// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
-	r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
-	_ = second()
-	if !r.local().HasSaved(f.Key()) {
-		t.Error("a finding that the ledger keeps refusing was not saved")
-	}
+		// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
+		r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
+		_ = second()
+		if !r.local().HasSaved(f.Key()) {
+			t.Error("a finding that the ledger keeps refusing was not saved")
+		}
+	})
 }
 
 func TestAMismatchOutlivesTheErasureOfItsEpoch(t *testing.T) {
-	t.Parallel()
-	c := newErasedCluster(t)
-	epoch, n := c.mismatchedEpoch()
-	c.reportBypass()
-	c.finding(audit.Bypassed, "tap-0")
-	exported := func(client *ledger.Client) bool {
-		bundle, err := client.Failure(c.ctx, epoch)
-		return err == nil && bundle.Count(c.Accord).Verdicts().Mismatch == n
-	}
-	for _, name := range honestReplicas {
-		c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
-	}
-	c.eraseEpoch(epoch)
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.reportBypass()
+		c.finding(audit.Bypassed, "tap-0")
+		exported := func(client *ledger.Client) bool {
+			bundle, err := client.Failure(c.ctx, epoch)
+			return err == nil && bundle.Count(c.Accord).Verdicts().Mismatch == n
+		}
+		for _, name := range honestReplicas {
+			c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
+		}
+		c.eraseEpoch(epoch)
 
-	reader := evidence.NewReader(c.Self("office-0"), "")
-	c.eventually("a new reader sees the mismatches and the bypass", func() bool {
-		reading := reader.Salvage(c.ctx, new(evidence.Reading))
-		claims := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())).Claims
-		return claims.Answers.State == audit.Violated && claims.Coverage.State == audit.Violated
+		reader := evidence.NewReader(c.Self("office-0"), "")
+		c.eventually("a new reader sees the mismatches and the bypass", func() bool {
+			reading := reader.Salvage(c.ctx, new(evidence.Reading))
+			claims := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())).Claims
+			return claims.Answers.State == audit.Violated && claims.Coverage.State == audit.Violated
+		})
+
+		// The evidence needs no quorum.
+		for _, stop := range c.stops {
+			stop()
+		}
+		c.start("replica-1")
+		c.eventually("the evidence is exported", func() bool { return exported(c.office) })
 	})
-
-	// The evidence needs no quorum.
-	for _, stop := range c.stops {
-		stop()
-	}
-	c.start("replica-1")
-	c.eventually("the evidence is exported", func() bool { return exported(c.office) })
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -17,92 +16,106 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// timed runs a test that logs how long things take. At full size it runs in real time, so that the figures mean something.
+func timed(t *testing.T, test func(*testing.T)) {
+	if longtest.On() {
+		test(t)
+		return
+	}
+	sim.Test(t, test)
+}
+
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
-	epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
-	w := rulestest.New(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
-	for _, tap := range w.Accord.Names(audit.Tap) {
-		w.Lanes[w.Open(tap)].Add(1)
-	}
-	var seals int
-	for i := range epochs {
-		if i%24 == 23 { // a crash a day
-			w.Open("tap-0")
-			w.Pass(3 * time.Second)
+	timed(t, func(t *testing.T) {
+		epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
+		w := rulestest.New(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
+		for _, tap := range w.Accord.Names(audit.Tap) {
+			w.Lanes[w.Open(tap)].Add(1)
 		}
-		w.Skip(time.Hour)
-		epoch := w.DrawnEpoch()
-		w.Cosign("replica-2")
-		seals += len(audit.Marshal(w.State().Seal(epoch)))
-		w.RevealAll(epoch)
-		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
-		w.Archive(epoch)
-		w.Commit(w.State().Forget()...)
-	}
-	entries, size := slices.Collect(w.View.Range("", "")), 0
-	for _, e := range entries {
-		size += len(e.Key) + len(e.Value)
-	}
-	t.Logf("%d epochs of %d lanes left %d keys of %d bytes; their seals came to %d bytes", epochs, taps, len(entries), size, seals)
-	if size > 1000*epochs+1500*taps {
-		t.Error("the ledger keeps more than a kilobyte for each epoch")
-	}
+		var seals int
+		for i := range epochs {
+			if i%24 == 23 { // a crash a day
+				w.Open("tap-0")
+				w.Pass(3 * time.Second)
+			}
+			w.Skip(time.Hour)
+			epoch := w.DrawnEpoch()
+			w.Cosign("replica-2")
+			seals += len(audit.Marshal(w.State().Seal(epoch)))
+			w.RevealAll(epoch)
+			w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+			w.Archive(epoch)
+			w.Commit(w.State().Forget()...)
+		}
+		entries, size := slices.Collect(w.View.Range("", "")), 0
+		for _, e := range entries {
+			size += len(e.Key) + len(e.Value)
+		}
+		t.Logf("%d epochs of %d lanes left %d keys of %d bytes; their seals came to %d bytes", epochs, taps, len(entries), size, seals)
+		if size > 1000*epochs+1500*taps {
+			t.Error("the ledger keeps more than a kilobyte for each epoch")
+		}
 
-	c := uncreated(t, w.Cluster)
-	for _, name := range c.Accord.Names(audit.Replica) {
-		self := c.Self(name)
-		must(t, raftkv.Create(nodedisk.Of(self), c.Accord.ID(), entries...))
-		must(t, lanes.Create(self))
-		c.start(name)
-	}
-	c.pass(time.Second)
-	c.stops["replica-1"]()
-	must(t, os.RemoveAll(c.Self("replica-1").Dir))
-	start := time.Now()
-	c.start("replica-1")
-	c.eventually("the wiped replica answers", func() bool { _, err := c.office.Pinned("replica-1").Status(c.ctx); return err == nil })
-	t.Logf("a wiped replica rejoined in %v", time.Since(start))
+		c := uncreated(t, w.Cluster)
+		for _, name := range c.Accord.Names(audit.Replica) {
+			self := c.Self(name)
+			must(t, raftkv.Create(nodedisk.Of(self), c.Accord.ID(), entries...))
+			must(t, lanes.Create(self))
+			c.start(name)
+		}
+		c.pass(time.Second)
+		c.stops["replica-1"]()
+		c.Wipe("replica-1")
+		start := time.Now()
+		c.start("replica-1")
+		c.eventually("the wiped replica answers", func() bool { _, err := c.office.Pinned("replica-1").Status(c.ctx); return err == nil })
+		t.Logf("a wiped replica rejoined in %v", time.Since(start))
 
-	start = time.Now()
-	summaries, err := c.office.Epochs(c.ctx, 1, 0)
-	must(t, err)
-	if len(summaries) != epochs {
-		t.Fatalf("%d summaries", len(summaries))
-	}
-	t.Logf("all the summaries were fetched and verified in %v", time.Since(start))
+		start = time.Now()
+		summaries, err := c.office.Epochs(c.ctx, 1, 0)
+		must(t, err)
+		if len(summaries) != epochs {
+			t.Fatalf("%d summaries", len(summaries))
+		}
+		t.Logf("all the summaries were fetched and verified in %v", time.Since(start))
+	})
 }
 
 func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
-	epochs, samples := longtest.Pick(2, 10), longtest.Pick(200, 3000)
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
-	tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
-	for range epochs {
-		last = c.sealed(tap.serve(longtest.Pick(100, 50_000)))
-		c.drawThrough(last - 1)
+	timed(t, func(t *testing.T) {
+		epochs, samples := longtest.Pick(2, 10), longtest.Pick(200, 3000)
+		c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
+		tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
+		for range epochs {
+			last = c.sealed(tap.serve(longtest.Pick(100, 50_000)))
+			c.drawThrough(last - 1)
+			start := time.Now()
+			c.drawThrough(last)
+			drawn := time.Since(start)
+			n := c.reveal(last, 0)
+			backlog += n
+			t.Logf("%d samples were drawn and proved in %v, and revealed in %v", n, drawn, time.Since(start)-drawn)
+		}
 		start := time.Now()
-		c.drawThrough(last)
-		drawn := time.Since(start)
-		n := c.reveal(last, 0)
-		backlog += n
-		t.Logf("%d samples were drawn and proved in %v, and revealed in %v", n, drawn, time.Since(start)-drawn)
-	}
-	start := time.Now()
-	c.checkAll(backlog)
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	t.Logf("three checkers drained %d in %v; the three replicas and their clients hold %d MB", backlog, time.Since(start), memory.HeapAlloc>>20)
-	c.await(func(s ledger.Status) bool { return s.Frozen >= last })
-	summaries, err := c.office.Epochs(c.ctx, 1, int(last))
-	must(t, err)
-	for _, s := range summaries {
-		backlog -= int(s.Verdicts().Match)
-	}
-	if backlog != 0 {
-		t.Fatalf("%d challenges did not end as a match", backlog)
-	}
+		c.checkAll(backlog)
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		t.Logf("three checkers drained %d in %v; the three replicas and their clients hold %d MB", backlog, time.Since(start), memory.HeapAlloc>>20)
+		c.await(func(s ledger.Status) bool { return s.Frozen >= last })
+		summaries, err := c.office.Epochs(c.ctx, 1, int(last))
+		must(t, err)
+		for _, s := range summaries {
+			backlog -= int(s.Verdicts().Match)
+		}
+		if backlog != 0 {
+			t.Fatalf("%d challenges did not end as a match", backlog)
+		}
+	})
 }
 
 func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {

@@ -13,56 +13,59 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
-	c := nodetest.New(t, nil)
-	server := c.Self("replica-0")
-	desc := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
-		for m := new(emptypb.Empty); s.RecvMsg(m) == nil; {
-			s.SendMsg(m)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		server := c.Self("replica-0")
+		desc := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
+			for m := new(emptypb.Empty); s.RecvMsg(m) == nil; {
+				s.SendMsg(m)
+			}
+			return nil
+		}}
+		srv := server.RPC.Server(rpc.Access{"/test/Echo": {audit.Replica}})
+		srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{desc}}, nil)
+		go server.RPC.Serve(t.Context(), srv)
+		open := func(self *node.Self) func() bool {
+			stream, err := self.RPC.Dial("replica-0").NewStream(t.Context(), &desc, "/test/Echo", grpc.WaitForReady(true))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return func() bool {
+				return stream.SendMsg(new(emptypb.Empty)) == nil && stream.RecvMsg(new(emptypb.Empty)) == nil
+			}
 		}
-		return nil
-	}}
-	srv := server.RPC.Server(rpc.Access{"/test/Echo": {audit.Replica}})
-	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{desc}}, nil)
-	go server.RPC.Serve(t.Context(), srv)
-	open := func(self *node.Self) func() bool {
-		stream, err := self.RPC.Dial("replica-0").NewStream(t.Context(), &desc, "/test/Echo", grpc.WaitForReady(true))
+		retired, bystander := c.Self("replica-1"), c.Self("replica-2")
+		retiredEchoes, bystanderEchoes := open(retired), open(bystander)
+		stream, err := retired.RPC.Stream(t.Context(), "replica-0", "/test/Echo")
+		if err != nil || !echoes(stream) || !retiredEchoes() || !bystanderEchoes() {
+			t.Fatal("no echo before the amendment")
+		}
+
+		m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
+		m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+		m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == retired.Name })].Key = audit.Key{1}
+		m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+		c.Sign(m, "office-0")
+		amended, err := c.Accord.Amend(m)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return func() bool {
-			return stream.SendMsg(new(emptypb.Empty)) == nil && stream.RecvMsg(new(emptypb.Empty)) == nil
+		server.SetAccord(amended)
+		for deadline := time.Now().Add(30 * time.Second); retiredEchoes() || echoes(stream); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("a stream outlives its key")
+			}
 		}
-	}
-	retired, bystander := c.Self("replica-1"), c.Self("replica-2")
-	retiredEchoes, bystanderEchoes := open(retired), open(bystander)
-	stream, err := retired.RPC.Stream(t.Context(), "replica-0", "/test/Echo")
-	if err != nil || !echoes(stream) || !retiredEchoes() || !bystanderEchoes() {
-		t.Fatal("no echo before the amendment")
-	}
-
-	m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
-	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-	m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == retired.Name })].Key = audit.Key{1}
-	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
-	c.Sign(m, "office-0")
-	amended, err := c.Accord.Amend(m)
-	if err != nil {
-		t.Fatal(err)
-	}
-	server.SetAccord(amended)
-	for deadline := time.Now().Add(30 * time.Second); retiredEchoes() || echoes(stream); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("a stream outlives its key")
+		if !bystanderEchoes() {
+			t.Error("another node's stream was cut")
 		}
-	}
-	if !bystanderEchoes() {
-		t.Error("another node's stream was cut")
-	}
-	retired.SetAccord(amended)
-	if retired.Current().Err() == nil || server.Current().Err() != nil {
-		t.Error("the retired node, and only that one, should have lost its standing")
-	}
+		retired.SetAccord(amended)
+		if retired.Current().Err() == nil || server.Current().Err() != nil {
+			t.Error("the retired node, and only that one, should have lost its standing")
+		}
+	})
 }

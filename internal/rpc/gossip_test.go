@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // A history is an accord that is amended step by step, with the keys that are current.
@@ -49,12 +49,12 @@ func (h *history) replace(name string, move bool) {
 
 // start runs a node that knows the given accord and is not ready. It listens if it has an address.
 func (h *history) start(name string, a *audit.Accord) *node.Self {
-	self, err := node.New(a, name, h.Secrets[name], h.t.TempDir(), slog.New(slog.DiscardHandler))
+	self, err := node.NewOn(h.Machine(name), a, name, h.Secrets[name], h.t.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		h.t.Fatal(err)
 	}
 	if addr := self.Node().Addr; addr != "" {
-		l, err := rpc.Listen(addr)
+		l, err := self.Machine.Listen(addr)
 		if err != nil {
 			h.t.Fatal(err)
 		}
@@ -79,30 +79,34 @@ func asking(self *node.Self) func(context.Context) {
 }
 
 func TestAmendmentsAreLearntFromAReplicaWhoseKeyTheyIntroduce(t *testing.T) {
-	h := newHistory(t)
-	h.replace("replica-1", false)
-	h.replace("replica-2", false)
-	h.replace("replica-1", false)
-	h.start("replica-1", h.latest)
-	for _, name := range []string{"replica-0", "tap-0", "vault-0"} { // The vault learns from the tap.
-		stale := h.start(name, h.Accord)
-		h.wantLearnt(stale, asking(stale))
-	}
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t)
+		h.replace("replica-1", false)
+		h.replace("replica-2", false)
+		h.replace("replica-1", false)
+		h.start("replica-1", h.latest)
+		for _, name := range []string{"replica-0", "tap-0", "vault-0"} { // The vault learns from the tap.
+			stale := h.start(name, h.Accord)
+			h.wantLearnt(stale, asking(stale))
+		}
+	})
 }
 
 func TestAReplicaThatMovedOffersAmendmentsToOneThatIsNotServing(t *testing.T) {
-	h := newHistory(t)
-	h.replace("replica-1", true)
-	h.replace("replica-2", true)
-	moved, stale := h.start("replica-1", h.latest), h.start("replica-0", h.Accord)
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t)
+		h.replace("replica-1", true)
+		h.replace("replica-2", true)
+		moved, stale := h.start("replica-1", h.latest), h.start("replica-0", h.Accord)
 
-	stale.SetReady(func() error { return nil })
-	moved.RPC.OfferAmendments(t.Context())
-	if stale.RPC.LearnAmendments(t.Context()) || stale.Accord() != h.Accord {
-		t.Fatal("a replica that the ledger serves took a stranger's word")
-	}
-	stale.SetReady(func() error { return errors.New("starting") })
-	h.wantLearnt(stale, moved.RPC.OfferAmendments)
+		stale.SetReady(func() error { return nil })
+		moved.RPC.OfferAmendments(t.Context())
+		if stale.RPC.LearnAmendments(t.Context()) || stale.Accord() != h.Accord {
+			t.Fatal("a replica that the ledger serves took a stranger's word")
+		}
+		stale.SetReady(func() error { return errors.New("starting") })
+		h.wantLearnt(stale, moved.RPC.OfferAmendments)
+	})
 }
 
 // The vault and the office hold an amendment that both parties signed, which says nothing of whether the ledger took it.
@@ -133,25 +137,29 @@ func TestAnotherRolesAmendmentsAreOnlyAHintOfWhereTheReplicasAre(t *testing.T) {
 }
 
 func TestARetiredKeyIsGivenNoAmendments(t *testing.T) {
-	h := newHistory(t)
-	retired := h.start("tap-0", h.Accord)
-	h.replace("tap-0", false)
-	h.start("replica-0", h.latest)
-	if retired.RPC.LearnAmendments(t.Context()) || retired.Accord() != h.Accord {
-		t.Error("a key that is not in the accord was answered")
-	}
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t)
+		retired := h.start("tap-0", h.Accord)
+		h.replace("tap-0", false)
+		h.start("replica-0", h.latest)
+		if retired.RPC.LearnAmendments(t.Context()) || retired.Accord() != h.Accord {
+			t.Error("a key that is not in the accord was answered")
+		}
+	})
 }
 
 func TestOnlyARetiredKeyConcludesThatItWasReplaced(t *testing.T) {
-	h := newHistory(t)
-	retired, stale := h.start("tap-0", h.Accord), h.start("office-0", h.Accord)
-	if retired.RPC.KeyReplaced(t.Context()) {
-		t.Error("a node blames its key when the replicas are down")
-	}
-	h.replace("tap-0", false)
-	h.start("replica-0", h.latest)
-	nodetest.Eventually(t, "the tap to find that its key was replaced", func() bool { return retired.RPC.KeyReplaced(t.Context()) })
-	if stale.RPC.KeyReplaced(t.Context()) {
-		t.Error("a node blames its key when it only lacked an amendment")
-	}
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t)
+		retired, stale := h.start("tap-0", h.Accord), h.start("office-0", h.Accord)
+		if retired.RPC.KeyReplaced(t.Context()) {
+			t.Error("a node blames its key when the replicas are down")
+		}
+		h.replace("tap-0", false)
+		h.start("replica-0", h.latest)
+		nodetest.Eventually(t, "the tap to find that its key was replaced", func() bool { return retired.RPC.KeyReplaced(t.Context()) })
+		if stale.RPC.KeyReplaced(t.Context()) {
+			t.Error("a node blames its key when it only lacked an amendment")
+		}
+	})
 }

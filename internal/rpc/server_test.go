@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -31,14 +32,16 @@ func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 }
 
 func TestAWrongRoleIsRefusedBeforeItsMessageIsRead(t *testing.T) {
-	c, ctx := serveSubmit(t)
-	call, err := c.Self("checker-0").RPC.Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
-	if err == nil {
-		err = call.RecvMsg(new(pb.Results))
-	}
-	if status.Code(err) != codes.PermissionDenied {
-		t.Fatal(err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c, ctx := serveSubmit(t)
+		call, err := c.Self("checker-0").RPC.Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
+		if err == nil {
+			err = call.RecvMsg(new(pb.Results))
+		}
+		if status.Code(err) != codes.PermissionDenied {
+			t.Fatal(err)
+		}
+	})
 }
 
 // The operator need not run our code, so this caller dials for itself and accepts any server.
@@ -62,16 +65,18 @@ func TestOnlyTapsAcceptTheOperatorsKeys(t *testing.T) {
 }
 
 func TestAMessageOfMillionsOfFieldsIsNotDecoded(t *testing.T) {
-	c, ctx := serveSubmit(t)
-	client := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0"))
-	for want, blobs := range map[codes.Code][][]byte{
-		codes.Internal:      make([][]byte, 2<<20),
-		codes.Unimplemented: {make([]byte, 4<<20)},
-	} {
-		if _, err := client.Submit(ctx, &pb.Submission{Blobs: blobs}, grpc.WaitForReady(true)); status.Code(err) != want {
-			t.Errorf("%d blobs: %v", len(blobs), err)
+	sim.Test(t, func(t *testing.T) {
+		c, ctx := serveSubmit(t)
+		client := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0"))
+		for want, blobs := range map[codes.Code][][]byte{
+			codes.Internal:      make([][]byte, 2<<20),
+			codes.Unimplemented: {make([]byte, 4<<20)},
+		} {
+			if _, err := client.Submit(ctx, &pb.Submission{Blobs: blobs}, grpc.WaitForReady(true)); status.Code(err) != want {
+				t.Errorf("%d blobs: %v", len(blobs), err)
+			}
 		}
-	}
+	})
 }
 
 func TestARefusedCallLeavesNothingBehindHoweverFarOffItsDeadline(t *testing.T) {
@@ -124,12 +129,14 @@ func TestStoppingDoesNotWaitForAStrangersHandshake(t *testing.T) {
 }
 
 func TestAStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
-	c, ctx := serveSubmit(t)
-	call, err := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
-	if err == nil {
-		_, err = call.Recv()
-	}
-	if status.Code(err) != codes.PermissionDenied {
-		t.Fatal(err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c, ctx := serveSubmit(t)
+		call, err := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
+		if err == nil {
+			_, err = call.Recv()
+		}
+		if status.Code(err) != codes.PermissionDenied {
+			t.Fatal(err)
+		}
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -87,57 +88,63 @@ func TestSendWaitsForAPeerThatIsNotReading(t *testing.T) {
 }
 
 func TestAFramedStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
-		return status.Error(codes.NotFound, rpc.Caller(s.Context()).Name)
-	})
-	if s := status.Convert(openStream(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
-		t.Errorf("a gateway got %v", s)
-	}
-	if err := openStream(t, c.Self("vault-0")).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
-		t.Errorf("the wrong role got %v", err)
-	}
-	serveStream(t.Context(), c.Self("tap-0"), echo)
-	limited, err := c.Self("gateway-0").RPC.Stream(t.Context(), "tap-0", streamMethod)
-	if err != nil || status.Code(limited.RecvMsg(nil)) != codes.PermissionDenied {
-		t.Errorf("a caller that has a quota was not refused: %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+			return status.Error(codes.NotFound, rpc.Caller(s.Context()).Name)
+		})
+		if s := status.Convert(openStream(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
+			t.Errorf("a gateway got %v", s)
+		}
+		if err := openStream(t, c.Self("vault-0")).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("the wrong role got %v", err)
+		}
+		serveStream(t.Context(), c.Self("tap-0"), echo)
+		limited, err := c.Self("gateway-0").RPC.Stream(t.Context(), "tap-0", streamMethod)
+		if err != nil || status.Code(limited.RecvMsg(nil)) != codes.PermissionDenied {
+			t.Errorf("a caller that has a quota was not refused: %v", err)
+		}
 
-	stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
-	stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
-	if err := openStream(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
-		t.Errorf("a stranger got past the handshake: %v", err)
-	}
+		stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
+		stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
+		if err := openStream(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
+			t.Errorf("a stranger got past the handshake: %v", err)
+		}
+	})
 }
 
 func TestATapsSeventeenthStreamEndsItsFirst(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serveStream(t.Context(), c.Self("vault-0"), echo)
-	tap := c.Self("tap-0")
-	var streams []*rpc.Stream
-	for range 17 {
-		streams = append(streams, openStream(t, tap))
-		if !echoes(streams[len(streams)-1]) {
-			t.Fatal("no echo")
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serveStream(t.Context(), c.Self("vault-0"), echo)
+		tap := c.Self("tap-0")
+		var streams []*rpc.Stream
+		for range 17 {
+			streams = append(streams, openStream(t, tap))
+			if !echoes(streams[len(streams)-1]) {
+				t.Fatal("no echo")
+			}
 		}
-	}
-	nodetest.Eventually(t, "the first to end", func() bool { return !echoes(streams[0]) })
-	if !echoes(streams[1]) {
-		t.Error("the second ended too")
-	}
+		nodetest.Eventually(t, "the first to end", func() bool { return !echoes(streams[0]) })
+		if !echoes(streams[1]) {
+			t.Error("the second ended too")
+		}
+	})
 }
 
 func TestAStreamDoesNotDecodeMillionsOfFields(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
-		if s.RecvMsg(new(vaultpb.Shards)) == nil {
-			t.Error("it did")
-		}
-		return nil
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+			if s.RecvMsg(new(vaultpb.Shards)) == nil {
+				t.Error("it did")
+			}
+			return nil
+		})
+		p := openStream(t, c.Self("gateway-0"))
+		p.Post(&vaultpb.Shards{Shards: make([][]byte, 2<<20)})
+		p.RecvMsg(nil)
 	})
-	p := openStream(t, c.Self("gateway-0"))
-	p.Post(&vaultpb.Shards{Shards: make([][]byte, 2<<20)})
-	p.RecvMsg(nil)
 }
 
 // A valve passes writes on until it is shut, and then loses them.
@@ -154,10 +161,10 @@ func (v valve) Write(b []byte) (int, error) {
 }
 
 // relay accepts one connection, and passes it on through valves.
-func relay(l net.Listener, to string, shut *atomic.Bool) {
+func relay(network rpc.Network, l net.Listener, to string, shut *atomic.Bool) {
 	in, _ := l.Accept()
-	out, err := net.Dial("tcp", to)
-	for ; err != nil; out, err = net.Dial("tcp", to) {
+	out, err := network.Dial(context.Background(), to)
+	for ; err != nil; out, err = network.Dial(context.Background(), to) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	go io.Copy(valve{in, shut}, out)
@@ -165,32 +172,36 @@ func relay(l net.Listener, to string, shut *atomic.Bool) {
 }
 
 func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
-	t.Parallel()
-	c, ended := nodetest.New(t, nil), make(chan error, 2)
-	server := c.Self("vault-0")
-	l, err := net.Listen("tcp", server.Node().Addr)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	host, _, _ := net.SplitHostPort(server.Node().Addr)
-	server.RPC.Bind = host + ":6999"
-	serveStream(t.Context(), server, func(s grpc.ServerStream) error { ended <- echo(s); return nil })
-	var open, shut atomic.Bool
-	go func() { relay(l, server.RPC.Bind, &open); relay(l, server.RPC.Bind, &shut) }()
-	idle, cut := openStream(t, c.Self("gateway-0")), openStream(t, c.Self("gateway-0"))
-	idleEnded := make(chan error, 1)
-	go func() { idleEnded <- idle.RecvMsg(new(wrapperspb.BytesValue)) }()
-	if !echoes(cut) {
-		t.Fatal("no echo")
-	}
-	shut.Store(true)
-	began := time.Now()
-	if echoes(cut) || <-ended == nil || time.Since(began) > 25*time.Second {
-		t.Errorf("after %v", time.Since(began))
-	}
-	idle.Post(wrapperspb.Bytes(nil))
-	if err := <-idleEnded; err != nil {
-		t.Errorf("the idle stream ended: %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c, ended := nodetest.New(t, nil), make(chan error, 2)
+		server := c.Self("vault-0")
+		l, err := server.Machine.Listen(server.Node().Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		host, _, _ := net.SplitHostPort(server.Node().Addr)
+		server.RPC.Bind = host + ":6999"
+		serveStream(t.Context(), server, func(s grpc.ServerStream) error { ended <- echo(s); return nil })
+		var open, shut atomic.Bool
+		go func() {
+			relay(server.Machine, l, server.RPC.Bind, &open)
+			relay(server.Machine, l, server.RPC.Bind, &shut)
+		}()
+		idle, cut := openStream(t, c.Self("gateway-0")), openStream(t, c.Self("gateway-0"))
+		idleEnded := make(chan error, 1)
+		go func() { idleEnded <- idle.RecvMsg(new(wrapperspb.BytesValue)) }()
+		if !echoes(cut) {
+			t.Fatal("no echo")
+		}
+		shut.Store(true)
+		began := time.Now()
+		if echoes(cut) || <-ended == nil || time.Since(began) > 25*time.Second {
+			t.Errorf("after %v", time.Since(began))
+		}
+		idle.Post(wrapperspb.Bytes(nil))
+		if err := <-idleEnded; err != nil {
+			t.Errorf("the idle stream ended: %v", err)
+		}
+	})
 }

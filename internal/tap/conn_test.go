@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -31,25 +32,27 @@ func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
 // The log says why a connection ended using the error of whichever of send and receive returns first.
 // A test from outside cannot choose which that is, so this one calls both. The tap's other tests are in test/link.
 func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
-	cluster := nodetest.New(t, nil)
-	gateway := cluster.Self("gateway-0")
-	srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
-	linkpb.RegisterLinkServer(srv, talkativeGateway{})
-	ctx, stop := context.WithCancel(t.Context())
-	done := make(chan error)
-	go func() { done <- gateway.RPC.Serve(ctx, srv) }()
-	defer func() { stop(); <-done }()
+	sim.Test(t, func(t *testing.T) {
+		cluster := nodetest.New(t, nil)
+		gateway := cluster.Self("gateway-0")
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		linkpb.RegisterLinkServer(srv, talkativeGateway{})
+		ctx, stop := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- gateway.RPC.Serve(ctx, srv) }()
+		defer func() { stop(); <-done }()
 
-	stream, err := cluster.Self("tap-0").RPC.Stream(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := &conn{session: new(session), stream: stream}
-	for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
-		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
-			t.Errorf("the connection ended with %v", err)
+		stream, err := cluster.Self("tap-0").RPC.Stream(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
+		c := &conn{session: new(session), stream: stream}
+		for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
+			if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
+				t.Errorf("the connection ended with %v", err)
+			}
+		}
+	})
 }
 
 func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
@@ -70,39 +73,41 @@ func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
 }
 
 func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
-	cluster := nodetest.New(t, nil)
-	gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
-	amended := cluster.Accord.Terms
-	amended.Nodes = slices.Clone(amended.Nodes)
-	amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
-	withoutTheTap, err := audit.NewAccord(amended)
-	if err != nil {
-		t.Fatal(err)
-	}
-	gateway.SetAccord(withoutTheTap)
-	srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
-	linkpb.RegisterLinkServer(srv, talkativeGateway{})
-	var serving sync.WaitGroup
-	serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
-	t.Cleanup(serving.Wait)
+	sim.Test(t, func(t *testing.T) {
+		cluster := nodetest.New(t, nil)
+		gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
+		amended := cluster.Accord.Terms
+		amended.Nodes = slices.Clone(amended.Nodes)
+		amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
+		withoutTheTap, err := audit.NewAccord(amended)
+		if err != nil {
+			t.Fatal(err)
+		}
+		gateway.SetAccord(withoutTheTap)
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		linkpb.RegisterLinkServer(srv, talkativeGateway{})
+		var serving sync.WaitGroup
+		serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
+		t.Cleanup(serving.Wait)
 
-	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer log.Close()
-	self.Log = slog.New(slog.NewTextHandler(log, nil))
-	ctx, stop := context.WithCancel(t.Context())
-	s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
-	nodetest.Eventually(t, "three connections to end", func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.lastConn > 3
+		log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer log.Close()
+		self.Log = slog.New(slog.NewTextHandler(log, nil))
+		ctx, stop := context.WithCancel(t.Context())
+		s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
+		nodetest.Eventually(t, "three connections to end", func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.lastConn > 3
+		})
+		stop()
+		s.connections.Wait()
+		logged, _ := os.ReadFile(log.Name())
+		if got := string(logged); strings.Count(got, "gateway=") != 1 || !strings.Contains(got, "may lack this tap's key") {
+			t.Errorf("the log is:\n%s", got)
+		}
 	})
-	stop()
-	s.connections.Wait()
-	logged, _ := os.ReadFile(log.Name())
-	if got := string(logged); strings.Count(got, "gateway=") != 1 || !strings.Contains(got, "may lack this tap's key") {
-		t.Errorf("the log is:\n%s", got)
-	}
 }

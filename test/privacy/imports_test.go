@@ -35,6 +35,7 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
 		"internal/disk", "internal/failpoint", "internal/merkle", "internal/rpc", "internal/sleep",
 		"proto/lanepb", "proto/raftkvpb", "proto/replicapb",
+		"internal/sim", "internal/longtest", // only through rulestest, which tests alone import
 		"js", // only files, which the console sends to browsers
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
@@ -43,6 +44,9 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 				t.Errorf("%s depends on %s", root, name)
 			}
 		}
+	}
+	if slices.Contains(dependencies(t, "cmd/..."), "internal/sim") {
+		t.Error("a program links the tests' simulated network")
 	}
 	if got := dependencies(t, "audit"); !slices.Equal(got, []string{"internal/canon", "audit"}) {
 		t.Errorf("audit is built from %v", got)

@@ -76,7 +76,7 @@ func (c *Cluster) ServeSaved(name string, send iter.Seq[[]byte]) {
 	}
 	server := self.RPC.Server(access)
 	pb.RegisterReplicaServer(server, savedOnly{send: send})
-	listener, err := rpc.Listen(self.Node().Addr)
+	listener, err := self.Machine.Listen(self.Node().Addr)
 	if err != nil {
 		c.t.Fatal(err)
 	}

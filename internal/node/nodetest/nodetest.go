@@ -1,18 +1,23 @@
-// Package nodetest makes an accord whose nodes all live in the test's own process.
+// Package nodetest makes an accord whose nodes all live in the test's own process. Within [sim.Test] they run on
+// simulated machines. Otherwise they use the loopback network and real folders.
 package nodetest
 
 import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // Counts says how many nodes of each role there are. A role that is left out gets the fewest that an accord
@@ -24,8 +29,14 @@ type Cluster struct {
 	Accord  *audit.Accord
 	Secrets map[string]accord.Secrets
 
+	// RealFolders makes the nodes that start from now on keep their files in Self.Dir even within [sim.Test], for a
+	// test that reads or damages them with package os.
+	RealFolders bool
+
 	t   testing.TB
 	dir string
+
+	machines *sync.Map // a *sim.Machine for each name
 }
 
 // New makes an accord with nodes named ROLE-N, and starts none of them. Their addresses share a random
@@ -60,7 +71,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	for _, edit := range edits {
 		edit(&terms)
 	}
-	c := &Cluster{Secrets: accord.GenerateAllKeys(&terms), t: t, dir: t.TempDir()}
+	c := &Cluster{Secrets: accord.GenerateAllKeys(&terms), t: t, dir: t.TempDir(), machines: new(sync.Map)}
 	var err error
 	if c.Accord, err = audit.NewAccord(terms); err != nil {
 		t.Fatal(err)
@@ -84,12 +95,43 @@ func (c *Cluster) Replayer(checker string) *node.Self {
 func (c *Cluster) start(name string, secrets accord.Secrets) *node.Self {
 	c.t.Helper()
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
-	self, err := node.New(c.Accord, name, secrets, filepath.Join(c.dir, name), log)
+	self, err := node.NewOn(c.Machine(name), c.Accord, name, secrets, filepath.Join(c.dir, name), log)
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(self.Close)
 	return self
+}
+
+// Machine returns what the named node runs on. The name may also be that of a machine of the test's own.
+func (c *Cluster) Machine(name string) node.Machine {
+	if sim.NetworkOf(c.t) == nil {
+		return node.System{}
+	}
+	process := c.simulated(name).NewProcess()
+	if c.RealFolders {
+		return struct{ node.Machine }{process} // hides its drive
+	}
+	return process
+}
+
+// Wipe empties the data folder of a node that has stopped.
+func (c *Cluster) Wipe(name string) {
+	c.t.Helper()
+	if err := os.RemoveAll(filepath.Join(c.dir, name)); err != nil {
+		c.t.Fatal(err)
+	}
+	if sim.NetworkOf(c.t) != nil {
+		c.simulated(name).Drive.Restore(disktest.New())
+	}
+}
+
+func (c *Cluster) simulated(name string) *sim.Machine {
+	machine, ok := c.machines.Load(name)
+	if !ok {
+		machine, _ = c.machines.LoadOrStore(name, sim.NetworkOf(c.t).Add(name, filepath.Join(c.dir, name)))
+	}
+	return machine.(*sim.Machine)
 }
 
 // Sign signs a statement in place, as the named node.

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -80,7 +81,7 @@ func serve(t testing.TB, c *nodetest.Cluster, edit func(*fake)) (fakes []*fake) 
 			pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Epochs_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles,
 		})
 		pb.RegisterReplicaServer(server, f)
-		listener, err := rpc.Listen(self.Node().Addr)
+		listener, err := self.Machine.Listen(self.Node().Addr)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -142,45 +143,53 @@ func TestOneLyingReplicaChangesNoCount(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := nodetest.New(t, nil)
-			serve(t, c, lie)
-			wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+			sim.Test(t, func(t *testing.T) {
+				c := nodetest.New(t, nil)
+				serve(t, c, lie)
+				wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+			})
 		})
 	}
 }
 
 // A liar has got two honest replicas to keep bundles that lack different third votes.
 func TestTheVotesOfTwoShortBundlesAreAllCounted(t *testing.T) {
-	c := nodetest.New(t, nil)
-	for i, f := range serve(t, c, nil) {
-		f.bundle.Challenges[i].Votes = f.bundle.Challenges[i].Votes[:2]
-		name := c.Accord.Names(audit.Replica)[i]
-		c.Sign(f.bundle, name)
-		f.summary = f.bundle.Count(c.Accord)
-		f.summary.Bundle = sha256.Sum256(audit.Marshal(f.bundle))
-		c.Sign(f.summary, name)
-	}
-	wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		for i, f := range serve(t, c, nil) {
+			f.bundle.Challenges[i].Votes = f.bundle.Challenges[i].Votes[:2]
+			name := c.Accord.Names(audit.Replica)[i]
+			c.Sign(f.bundle, name)
+			f.summary = f.bundle.Count(c.Accord)
+			f.summary.Bundle = sha256.Sum256(audit.Marshal(f.bundle))
+			c.Sign(f.summary, name)
+		}
+		wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+	})
 }
 
 // A liar can silence the honest replicas, by erasing an epoch from the ledger.
 func TestALiarThatAloneAnswersCannotLeaveAnEpochOutUnnoticed(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serve(t, c, func(f *fake) { f.summary = nil })[1].refuses.Store(true)
-	c.ServeSaved("replica-2", nil)
-	epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
-	if err == nil {
-		t.Errorf("the reader shows %d epochs, and no error", len(epochs))
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serve(t, c, func(f *fake) { f.summary = nil })[1].refuses.Store(true)
+		c.ServeSaved("replica-2", nil)
+		epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
+		if err == nil {
+			t.Errorf("the reader shows %d epochs, and no error", len(epochs))
+		}
+	})
 }
 
 func TestCountsThatNobodyCanProveAreAnError(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serve(t, c, func(f *fake) { callThemMatches(f.summary); dropVotes(f.bundle) })
-	epochs, err := NewReader(c.Self("office-0"), "").Pinned("replica-0").Epochs(t.Context(), 1)
-	if err == nil || len(epochs) != 1 || epochs[0].Verdicts().Match > 0 || epochs[0].Closed() {
-		t.Errorf("got %+v, and the error %v", epochs, err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serve(t, c, func(f *fake) { callThemMatches(f.summary); dropVotes(f.bundle) })
+		epochs, err := NewReader(c.Self("office-0"), "").Pinned("replica-0").Epochs(t.Context(), 1)
+		if err == nil || len(epochs) != 1 || epochs[0].Verdicts().Match > 0 || epochs[0].Closed() {
+			t.Errorf("got %+v, and the error %v", epochs, err)
+		}
+	})
 }
 
 // A liar can erase an epoch's evidence. The reader then has no seal, and so only a replica's word for the epoch's date.
@@ -189,61 +198,65 @@ func TestTheDateOfAnEpochWithoutEvidenceMovesNoViolationIntoAnotherPeriod(t *tes
 	hour := func(h float64) time.Time { return start.Add(time.Duration(h * float64(time.Hour))) }
 	for name, date := range map[string]time.Time{"a year ahead": start.AddDate(1, 0, 0), "a year behind": start.AddDate(-1, 0, 0)} {
 		t.Run(name, func(t *testing.T) {
-			c := nodetest.New(t, nil)
-			for _, f := range serve(t, c, func(f *fake) { f.summary.Time, f.summary.Participation = date, nil }) {
-				f.bundle = new(audit.Bundle)
-			}
-			epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
-			if err == nil || len(epochs) != 1 {
-				t.Fatalf("got %d epochs, and the error %v", len(epochs), err)
-			}
+			sim.Test(t, func(t *testing.T) {
+				c := nodetest.New(t, nil)
+				for _, f := range serve(t, c, func(f *fake) { f.summary.Time, f.summary.Participation = date, nil }) {
+					f.bundle = new(audit.Bundle)
+				}
+				epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
+				if err == nil || len(epochs) != 1 {
+					t.Fatalf("got %d epochs, and the error %v", len(epochs), err)
+				}
 
-			// That epoch lasted an hour, and so did two more. The second of the three has a mismatch.
-			r := &Reading{Read: hour(3), Observed: Observed{At: hour(3)}, Epochs: append(epochs,
-				&audit.Summary{Epoch: 2, Time: hour(2), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Mismatch: 1}},
-				&audit.Summary{Epoch: 3, Time: hour(3), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Match: 1}},
-			)}
-			for i := range r.Epochs {
-				for _, w := range watched(hour(float64(i)), time.Hour).Watches {
-					w.Epoch, w.From, w.To = uint64(i+1), w.Start.Sub(start), w.End.Sub(start)
-					r.Observed.Watches = append(r.Observed.Watches, w)
+				// That epoch lasted an hour, and so did two more. The second of the three has a mismatch.
+				r := &Reading{Read: hour(3), Observed: Observed{At: hour(3)}, Epochs: append(epochs,
+					&audit.Summary{Epoch: 2, Time: hour(2), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Mismatch: 1}},
+					&audit.Summary{Epoch: 3, Time: hour(3), Length: time.Hour, Drawn: true, ByByte: audit.Verdicts{Challenges: 1, Match: 1}},
+				)}
+				for i := range r.Epochs {
+					for _, w := range watched(hour(float64(i)), time.Hour).Watches {
+						w.Epoch, w.From, w.To = uint64(i+1), w.Start.Sub(start), w.End.Sub(start)
+						r.Observed.Watches = append(r.Observed.Watches, w)
+					}
 				}
-			}
-			for i, want := range []audit.Compliance{audit.ComplianceUnconfirmed, audit.NotCompliant, audit.ComplianceUnconfirmed} {
-				s := r.StandingBetween(c.Accord, hour(float64(i)+0.25), hour(float64(i)+0.75), "Evidence is missing.")
-				if s.Overall != want {
-					t.Errorf("a period within epoch %d is %s, want %s: %s", i+1, s.Overall, want, s.Because)
+				for i, want := range []audit.Compliance{audit.ComplianceUnconfirmed, audit.NotCompliant, audit.ComplianceUnconfirmed} {
+					s := r.StandingBetween(c.Accord, hour(float64(i)+0.25), hour(float64(i)+0.75), "Evidence is missing.")
+					if s.Overall != want {
+						t.Errorf("a period within epoch %d is %s, want %s: %s", i+1, s.Overall, want, s.Because)
+					}
 				}
-			}
+			})
 		})
 	}
 }
 
 func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
-	c := nodetest.New(t, nil)
-	fakes := serve(t, c, nil)
-	file := filepath.Join(t.TempDir(), "cache")
-	read := func(what string, wantFetch bool) {
-		t.Helper()
-		wantMismatches(t, c, file)
-		if fetched := fakes[0].fetches.Swap(0)+fakes[1].fetches.Swap(0) > 0; fetched != wantFetch {
-			t.Errorf("with %s, fetching the bundle was %v", what, fetched)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		fakes := serve(t, c, nil)
+		file := filepath.Join(t.TempDir(), "cache")
+		read := func(what string, wantFetch bool) {
+			t.Helper()
+			wantMismatches(t, c, file)
+			if fetched := fakes[0].fetches.Swap(0)+fakes[1].fetches.Swap(0) > 0; fetched != wantFetch {
+				t.Errorf("with %s, fetching the bundle was %v", what, fetched)
+			}
 		}
-	}
-	read("no cache", true)
-	read("a cache", false)
+		read("no cache", true)
+		read("a cache", false)
 
-	if err := os.Truncate(file, 100); err != nil {
-		t.Fatal(err)
-	}
-	read("a torn line", true)
-	read("a whole line after a torn one", false)
+		if err := os.Truncate(file, 100); err != nil {
+			t.Fatal(err)
+		}
+		read("a torn line", true)
+		read("a whole line after a torn one", false)
 
-	planted := *fakes[0].summary
-	callThemMatches(&planted)
-	file += ".planted"
-	newCache(c.Self("replica-0"), file).put(&planted)
-	read("a count that another party planted", true)
+		planted := *fakes[0].summary
+		callThemMatches(&planted)
+		file += ".planted"
+		newCache(c.Self("replica-0"), file).put(&planted)
+		read("a count that another party planted", true)
+	})
 }
 
 func TestAFindingThatOneReplicaSkipsIsStillRead(t *testing.T) {
@@ -269,15 +282,17 @@ func TestOneReplicaCannotShowItsOwnVersionOfAFinding(t *testing.T) {
 
 // An export must not depend on which replica answers first.
 func TestTheFullestBundleIsExported(t *testing.T) {
-	c := nodetest.New(t, nil)
-	serve(t, c, func(f *fake) { dropVotes(f.bundle) })
-	client := ledger.New(c.Self("office-0"))
-	for range c.Accord.Names(audit.Replica) {
-		client.AskAnother()
-		if b, err := client.Bundle(t.Context(), 1); err != nil || !b.Count(c.Accord).Closed() {
-			t.Errorf("the bundle lacks votes; the error is %v", err)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serve(t, c, func(f *fake) { dropVotes(f.bundle) })
+		client := ledger.New(c.Self("office-0"))
+		for range c.Accord.Names(audit.Replica) {
+			client.AskAnother()
+			if b, err := client.Bundle(t.Context(), 1); err != nil || !b.Count(c.Accord).Closed() {
+				t.Errorf("the bundle lacks votes; the error is %v", err)
+			}
 		}
-	}
+	})
 }
 
 // BenchmarkAnEpoch reads an epoch of 3,000 samples for the first time, and a year of hourly counts from the cache.

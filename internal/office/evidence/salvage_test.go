@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // In these tests replica-0 lies about its saved bundle (P9).
@@ -43,19 +44,21 @@ func TestALiarCannotSpoilTheExportOfASavedBundle(t *testing.T) {
 		"more challenges than were drawn":        func(b *audit.Bundle) { b.Challenges = append(b.Challenges, b.Challenges...) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := nodetest.New(t, nil)
-			early, late := c.MismatchedEpoch(), matchedEpoch(c)
-			for i := range early.Challenges[1:] {
-				early.Challenges[1+i].Votes = nil
-			}
-			lie(late)
-			c.ServeSaved("replica-0", signedBy(c, "replica-0", late))
-			c.ServeSaved("replica-1", signedBy(c, "replica-1", early))
-			c.ServeSaved("replica-2", nil)
-			b, err := ledger.New(c.Self("office-0")).Failure(t.Context(), 1)
-			if err != nil || b.Count(c.Accord).Failures() != 1 {
-				t.Errorf("the export lacks the mismatch; the error is %v", err)
-			}
+			sim.Test(t, func(t *testing.T) {
+				c := nodetest.New(t, nil)
+				early, late := c.MismatchedEpoch(), matchedEpoch(c)
+				for i := range early.Challenges[1:] {
+					early.Challenges[1+i].Votes = nil
+				}
+				lie(late)
+				c.ServeSaved("replica-0", signedBy(c, "replica-0", late))
+				c.ServeSaved("replica-1", signedBy(c, "replica-1", early))
+				c.ServeSaved("replica-2", nil)
+				b, err := ledger.New(c.Self("office-0")).Failure(t.Context(), 1)
+				if err != nil || b.Count(c.Accord).Failures() != 1 {
+					t.Errorf("the export lacks the mismatch; the error is %v", err)
+				}
+			})
 		})
 	}
 }
@@ -81,25 +84,29 @@ func TestALiarsSavedBundleCannotFrameTheOperator(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := nodetest.New(t, nil)
-			b := matchedEpoch(c)
-			lie(c, &b.Challenges[0])
-			c.ServeSaved("replica-0", signedBy(c, "replica-0", b))
-			c.ServeSaved("replica-1", nil)
-			c.ServeSaved("replica-2", nil)
-			reading := NewReader(c.Self("office-0"), "").Salvage(t.Context(), new(Reading))
-			if s := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())); s.Overall != audit.ComplianceUnconfirmed {
-				t.Errorf("the standing is %s: %s", s.Overall, s.Because)
-			}
+			sim.Test(t, func(t *testing.T) {
+				c := nodetest.New(t, nil)
+				b := matchedEpoch(c)
+				lie(c, &b.Challenges[0])
+				c.ServeSaved("replica-0", signedBy(c, "replica-0", b))
+				c.ServeSaved("replica-1", nil)
+				c.ServeSaved("replica-2", nil)
+				reading := NewReader(c.Self("office-0"), "").Salvage(t.Context(), new(Reading))
+				if s := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())); s.Overall != audit.ComplianceUnconfirmed {
+					t.Errorf("the standing is %s: %s", s.Overall, s.Because)
+				}
+			})
 		})
 	}
 }
 
 func TestAReaderStopsReadingAnEndlessBundle(t *testing.T) {
-	c := nodetest.New(t, nil)
-	c.ServeSaved("replica-0", slices.Values(slices.Repeat([][]byte{make([]byte, 1<<20)}, 100)))
-	_, err := ledger.New(c.Self("office-0")).Pinned("replica-0").Failure(t.Context(), 1)
-	if err == nil || !strings.Contains(err.Error(), "sent more than") {
-		t.Errorf("the error is %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		c.ServeSaved("replica-0", slices.Values(slices.Repeat([][]byte{make([]byte, 1<<20)}, 100)))
+		_, err := ledger.New(c.Self("office-0")).Pinned("replica-0").Failure(t.Context(), 1)
+		if err == nil || !strings.Contains(err.Error(), "sent more than") {
+			t.Errorf("the error is %v", err)
+		}
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -58,7 +59,7 @@ func serve(t *testing.T, c *nodetest.Cluster, replicas ...*replica) {
 		self := c.Self(fmt.Sprint("replica-", i))
 		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: office, pb.Replica_SaveNote_FullMethodName: office, pb.Replica_Notes_FullMethodName: office})
 		pb.RegisterReplicaServer(srv, r)
-		go srv.Serve(must(rpc.Listen(self.Node().Addr)))
+		go srv.Serve(must(self.Machine.Listen(self.Node().Addr)))
 		t.Cleanup(srv.Stop)
 	}
 }
@@ -76,45 +77,49 @@ func remark(text string) Note {
 }
 
 func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
-	c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
-	b := New(c.Self("office-0"))
-	genuine := remark("genuine")
-	// The forgers are even given the office's cipher, so that only the signature stops them.
-	selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
-	c.Sign(selfSigned, "replica-0")
-	altered.Ciphertext = selfSigned.Ciphertext
-	stored := audit.Marshal(b.encrypt(genuine))
-	forgers := []*replica{{notes: [][]byte{audit.Marshal(selfSigned)}}, {notes: [][]byte{audit.Marshal(altered)}}}
-	hider, honest := new(replica), &replica{notes: [][]byte{stored, stored}}
-	serve(t, c, forgers[0], forgers[1], hider, honest)
-	run(t, b)
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		b := New(c.Self("office-0"))
+		genuine := remark("genuine")
+		// The forgers are even given the office's cipher, so that only the signature stops them.
+		selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
+		c.Sign(selfSigned, "replica-0")
+		altered.Ciphertext = selfSigned.Ciphertext
+		stored := audit.Marshal(b.encrypt(genuine))
+		forgers := []*replica{{notes: [][]byte{audit.Marshal(selfSigned)}}, {notes: [][]byte{audit.Marshal(altered)}}}
+		hider, honest := new(replica), &replica{notes: [][]byte{stored, stored}}
+		serve(t, c, forgers[0], forgers[1], hider, honest)
+		run(t, b)
 
-	nodetest.Eventually(t, "two replicas to be read", func() bool { return len(b.Missing().Unread) <= 2 })
-	for _, forger := range forgers {
-		nodetest.Eventually(t, "a forger's first answer to be dealt with", func() bool {
-			forger.mu.Lock()
-			defer forger.mu.Unlock()
-			return forger.asked >= 2
-		})
-	}
-	if got := b.All(); !slices.Equal(got, []Note{genuine}) {
-		t.Errorf("the notes are %+v", got)
-	}
-	if got := b.Missing(); !slices.Equal(got.Unread, []string{"replica-0", "replica-1"}) || got.Unreadable != 0 {
-		t.Errorf("missing: %+v", got)
-	}
+		nodetest.Eventually(t, "two replicas to be read", func() bool { return len(b.Missing().Unread) <= 2 })
+		for _, forger := range forgers {
+			nodetest.Eventually(t, "a forger's first answer to be dealt with", func() bool {
+				forger.mu.Lock()
+				defer forger.mu.Unlock()
+				return forger.asked >= 2
+			})
+		}
+		if got := b.All(); !slices.Equal(got, []Note{genuine}) {
+			t.Errorf("the notes are %+v", got)
+		}
+		if got := b.Missing(); !slices.Equal(got.Unread, []string{"replica-0", "replica-1"}) || got.Unreadable != 0 {
+			t.Errorf("missing: %+v", got)
+		}
+	})
 }
 
 func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
-	for refusing, confirmed := range []bool{true, true, false} {
-		c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
-		serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
-		b := New(c.Self("office-0"))
-		_, err := b.Add(t.Context(), remark("a note"))
-		if (err == nil) != confirmed || (len(b.All()) == 1) != confirmed || errors.As(err, new(InvalidError)) {
-			t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.All())
+	sim.Test(t, func(t *testing.T) {
+		for refusing, confirmed := range []bool{true, true, false} {
+			c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+			serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
+			b := New(c.Self("office-0"))
+			_, err := b.Add(t.Context(), remark("a note"))
+			if (err == nil) != confirmed || (len(b.All()) == 1) != confirmed || errors.As(err, new(InvalidError)) {
+				t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.All())
+			}
 		}
-	}
+	})
 }
 
 func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {

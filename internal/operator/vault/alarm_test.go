@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -64,56 +65,57 @@ func (l *laggingTap) settle(c *nodetest.Cluster, prev *audit.Seal) *audit.Seal {
 // All vaults restart, and so forget what they have pruned. Only the last still has its shards of some confirmed blocks.
 // Whether the others pruned or lost theirs, only the latest settled seal can tell.
 func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T) {
-	t.Parallel()
-	const last = 4
-	ring := vaulttest.Start(t, last+1, shortSegments)
-	gateway, die := context.WithCancel(t.Context())
-	l := ring.Link(ring.ClientUntil(gateway), 1)
-	filler(t, l, 10)
-	l.Close()
-	ring.AwaitRepair(ring.All()...)
-	die()
-	ring.Stop(last)
-	cut, _ := l.Cut()
-	cut.Closed = true
-	ring.Settled(cut)
-	for i := range last {
-		nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Metric(i, "bytes") == 0 })
-	}
-	ring.Stop(ring.All()...)
-
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	tap, tapNode := new(laggingTap), ring.Self("tap-0")
-	srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {audit.Vault}, pb.Relay_Prunable_FullMethodName: {audit.Vault}})
-	pb.RegisterReplicaServer(srv, tap)
-	pb.RegisterRelayServer(srv, tap)
-	running.Go(func() { _ = tapNode.RPC.Serve(ctx, srv) })
-	var vaults []*node.Self
-	for i := range ring.All() {
-		self := ring.Self(fmt.Sprint("vault-", i))
-		vaults = append(vaults, self)
-		running.Go(func() { _ = vault.Run(ctx, self, vault.Options{}) })
-	}
-	metric := func(name string) float64 { return ring.MetricOf(vaults[0], "vault_"+name) }
-	wantNoAlarm := func(settled float64) {
-		t.Helper()
-		nodetest.Eventually(t, "the vaults to take the tap's answer", func() bool {
-			return metric("repair_backlog") > 0 &&
-				!slices.ContainsFunc(vaults, func(v *node.Self) bool { return ring.MetricOf(v, "vault_pruned_epoch") != settled })
-		})
-		rounds := metric("repair_rounds_total")
-		nodetest.Eventually(t, "more rounds of repair", func() bool { return metric("repair_rounds_total") >= rounds+8 })
-		if lost := metric("lost_blocks"); lost > 0 {
-			t.Errorf("%v blocks are called lost, while epoch %v is settled and epoch 2 is frozen", lost, settled)
+	sim.Test(t, func(t *testing.T) {
+		const last = 4
+		ring := vaulttest.Start(t, last+1, shortSegments)
+		gateway, die := context.WithCancel(t.Context())
+		l := ring.Link(ring.ClientUntil(gateway), 1)
+		filler(t, l, 10)
+		l.Close()
+		ring.AwaitRepair(ring.All()...)
+		die()
+		ring.Stop(last)
+		cut, _ := l.Cut()
+		cut.Closed = true
+		ring.Settled(cut)
+		for i := range last {
+			nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Metric(i, "bytes") == 0 })
 		}
-	}
-	wantNoAlarm(0)
-	first := tap.settle(ring.Cluster, nil)
-	wantNoAlarm(1)
+		ring.Stop(ring.All()...)
 
-	tap.settle(ring.Cluster, first) // This seal is current and does not cover the blocks, so they count as lost.
-	nodetest.Eventually(t, "the alarm", func() bool { return metric("lost_blocks") > 0 })
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		tap, tapNode := new(laggingTap), ring.Self("tap-0")
+		srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {audit.Vault}, pb.Relay_Prunable_FullMethodName: {audit.Vault}})
+		pb.RegisterReplicaServer(srv, tap)
+		pb.RegisterRelayServer(srv, tap)
+		running.Go(func() { _ = tapNode.RPC.Serve(ctx, srv) })
+		var vaults []*node.Self
+		for i := range ring.All() {
+			self := ring.Self(fmt.Sprint("vault-", i))
+			vaults = append(vaults, self)
+			running.Go(func() { _ = vault.Run(ctx, self, vault.Options{}) })
+		}
+		metric := func(name string) float64 { return ring.MetricOf(vaults[0], "vault_"+name) }
+		wantNoAlarm := func(settled float64) {
+			t.Helper()
+			nodetest.Eventually(t, "the vaults to take the tap's answer", func() bool {
+				return metric("repair_backlog") > 0 &&
+					!slices.ContainsFunc(vaults, func(v *node.Self) bool { return ring.MetricOf(v, "vault_pruned_epoch") != settled })
+			})
+			rounds := metric("repair_rounds_total")
+			nodetest.Eventually(t, "more rounds of repair", func() bool { return metric("repair_rounds_total") >= rounds+8 })
+			if lost := metric("lost_blocks"); lost > 0 {
+				t.Errorf("%v blocks are called lost, while epoch %v is settled and epoch 2 is frozen", lost, settled)
+			}
+		}
+		wantNoAlarm(0)
+		first := tap.settle(ring.Cluster, nil)
+		wantNoAlarm(1)
+
+		tap.settle(ring.Cluster, first) // This seal is current and does not cover the blocks, so they count as lost.
+		nodetest.Eventually(t, "the alarm", func() bool { return metric("lost_blocks") > 0 })
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // Four of nine vaults leave the accord while a gateway has a segment open on them. They keep running, and neither they
@@ -22,36 +23,39 @@ func TestAGatewayThatMissedAmendmentsConfirmsNothingThatCannotBeRead(t *testing.
 		"moved":    move,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ring := vaulttest.Start(t, 9)
-			l := ring.Link(ring.Client(), 1)
-			number, _ := l.Ask([]byte("hello"))
-			confirm(t, l.Send(l.Piece(number, "before", audit.Open)))
-			for i := range 4 {
-				ring.Amend(editNode(fmt.Sprint("vault-", i), change))
-			}
-			ring.Tell(4, 5, 6, 7, 8)
-			if err := l.Send(l.Piece(number, " and after", audit.Stop)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
-				t.Errorf("a write that only five vaults of the accord can hold gave %v", err)
-			}
+			sim.Test(t, func(t *testing.T) {
+				ring := vaulttest.Start(t, 9)
+				l := ring.Link(ring.Client(), 1)
+				number, _ := l.Ask([]byte("hello"))
+				confirm(t, l.Send(l.Piece(number, "before", audit.Open)))
+				for i := range 4 {
+					ring.Amend(editNode(fmt.Sprint("vault-", i), change))
+				}
+				ring.Tell(4, 5, 6, 7, 8)
+				if err := l.Send(l.Piece(number, " and after", audit.Stop)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
+					t.Errorf("a write that only five vaults of the accord can hold gave %v", err)
+				}
+			})
 		})
 	}
 }
 
 // The gateway hears of the amendment only from the vaults, in the middle of its writes.
 func TestRetiringAVaultFailsNoWrite(t *testing.T) {
-	ring := vaulttest.Start(t, 10)
-	l := ring.Link(ring.Client(), 1)
-	chat(t, l, 1, 50, 4000)
-	ring.Amend(func(terms *audit.Terms) {
-		terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "vault-9" })
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 10)
+		l := ring.Link(ring.Client(), 1)
+		chat(t, l, 1, 50, 4000)
+		ring.Amend(func(terms *audit.Terms) {
+			terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "vault-9" })
+		})
+		var telling sync.WaitGroup
+		telling.Go(func() { ring.Tell(0, 1, 2, 3, 4, 5, 6, 7, 8) })
+		chat(t, l, 2, 200, 4000)
+		telling.Wait()
+		ring.Stop(9)
+		mustOpen(t, ring, l.Draws)
 	})
-	var telling sync.WaitGroup
-	telling.Go(func() { ring.Tell(0, 1, 2, 3, 4, 5, 6, 7, 8) })
-	chat(t, l, 2, 200, 4000)
-	telling.Wait()
-	ring.Stop(9)
-	mustOpen(t, ring, l.Draws)
 }
 
 func editNode(name string, edit func(*audit.Node)) func(*audit.Terms) {

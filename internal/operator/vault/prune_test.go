@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -19,132 +20,138 @@ func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {
 // An answer is open at a cut, and ends before the vaults prune that epoch. Going
 // by what is open then would drop its request, which the next epoch draws.
 func TestAStreamOpenAtACutSurvivesThatEpochsPruning(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 3, shortSegments)
-	l := ring.Link(ring.Client(), 1)
-	filler(t, l, 80)
-	stream, _ := l.Ask([]byte("a long story, please"))
-	confirm(t, l.Send(l.Piece(stream, "Once", audit.Open)))
-	filler(t, l, 60)
-	first, _ := l.Cut()
-	confirm(t, l.Send(l.Piece(stream, " upon a time", audit.Stop)))
-	second, draws := l.Cut()
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 3, shortSegments)
+		l := ring.Link(ring.Client(), 1)
+		filler(t, l, 80)
+		stream, _ := l.Ask([]byte("a long story, please"))
+		confirm(t, l.Send(l.Piece(stream, "Once", audit.Open)))
+		filler(t, l, 60)
+		first, _ := l.Cut()
+		confirm(t, l.Send(l.Piece(stream, " upon a time", audit.Stop)))
+		second, draws := l.Cut()
 
-	before := ring.Bytes()
-	ring.Settled(first)
-	awaitBelow(t, ring, before*2/3)
-	mustOpen(t, ring, draws)
+		before := ring.Bytes()
+		ring.Settled(first)
+		awaitBelow(t, ring, before*2/3)
+		mustOpen(t, ring, draws)
 
-	ring.Settled(second)
-	awaitBelow(t, ring, 1) // the writer is idle, not closed
+		ring.Settled(second)
+		awaitBelow(t, ring, 1) // the writer is idle, not closed
+	})
 }
 
 // A dead tap's last batch sits on a replica that is partitioned, and turns up epochs
 // later. Until a seal closes the lane, its tail must stay, however much else goes.
 func TestADeadTapsTailIsKeptUntilItsLaneIsClosed(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 3, shortSegments)
-	client := ring.Client()
-	dead, live := ring.Link(client, 1), ring.Link(client, 2)
-	filler(t, dead, 30)
-	stale, _ := dead.Cut()
-	chat(t, dead, 1, 5, 1000)
-	dead.Close()
-	for range 3 {
-		filler(t, live, 60)
-		cut, _ := live.Cut()
-		ring.Restart(0) // it forgets all that it knew of the seals
-		ring.Settled(stale, cut)
-		awaitBelow(t, ring, 3*30*50_000)
-	}
-	last, tail := dead.Cut()
-	mustOpen(t, ring, tail)
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 3, shortSegments)
+		client := ring.Client()
+		dead, live := ring.Link(client, 1), ring.Link(client, 2)
+		filler(t, dead, 30)
+		stale, _ := dead.Cut()
+		chat(t, dead, 1, 5, 1000)
+		dead.Close()
+		for range 3 {
+			filler(t, live, 60)
+			cut, _ := live.Cut()
+			ring.Restart(0) // it forgets all that it knew of the seals
+			ring.Settled(stale, cut)
+			awaitBelow(t, ring, 3*30*50_000)
+		}
+		last, tail := dead.Cut()
+		mustOpen(t, ring, tail)
 
-	live.Close()
-	last.Closed = true
-	ring.Settled(last)
-	awaitBelow(t, ring, 1)
+		live.Close()
+		last.Closed = true
+		ring.Settled(last)
+		awaitBelow(t, ring, 1)
+	})
 }
 
 // A gateway dies in the middle of a segment, and another gateway tells the vaults that the connection has ended.
 // The connection's data must still stay until a settled cut is past its records.
 func TestAnEndedConnectionIsKeptUntilItsRecordsAreSettled(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 11)
-	ctx, kill := context.WithCancel(t.Context())
-	l := ring.Link(ring.ClientUntil(ctx), 1)
-	filler(t, l, 2)
-	first, _ := l.Cut()
-	filler(t, l, 1)
-	last, draws := l.Cut()
-	kill()
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 11)
+		ctx, kill := context.WithCancel(t.Context())
+		l := ring.Link(ring.ClientUntil(ctx), 1)
+		filler(t, l, 2)
+		first, _ := l.Cut()
+		filler(t, l, 1)
+		last, draws := l.Cut()
+		kill()
 
-	survivor := ring.Client().Writer(link.ConnID{Lane: l.Lane, Conn: 2})
-	defer survivor.Close()
-	survivor.ConnClosed(link.ClosedConn{Conn: 1, Limit: last.Head.Counters.Oldest})
-	ring.Settled(first)
-	ring.AwaitRepair(ring.All()...)
-	mustOpen(t, ring, draws)
-	ring.Settled(last)
-	awaitBelow(t, ring, 1)
+		survivor := ring.Client().Writer(link.ConnID{Lane: l.Lane, Conn: 2})
+		defer survivor.Close()
+		survivor.ConnClosed(link.ClosedConn{Conn: 1, Limit: last.Head.Counters.Oldest})
+		ring.Settled(first)
+		ring.AwaitRepair(ring.All()...)
+		mustOpen(t, ring, draws)
+		ring.Settled(last)
+		awaitBelow(t, ring, 1)
+	})
 }
 
 // A settled cut can be beyond every exchange in a segment that is still being
 // written. Later blocks are compressed against the earlier ones, so it must stay.
 func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 3)
-	l := ring.Link(ring.Client(), 1)
-	for range 4 {
-		filler(t, l, 6) // a file's worth
-		cut, _ := l.Cut()
-		ring.Settled(cut)
-		rounds := ring.Metric(0, "repair_rounds_total")
-		nodetest.Eventually(t, "time to prune", func() bool { return ring.Metric(0, "repair_rounds_total") > rounds })
-		filler(t, l, 1)
-		mustOpen(t, ring, l.Draws)
-	}
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 3)
+		l := ring.Link(ring.Client(), 1)
+		for range 4 {
+			filler(t, l, 6) // a file's worth
+			cut, _ := l.Cut()
+			ring.Settled(cut)
+			rounds := ring.Metric(0, "repair_rounds_total")
+			nodetest.Eventually(t, "time to prune", func() bool { return ring.Metric(0, "repair_rounds_total") > rounds })
+			filler(t, l, 1)
+			mustOpen(t, ring, l.Draws)
+		}
+	})
 }
 
 // A power loss leaves a stripe too short to rebuild. A vault that holds nothing of that lane, and
 // starts after it was closed, never sees the closing seal. It must learn from a later one, or its backlog stays for ever.
 func TestALaterSealEndsTheRepairOfALaneThatItLacks(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 5)
-	ctx, kill := context.WithCancel(t.Context())
-	l := ring.Link(ring.ClientUntil(ctx), 1)
-	filler(t, l, 1)
-	later, _ := l.Cut()
-	later.Head.Lane.Number++
-	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Metric(4, "bytes") > 0 })
-	kill() // or it would send the wiped vault whatever that had not yet acknowledged
-	ring.Wipe(0, 1, 2, 3)
-	ring.Restart(0)
-	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Metric(0, "repair_rounds_total") > 0 && ring.Metric(0, "repair_backlog") > 0 })
-	ring.Settled(later)
-	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Metric(0, "repair_backlog") == 0 })
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 5)
+		ctx, kill := context.WithCancel(t.Context())
+		l := ring.Link(ring.ClientUntil(ctx), 1)
+		filler(t, l, 1)
+		later, _ := l.Cut()
+		later.Head.Lane.Number++
+		nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Metric(4, "bytes") > 0 })
+		kill() // or it would send the wiped vault whatever that had not yet acknowledged
+		ring.Wipe(0, 1, 2, 3)
+		ring.Restart(0)
+		nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Metric(0, "repair_rounds_total") > 0 && ring.Metric(0, "repair_backlog") > 0 })
+		ring.Settled(later)
+		nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Metric(0, "repair_backlog") == 0 })
+	})
 }
 
 // A probe arrives some time after a burst, and is open at the cut. It must not share a segment with the burst or
 // raise the limit of one, since either would keep the burst's files from being pruned.
 func TestALateRequestDoesNotKeepTheFilesBeforeIt(t *testing.T) {
-	t.Parallel()
-	const epoch = 2 * time.Second
-	ring := vaulttest.Start(t, 3, func(terms *audit.Terms) { terms.Policy.Epoch.Duration = epoch })
-	l := ring.Link(ring.Client(), 1)
-	filler(t, l, 3)
-	large, _ := l.Ask(noise(200_000)) // which fills the file
-	confirm(t, l.Send(l.Piece(large, "done", audit.Stop)))
-	for i := range ring.All() { // A vault that lagged behind the quorum could write the probe together with the burst.
-		nodetest.Eventually(t, "every vault to hold the burst", func() bool { return ring.Metric(i, "bytes") > 350_000 })
-	}
-	time.Sleep(epoch / 3) // for segments to grow old, and not for the writer to find itself idle
-	probe, _ := l.Ask([]byte("anyone there?"))
-	confirm(t, l.Send(l.Piece(probe, "Yes", audit.Open)))
-	cut, _ := l.Cut()
-	ring.Settled(cut)
-	awaitBelow(t, ring, 100_000)
+	sim.Test(t, func(t *testing.T) {
+		const epoch = 2 * time.Second
+		ring := vaulttest.Start(t, 3, func(terms *audit.Terms) { terms.Policy.Epoch.Duration = epoch })
+		l := ring.Link(ring.Client(), 1)
+		filler(t, l, 3)
+		large, _ := l.Ask(noise(200_000)) // which fills the file
+		confirm(t, l.Send(l.Piece(large, "done", audit.Stop)))
+		for i := range ring.All() { // A vault that lagged behind the quorum could write the probe together with the burst.
+			nodetest.Eventually(t, "every vault to hold the burst", func() bool { return ring.Metric(i, "bytes") > 350_000 })
+		}
+		time.Sleep(epoch / 3) // for segments to grow old, and not for the writer to find itself idle
+		probe, _ := l.Ask([]byte("anyone there?"))
+		confirm(t, l.Send(l.Piece(probe, "Yes", audit.Open)))
+		cut, _ := l.Cut()
+		ring.Settled(cut)
+		awaitBelow(t, ring, 100_000)
 
-	confirm(t, l.Send(l.Piece(probe, ", still here", audit.Stop)))
-	mustOpen(t, ring, l.Draws)
+		confirm(t, l.Send(l.Piece(probe, ", still here", audit.Stop)))
+		mustOpen(t, ring, l.Draws)
+	})
 }

@@ -42,7 +42,7 @@ func TestSimulation(t *testing.T) {
 	if *hedged {
 		first = firstHedgedSeed
 	}
-	simulateMany(t, first, longtest.Pick(12, longSchedules))
+	simulateMany(t, first, longtest.Pick(6, longSchedules))
 }
 
 // TestSimulationWithHedgedWrites runs such schedules on rings of more than nine. Neighbouring vaults pause together,

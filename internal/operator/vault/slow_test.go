@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -41,7 +42,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	front, err := net.Listen("tcp", self.Node().Addr)
+	front, err := self.Machine.Listen(self.Node().Addr)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +50,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 		for in, err := front.Accept(); err == nil; in, err = front.Accept() {
 			go func() {
 				defer in.Close()
-				if out, err := net.Dial("tcp", self.RPC.Bind); err == nil {
+				if out, err := self.Machine.Dial(t.Context(), self.RPC.Bind); err == nil {
 					defer out.Close()
 					go io.Copy(slowWriter{out}, in)
 					io.Copy(in, out)
@@ -68,59 +69,61 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 // If the timeout applied to a whole opening, overloaded vaults would restart every long one until its reveal was
 // missed.
 func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
-	t.Parallel()
-	const segments, timeout = 40, 3 * time.Second
-	ring := vaulttest.Start(t, 1, shortSegments)
-	l := ring.Link(ring.Client(), 1)
-	// The leaves of the drawn frame need all of its exchanges' requests, and each is in a segment of its own.
-	var pieces []link.Piece
-	for range segments {
-		number, _ := l.Ask([]byte(hex.EncodeToString(noise(10_000))))
-		pieces = append(pieces, l.Piece(number, "go on", audit.Open))
-		other, _ := l.Ask([]byte("hello"))
-		confirm(t, l.Send(l.Piece(other, "hi", audit.Stop)))
-	}
-	confirm(t, l.Send(pieces...))
-	draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
+	sim.Test(t, func(t *testing.T) {
+		const segments, timeout = 40, 3 * time.Second
+		ring := vaulttest.Start(t, 1, shortSegments)
+		l := ring.Link(ring.Client(), 1)
+		// The leaves of the drawn frame need all of its exchanges' requests, and each is in a segment of its own.
+		var pieces []link.Piece
+		for range segments {
+			number, _ := l.Ask([]byte(hex.EncodeToString(noise(10_000))))
+			pieces = append(pieces, l.Piece(number, "go on", audit.Open))
+			other, _ := l.Ask([]byte("hello"))
+			confirm(t, l.Send(l.Piece(other, "hi", audit.Stop)))
+		}
+		confirm(t, l.Send(pieces...))
+		draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
 
-	opener, reader := &retention.Opener{Timeout: timeout}, ring.Self("vault-0")
-	var took time.Duration
-	nodetest.Eventually(t, "the opening", func() bool { // the first tries may find no connection
-		began := time.Now()
-		_, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record)
-		took = time.Since(began)
-		return err == nil
+		opener, reader := &retention.Opener{Timeout: timeout}, ring.Self("vault-0")
+		var took time.Duration
+		nodetest.Eventually(t, "the opening", func() bool { // the first tries may find no connection
+			began := time.Now()
+			_, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record)
+			took = time.Since(began)
+			return err == nil
+		})
+		if took < timeout {
+			t.Errorf("it took only %v, which shows nothing", took)
+		}
+		stop()
+		if _, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record); err != nil {
+			t.Errorf("its segments were not remembered: %v", err)
+		}
 	})
-	if took < timeout {
-		t.Errorf("it took only %v, which shows nothing", took)
-	}
-	stop()
-	if _, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record); err != nil {
-		t.Errorf("its segments were not remembered: %v", err)
-	}
 }
 
 // Retries run only a few at a time. If each had just twice the timeout of the attempt before, then with many
 // samples none would get a long enough timeout before the deadline.
 func TestARetryWaitsForASlowVault(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 1)
-	l := ring.Link(ring.Client(), 1)
-	filler(t, l, 1)
-	draw, reader := l.Draws[0], ring.Self("vault-0")
-	slowDown(t, ring)
-	nodetest.Eventually(t, "a connection", func() bool {
-		_, err := new(retention.Opener).Open(t.Context(), reader, draw.Sample, &draw.Record)
-		return err == nil
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 1)
+		l := ring.Link(ring.Client(), 1)
+		filler(t, l, 1)
+		draw, reader := l.Draws[0], ring.Self("vault-0")
+		slowDown(t, ring)
+		nodetest.Eventually(t, "a connection", func() bool {
+			_, err := new(retention.Opener).Open(t.Context(), reader, draw.Sample, &draw.Record)
+			return err == nil
+		})
+		c := vault.Challenge{Sample: draw.Sample, Record: draw.Record}
+		if failed := vault.Attempts(t.Context(), reader, c, 1, time.Millisecond, time.Minute); failed > 1 {
+			t.Errorf("%d attempts were abandoned", failed)
+		}
+		// If every first attempt were abandoned, overloaded vaults would spend on them the time that the retries need.
+		if failed := vault.Attempts(t.Context(), reader, c, 20, time.Millisecond, time.Minute); failed > 10 {
+			t.Errorf("first attempts do not learn that the vaults are slow: %d of 20 were abandoned", failed)
+		}
 	})
-	c := vault.Challenge{Sample: draw.Sample, Record: draw.Record}
-	if failed := vault.Attempts(t.Context(), reader, c, 1, time.Millisecond, time.Minute); failed > 1 {
-		t.Errorf("%d attempts were abandoned", failed)
-	}
-	// If every first attempt were abandoned, overloaded vaults would spend on them the time that the retries need.
-	if failed := vault.Attempts(t.Context(), reader, c, 20, time.Millisecond, time.Minute); failed > 10 {
-		t.Errorf("first attempts do not learn that the vaults are slow: %d of 20 were abandoned", failed)
-	}
 }
 
 // hung is a vault that keeps its connections, but whose disk never answers.
@@ -140,34 +143,37 @@ func (h hung) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	t.Parallel()
 	t.Run("from being down", func(t *testing.T) {
-		openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
-			ring.Stop(5)
-			return func() { ring.Restart(5) }
+		sim.Test(t, func(t *testing.T) {
+			openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
+				ring.Stop(5)
+				return func() { ring.Restart(5) }
+			})
 		})
 	})
 	t.Run("from offering nothing", func(t *testing.T) {
-		openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
-			files, _ := filepath.Glob(filepath.Join(ring.Folder(5), "*.shards"))
-			move := func(from, to string) {
-				for _, file := range files {
-					if err := os.Rename(file+from, file+to); err != nil {
-						t.Error(err)
+		sim.Test(t, func(t *testing.T) {
+			openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
+				files, _ := filepath.Glob(filepath.Join(ring.Folder(5), "*.shards"))
+				move := func(from, to string) {
+					for _, file := range files {
+						if err := os.Rename(file+from, file+to); err != nil {
+							t.Error(err)
+						}
 					}
 				}
-			}
-			move("", ".aside")
-			return func() {
-				nodetest.Eventually(t, "the loss to be noticed", func() bool { return ring.Metric(5, "damaged_files_total") > 0 })
-				move(".aside", "")
-			}
+				move("", ".aside")
+				return func() {
+					nodetest.Eventually(t, "the loss to be noticed", func() bool { return ring.Metric(5, "damaged_files_total") > 0 })
+					move(".aside", "")
+				}
+			})
 		})
 	})
 }
 
 // openPastAHungVault opens a sample that needs vault 5, which is away until the hung vault has been asked.
 func openPastAHungVault(t *testing.T, away func(*vaulttest.Ring) (back func())) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 9)
+	ring := vaulttest.StartOnFiles(t, 9)
 	l := ring.Link(ring.Client(), 1)
 	filler(t, l, 1)
 	ring.AwaitRepair(ring.All()...)

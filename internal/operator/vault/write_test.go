@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -29,39 +30,42 @@ func shortSegments(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Micr
 func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
 	for _, vaults := range []int{1, 2, 3, 5, 9, 14} {
 		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
-			t.Parallel()
-			ring := vaulttest.Start(t, vaults, shortSegments)
-			mustOpen(t, ring, spread(t, ring, 40))
+			sim.Test(t, func(t *testing.T) {
+				ring := vaulttest.Start(t, vaults, shortSegments)
+				mustOpen(t, ring, spread(t, ring, 40))
+			})
 		})
 	}
 }
 
 func TestLargeRequestsOpenAndDoNotHoldUpOthers(t *testing.T) {
-	ring := vaulttest.Start(t, 9)
-	l := ring.Link(ring.Client(), 1)
-	done := func(c *retention.Confirmation) bool {
-		select {
-		case <-c.Done():
-			return true
-		default:
-			return false
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 9)
+		l := ring.Link(ring.Client(), 1)
+		done := func(c *retention.Confirmation) bool {
+			select {
+			case <-c.Done():
+				return true
+			default:
+				return false
+			}
 		}
-	}
-	// A slow sync may cover both, but a frame that waited for the request would never be first.
-	for overtaken, tries := false, 0; !overtaken; tries++ {
-		if tries == 20 {
-			t.Fatal("a small frame is confirmed only after 8 MiB that it does not need")
+		// A slow sync may cover both, but a frame that waited for the request would never be first.
+		for overtaken, tries := false, 0; !overtaken; tries++ {
+			if tries == 20 {
+				t.Fatal("a small frame is confirmed only after 8 MiB that it does not need")
+			}
+			large, ahead := l.Ask(noise(8 << 20))
+			small, _ := l.Ask([]byte("hello"))
+			confirm(t, l.Send(l.Piece(small, "hi", audit.Open)))
+			overtaken = !done(ahead)
+			confirm(t, l.Send(l.Piece(large, "that was long", audit.Stop), l.Piece(small, " there", audit.Stop)))
+			if !done(ahead) {
+				t.Error("a frame was confirmed before its request")
+			}
 		}
-		large, ahead := l.Ask(noise(8 << 20))
-		small, _ := l.Ask([]byte("hello"))
-		confirm(t, l.Send(l.Piece(small, "hi", audit.Open)))
-		overtaken = !done(ahead)
-		confirm(t, l.Send(l.Piece(large, "that was long", audit.Stop), l.Piece(small, " there", audit.Stop)))
-		if !done(ahead) {
-			t.Error("a frame was confirmed before its request")
-		}
-	}
-	mustOpen(t, ring, l.Draws)
+		mustOpen(t, ring, l.Draws)
+	})
 }
 
 // stuck stands in for a paused vault: it greets, takes shards, and answers nothing.
@@ -93,133 +97,143 @@ func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
 	for _, c := range []struct{ vaults, down, paused, lost int }{{4, 0, 1, 2}, {9, 0, 1, 2}, {9, 2, 5, 7}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			t.Parallel()
-			ring := vaulttest.Start(t, c.vaults)
-			l := ring.Link(ring.Client(), 1)
-			ring.Stop(c.down)
-			pause(t, ring, c.paused)
-			for range 10 { // even over nine vaults, more than the paused one's window and backlog hold
-				_, ahead := l.Ask(noise(8 << 20))
-				confirm(t, ahead)
-			}
-			chat(t, l, 1, 20, 4000)
-			ring.Stop(c.lost) // a confirmed write can lose one more
-			mustOpen(t, ring, l.Draws)
+			sim.Test(t, func(t *testing.T) {
+				ring := vaulttest.Start(t, c.vaults)
+				l := ring.Link(ring.Client(), 1)
+				ring.Stop(c.down)
+				pause(t, ring, c.paused)
+				for range 10 { // even over nine vaults, more than the paused one's window and backlog hold
+					_, ahead := l.Ask(noise(8 << 20))
+					confirm(t, ahead)
+				}
+				chat(t, l, 1, 20, 4000)
+				ring.Stop(c.lost) // a confirmed write can lose one more
+				mustOpen(t, ring, l.Draws)
+			})
 		})
 	}
 }
 
 func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 9)
-	client := ring.Client()
-	l := ring.Link(client, 1)
-	number, _ := l.Ask([]byte("hello"))
-	ring.Stop(0, 1)
-	pause(t, ring, 2) // six could hold it, but could lose none
-	if err := l.Send(l.Piece(number, "hi", audit.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
-		t.Fatalf("the frame's outcome is %v", err)
-	}
-	if err := client.Err(); !errors.Is(err, retention.ErrTooFewVaults) {
-		t.Fatalf("the client says %v", err)
-	}
-	other := ring.Link(client, 2)
-	refused, _ := other.Ask([]byte("hello"))
-	confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable)))
-	refused, retained := other.Ask([]byte("hello again"))
-	if retained.Wait(t.Context()) == nil {
-		t.Error("a request was retained")
-	}
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 9)
+		client := ring.Client()
+		l := ring.Link(client, 1)
+		number, _ := l.Ask([]byte("hello"))
+		ring.Stop(0, 1)
+		pause(t, ring, 2) // six could hold it, but could lose none
+		if err := l.Send(l.Piece(number, "hi", audit.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
+			t.Fatalf("the frame's outcome is %v", err)
+		}
+		if err := client.Err(); !errors.Is(err, retention.ErrTooFewVaults) {
+			t.Fatalf("the client says %v", err)
+		}
+		other := ring.Link(client, 2)
+		refused, _ := other.Ask([]byte("hello"))
+		confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable)))
+		refused, retained := other.Ask([]byte("hello again"))
+		if retained.Wait(t.Context()) == nil {
+			t.Error("a request was retained")
+		}
 
-	ring.Restart(0, 1)
-	nodetest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
-	if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
-		t.Error("a frame was confirmed after one that failed")
-	}
-	number, _ = other.Ask([]byte("and now?"))
-	confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable), other.Piece(number, "yes", audit.Stop)))
-	mustOpen(t, ring, other.Draws)
+		ring.Restart(0, 1)
+		nodetest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
+		if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
+			t.Error("a frame was confirmed after one that failed")
+		}
+		number, _ = other.Ask([]byte("and now?"))
+		confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable), other.Piece(number, "yes", audit.Stop)))
+		mustOpen(t, ring, other.Draws)
+	})
 }
 
 func TestAWriteOutlastsABriefLossOfAllVaults(t *testing.T) {
-	ring := vaulttest.Start(t, 4)
-	l := ring.Link(ring.Client(), 1)
-	number, _ := l.Ask([]byte("hello"))
-	ring.Stop(ring.All()...)
-	sent := l.Send(l.Piece(number, "hi", audit.Stop))
-	ring.Restart(ring.All()...)
-	confirm(t, sent)
-	mustOpen(t, ring, l.Draws)
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 4)
+		l := ring.Link(ring.Client(), 1)
+		number, _ := l.Ask([]byte("hello"))
+		ring.Stop(ring.All()...)
+		sent := l.Send(l.Piece(number, "hi", audit.Stop))
+		ring.Restart(ring.All()...)
+		confirm(t, sent)
+		mustOpen(t, ring, l.Draws)
+	})
 }
 
 func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 3)
-	ring.Capacity = 4 << 20
-	ring.Restart(ring.All()...)
-	client := ring.Client()
-	l := ring.Link(client, 1)
-	stream, _ := l.Ask([]byte("hello"))
-	for range 72 { // 86% of each vault
-		number, refused := l.Ask(noise(50_000))
-		if refused != nil {
-			confirm(t, l.Send(l.Piece(number, "", audit.Unavailable)))
-			break
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 3)
+		ring.Capacity = 4 << 20
+		ring.Restart(ring.All()...)
+		client := ring.Client()
+		l := ring.Link(client, 1)
+		stream, _ := l.Ask([]byte("hello"))
+		for range 72 { // 86% of each vault
+			number, refused := l.Ask(noise(50_000))
+			if refused != nil {
+				confirm(t, l.Send(l.Piece(number, "", audit.Unavailable)))
+				break
+			}
+			confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
 		}
-		confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
-	}
-	nodetest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
-	confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
-	cut, draws := l.Cut()
-	mustOpen(t, ring, draws[len(draws)-2:])
-	ring.Settled(cut)
-	nodetest.Eventually(t, "room", func() bool { return client.Err() == nil })
+		nodetest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
+		confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
+		cut, draws := l.Cut()
+		mustOpen(t, ring, draws[len(draws)-2:])
+		ring.Settled(cut)
+		nodetest.Eventually(t, "room", func() bool { return client.Err() == nil })
+	})
 }
 
 func TestNoPlaintextReachesADisk(t *testing.T) {
-	ring := vaulttest.Start(t, 3) // with three, each shard is a whole block
-	l := ring.Link(ring.Client(), 1)
-	secret := noise(24) // compression would leave it as it is
-	number, _ := l.Ask(secret)
-	confirm(t, l.Send(l.Piece(number, "zq7vk2xw9j", audit.Stop)))
-	ring.Stop(ring.All()...)
-	files, _ := filepath.Glob(filepath.Join(ring.Folder(0), "..", "..", "*", "*", "*"))
-	if len(files) == 0 {
-		t.Fatal("nothing was stored")
-	}
-	for _, file := range files {
-		if b, _ := os.ReadFile(file); bytes.Contains(b, secret) || bytes.Contains(b, []byte("zq7vk2xw9j")) {
-			t.Errorf("%s holds plaintext", file)
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.StartOnFiles(t, 3) // with three, each shard is a whole block
+		l := ring.Link(ring.Client(), 1)
+		secret := noise(24) // compression would leave it as it is
+		number, _ := l.Ask(secret)
+		confirm(t, l.Send(l.Piece(number, "zq7vk2xw9j", audit.Stop)))
+		ring.Stop(ring.All()...)
+		files, _ := filepath.Glob(filepath.Join(ring.Folder(0), "..", "..", "*", "*", "*"))
+		if len(files) == 0 {
+			t.Fatal("nothing was stored")
 		}
-	}
+		for _, file := range files {
+			if b, _ := os.ReadFile(file); bytes.Contains(b, secret) || bytes.Contains(b, []byte("zq7vk2xw9j")) {
+				t.Errorf("%s holds plaintext", file)
+			}
+		}
+	})
 }
 
 func TestOnlyVaultsMayRead(t *testing.T) {
-	ring := vaulttest.Start(t, 1)
-	ring.Client()
-	for _, name := range []string{"tap-0", "gateway-0"} { // Other roles cannot even connect: see package rpc.
-		stream, err := vaultpb.NewVaultClient(ring.Self(name).RPC.Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{}, grpc.WaitForReady(true))
-		if err == nil {
-			_, err = stream.Recv()
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 1)
+		ring.Client()
+		for _, name := range []string{"tap-0", "gateway-0"} { // Other roles cannot even connect: see package rpc.
+			stream, err := vaultpb.NewVaultClient(ring.Self(name).RPC.Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{}, grpc.WaitForReady(true))
+			if err == nil {
+				_, err = stream.Recv()
+			}
+			if status.Code(err) != codes.PermissionDenied {
+				t.Errorf("%s got %v", name, err)
+			}
 		}
-		if status.Code(err) != codes.PermissionDenied {
-			t.Errorf("%s got %v", name, err)
-		}
-	}
+	})
 }
 
 // The remaining vaults have all acknowledged the write, so it is in no queue in which it could time out.
 func TestAWriteFailsIfTheVaultsThatItWaitsForAreRetired(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 9)
-	l := ring.Link(ring.Client(), 1)
-	number, _ := l.Ask([]byte("a question"))
-	ring.Stop(6, 7, 8)
-	write := l.Send(l.Piece(number, "an answer", audit.Stop))
-	ring.Retire(6, 7, 8)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if err := write.Wait(ctx); !errors.Is(err, retention.ErrTooFewVaults) {
-		t.Errorf("the write ends with %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		ring := vaulttest.Start(t, 9)
+		l := ring.Link(ring.Client(), 1)
+		number, _ := l.Ask([]byte("a question"))
+		ring.Stop(6, 7, 8)
+		write := l.Send(l.Piece(number, "an answer", audit.Stop))
+		ring.Retire(6, 7, 8)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		if err := write.Wait(ctx); !errors.Is(err, retention.ErrTooFewVaults) {
+			t.Errorf("the write ends with %v", err)
+		}
+	})
 }

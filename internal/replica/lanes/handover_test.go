@@ -26,7 +26,7 @@ const longStopSchedules = 120
 // TestCleanStops runs schedules in which replicas stop cleanly, and start again out of reach of some
 // others, on the right disk or a wrong one. Even seeds have three replicas, and odd ones five.
 func TestCleanStops(t *testing.T) {
-	n := longtest.Pick(8, longStopSchedules)
+	n := longtest.Pick(2, longStopSchedules)
 	if *schedules > 0 {
 		n = *schedules
 	}

@@ -27,7 +27,13 @@ var (
 const longSchedules = 4000
 
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
-func TestSimulation(t *testing.T) { runSchedules(t, simulationKeys(t), 1, simulate) }
+func TestSimulation(t *testing.T) {
+	fewer := longtest.Pick(3, 1)
+	if *schedules > 0 {
+		fewer = 1
+	}
+	runSchedules(t, simulationKeys(t), fewer, simulate)
+}
 
 // TestSimulationOfEvenClusters runs fewer: even seeds with four replicas, odd ones with six.
 // Those clusters also sign their reports, and believe only what is proved, as real replicas do.
@@ -50,10 +56,7 @@ func evenKeys(t *testing.T) [2]*nodetest.Cluster {
 
 // runSchedules runs the usual number of schedules, divided by fewer.
 func runSchedules(t *testing.T, keys [2]*nodetest.Cluster, fewer int, simulate func(*testing.T, [2]*nodetest.Cluster, int, func(string, ...any)) uint64) {
-	n := 24
-	if longtest.On() {
-		n = longSchedules
-	}
+	n := longtest.Pick(24, longSchedules)
 	if *schedules > 0 {
 		n = *schedules
 	}

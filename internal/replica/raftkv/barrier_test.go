@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
@@ -130,129 +131,133 @@ func separate(these []*host, those ...*host) {
 // A candidate holds its own vote and a forgotten one. The voter knows nothing of that term, and may vote in it
 // again, so one more vote for the candidate would allow two leaders.
 func TestAForgottenVoteCannotElectAnAbsentCandidate(t *testing.T) {
-	t.Parallel()
-	const term = 1000
-	c, candidate, forgetful, old, rest := withAnAbsentPeer(t)
-	separate(rest, forgetful)
-	last := c.latest()
-	if !candidate.wins(forgetful, term, last) {
-		t.Fatal("the candidate did not get the vote that is to be forgotten")
-	}
-	c.kill(forgetful)
-	c.restore(forgetful, old)
-	c.heal()
-	c.start(forgetful)
-	c.serving(forgetful)
-	for _, h := range rest {
-		if candidate.wins(h, term, last) {
-			t.Errorf("%s completed a majority that includes a forgotten vote", h.name)
+	sim.Test(t, func(t *testing.T) {
+		const term = 1000
+		c, candidate, forgetful, old, rest := withAnAbsentPeer(t)
+		separate(rest, forgetful)
+		last := c.latest()
+		if !candidate.wins(forgetful, term, last) {
+			t.Fatal("the candidate did not get the vote that is to be forgotten")
 		}
-	}
+		c.kill(forgetful)
+		c.restore(forgetful, old)
+		c.heal()
+		c.start(forgetful)
+		c.serving(forgetful)
+		for _, h := range rest {
+			if candidate.wins(h, term, last) {
+				t.Errorf("%s completed a majority that includes a forgotten vote", h.name)
+			}
+		}
+	})
 }
 
 // A leader that is merely partitioned holds an entry and a forgotten acknowledgement of it. One more would commit the entry.
 func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
-	t.Parallel()
-	const term = 1000
-	c, leader, forgetful, old, rest := withAnAbsentPeer(t)
-	separate(rest, append(rest, forgetful)...)
-	last := c.latest()
-	for _, h := range append(rest, forgetful) {
-		if !leader.wins(h, term, last) {
-			t.Fatalf("%s did not vote for the leader", h.name)
+	sim.Test(t, func(t *testing.T) {
+		const term = 1000
+		c, leader, forgetful, old, rest := withAnAbsentPeer(t)
+		separate(rest, append(rest, forgetful)...)
+		last := c.latest()
+		for _, h := range append(rest, forgetful) {
+			if !leader.wins(h, term, last) {
+				t.Fatalf("%s did not vote for the leader", h.name)
+			}
 		}
-	}
-	acknowledged := leader.replicates(forgetful, term, last)
-	c.kill(forgetful)
-	c.restore(forgetful, old)
-	c.heal()
-	separate(rest, rest...) // so that they answer the guard, but elect no new leader
-	c.start(forgetful)
-	c.eventually("the guard has decided", func() bool {
-		return passedGuard(forgetful) || strings.Contains(fmt.Sprint(forgetful.store.Load().Err()), "barrier")
+		acknowledged := leader.replicates(forgetful, term, last)
+		c.kill(forgetful)
+		c.restore(forgetful, old)
+		c.heal()
+		separate(rest, rest...) // so that they answer the guard, but elect no new leader
+		c.start(forgetful)
+		c.eventually("the guard has decided", func() bool {
+			return passedGuard(forgetful) || strings.Contains(fmt.Sprint(forgetful.store.Load().Err()), "barrier")
+		})
+		if passedGuard(forgetful) && acknowledged && leader.replicates(rest[0], term, last) {
+			t.Error("an entry is committed that only two of five hold, and the other three can elect a leader")
+		}
+		c.heal()
+		c.expect("k", "v", forgetful)
 	})
-	if passedGuard(forgetful) && acknowledged && leader.replicates(rest[0], term, last) {
-		t.Error("an entry is committed that only two of five hold, and the other three can elect a leader")
-	}
-	c.heal()
-	c.expect("k", "v", forgetful)
 }
 
 func TestAVoteForAnEarlierRunOfTheCandidateDoesNotCount(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	candidate, voter := c.hosts[0], c.puppet(c.hosts[1], &scriptedPeer{self: c.nodes.Self(c.hosts[1].name)})
-	c.scriptedPeer(c.hosts[2], nil)
-	c.start(candidate)
-	for votes := 0; ; {
-		msg := voter.await(candidate, func() {}, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp)
-		switch msg.GetType() {
-		case raftpb.MsgPreVote:
-			voter.send(candidate, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), Term: msg.Term})
-		case raftpb.MsgVote:
-			runID := msg.GetVote()
-			if votes == 0 {
-				runID++
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		candidate, voter := c.hosts[0], c.puppet(c.hosts[1], &scriptedPeer{self: c.nodes.Self(c.hosts[1].name)})
+		c.scriptedPeer(c.hosts[2], nil)
+		c.start(candidate)
+		for votes := 0; ; {
+			msg := voter.await(candidate, func() {}, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp)
+			switch msg.GetType() {
+			case raftpb.MsgPreVote:
+				voter.send(candidate, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), Term: msg.Term})
+			case raftpb.MsgVote:
+				runID := msg.GetVote()
+				if votes == 0 {
+					runID++
+				}
+				votes++
+				voter.send(candidate, &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: msg.Term, Vote: &runID})
+			case raftpb.MsgApp:
+				if votes < 2 {
+					t.Error("it was elected by a vote that was meant for another run")
+				}
+				return
 			}
-			votes++
-			voter.send(candidate, &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: msg.Term, Vote: &runID})
-		case raftpb.MsgApp:
-			if votes < 2 {
-				t.Error("it was elected by a vote that was meant for another run")
-			}
-			return
 		}
-	}
+	})
 }
 
 // In each round one store of five is dead or partitioned, and often it is the leader. Two others restart in turn on bad disks.
 func TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5)
-	c.quiet = true
-	c.start(c.hosts...)
-	record, stop := c.startClients()
-	defer stop()
-	rng := rand.New(rand.NewPCG(5, 3))
-	rounds, done := longtest.Pick(6, 30), map[string]int{}
-	for round := range rounds {
-		c.serving(c.hosts...)
-		absent, others := c.roles()
-		rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		if round%3 == 2 {
-			absent, others[0] = others[0], absent
-		}
-		old := [][]byte{c.backup(others[0]), c.backup(others[1])}
-		dead := round%2 == 0
-		if dead {
-			c.kill(absent)
-		} else {
-			c.isolate(absent)
-		}
-		for i, h := range others[:2] {
-			sleep.For(t.Context(), time.Duration(rng.IntN(200))*time.Millisecond)
-			c.kill(h)
-			fault := []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
-			done[fault]++
-			switch fault {
-			case "old copy":
-				c.restore(h, old[i])
-			case "wipe":
-				c.wipe(h)
-			case "flip":
-				c.flip(h, rng.Float64())
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5)
+		c.quiet = true
+		c.start(c.hosts...)
+		record, stop := c.startClients()
+		defer stop()
+		rng := rand.New(rand.NewPCG(5, 3))
+		rounds, done := longtest.Pick(6, 30), map[string]int{}
+		for round := range rounds {
+			c.serving(c.hosts...)
+			absent, others := c.roles()
+			rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			if round%3 == 2 {
+				absent, others[0] = others[0], absent
 			}
-			c.start(h)
-			c.serving(h)
+			old := [][]byte{c.backup(others[0]), c.backup(others[1])}
+			dead := round%2 == 0
+			if dead {
+				c.kill(absent)
+			} else {
+				c.isolate(absent)
+			}
+			for i, h := range others[:2] {
+				sleep.For(t.Context(), time.Duration(rng.IntN(200))*time.Millisecond)
+				c.kill(h)
+				fault := []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
+				done[fault]++
+				switch fault {
+				case "old copy":
+					c.restore(h, old[i])
+				case "wipe":
+					c.wipe(h)
+				case "flip":
+					c.flip(h, rng.Float64())
+				}
+				c.start(h)
+				c.serving(h)
+			}
+			c.heal()
+			if dead {
+				c.start(absent)
+			}
 		}
-		c.heal()
-		if dead {
-			c.start(absent)
-		}
-	}
-	c.serving(c.hosts...)
-	stop()
-	record.verify(c, rounds, done)
+		c.serving(c.hosts...)
+		stop()
+		record.verify(c, rounds, done)
+	})
 }
 
 // The lost disks come back one after another, and then each restarts on whatever it has written since.
@@ -264,29 +269,30 @@ func TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost(t *testing.T) {
 	} {
 		for _, n := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s of %d", name, n), func(t *testing.T) {
-				t.Parallel()
-				c := startCluster(t, n)
-				leader, followers, stale, _ := confirmedByBareMajority(c)
-				lost, own := append(slices.Clone(followers), leader), c.backup(leader)
-				for _, h := range lost {
-					lose(c, h)
-				}
-				c.start(lost...)
-				for _, h := range slices.Concat(lost, stale) {
-					c.kill(h)
-					c.start(h)
-					c.eventually(h.name+" decides", func() bool {
-						return passedGuard(h) || strings.Contains(fmt.Sprint(h.store.Load().Err()), ErrDisksLost.Error())
-					})
-					if passedGuard(h) {
-						t.Fatalf("%s passed the guard", h.name)
+				sim.Test(t, func(t *testing.T) {
+					c := startCluster(t, n)
+					leader, followers, stale, _ := confirmedByBareMajority(c)
+					lost, own := append(slices.Clone(followers), leader), c.backup(leader)
+					for _, h := range lost {
+						lose(c, h)
 					}
-				}
+					c.start(lost...)
+					for _, h := range slices.Concat(lost, stale) {
+						c.kill(h)
+						c.start(h)
+						c.eventually(h.name+" decides", func() bool {
+							return passedGuard(h) || strings.Contains(fmt.Sprint(h.store.Load().Err()), ErrDisksLost.Error())
+						})
+						if passedGuard(h) {
+							t.Fatalf("%s passed the guard", h.name)
+						}
+					}
 
-				c.kill(leader) // its disk turns up after all
-				c.restore(leader, own)
-				c.start(leader)
-				c.expect("k", "first", c.hosts...)
+					c.kill(leader) // its disk turns up after all
+					c.restore(leader, own)
+					c.start(leader)
+					c.expect("k", "first", c.hosts...)
+				})
 			})
 		}
 	}
@@ -294,13 +300,14 @@ func TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost(t *testing.T) {
 
 // Some file systems make a file longer before they write to it.
 func TestABlankTailAfterAPowerLossIsNoLostDisk(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.commit(c.hosts[0], create("k", "v"))
-	c.kill(c.hosts...)
-	for _, h := range c.hosts {
-		c.must(os.Truncate(h.path(), int64(len(c.backup(h)))+700))
-	}
-	c.start(c.hosts...)
-	c.expect("k", "v", c.hosts...)
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.commit(c.hosts[0], create("k", "v"))
+		c.kill(c.hosts...)
+		for _, h := range c.hosts {
+			c.must(os.Truncate(h.path(), int64(len(c.backup(h)))+700))
+		}
+		c.start(c.hosts...)
+		c.expect("k", "v", c.hosts...)
+	})
 }

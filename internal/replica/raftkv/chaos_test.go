@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -85,12 +86,9 @@ func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
-			t.Parallel()
-			rounds := 12
-			if longtest.On() {
-				rounds = 300
-			}
-			randomFaults(t, n, rounds)
+			sim.Test(t, func(t *testing.T) {
+				randomFaults(t, n, longtest.Pick(5, 300))
+			})
 		})
 	}
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A cluster is real stores, talking mutual TLS over loopback, with a network and disks that a
+// A cluster is real stores, talking mutual TLS, with a network and disks that a
 // test can break. Only the test's own goroutine starts and kills them.
 type cluster struct {
 	t     testing.TB
@@ -45,6 +45,7 @@ type host struct {
 
 func newCluster(t testing.TB, n int) *cluster {
 	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{audit.Replica: n})}
+	c.nodes.RealFolders = true
 	for _, name := range c.nodes.Accord.Names(audit.Replica) {
 		h := &host{name: name, dir: c.nodes.Self(name).Dir}
 		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID()))
@@ -259,7 +260,7 @@ func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 
 func (f *faultyFile) Sync() error {
 	f.host.synced.Store(f.written)
-	return f.File.Sync()
+	return nil // a test imitates a power loss by cutting the file to that length
 }
 
 // A faultyDisk opens files as faultyFiles.

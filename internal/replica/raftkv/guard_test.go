@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
@@ -58,73 +59,77 @@ func TestRestoredBackupLosesNoConfirmedWrite(t *testing.T) {
 	for name, fault := range faults {
 		for _, n := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s of %d", name, n), func(t *testing.T) {
-				t.Parallel()
-				c := startCluster(t, n)
-				leader, forgetful, others, old := confirmedByBareMajority(c)
-				for i, h := range forgetful {
-					fault(c, h, old[i])
-				}
-				c.start(forgetful...)
-				for _, h := range forgetful {
-					c.waitsAtGuard(h, "waiting for "+leader.name)
-				}
-				c.start(leader)
-				if r := c.commit(others[0], create("k", "second"))[0]; r.OK {
-					t.Error("the key was created twice")
-				}
-				c.expect("k", "first", c.hosts...)
-				if _, err := os.Stat(filepath.Join(forgetful[0].dir, damagedName)); (err == nil) != (name == "flipped bit") {
-					t.Errorf("the file that was set aside: %v", err)
-				}
+				sim.Test(t, func(t *testing.T) {
+					c := startCluster(t, n)
+					leader, forgetful, others, old := confirmedByBareMajority(c)
+					for i, h := range forgetful {
+						fault(c, h, old[i])
+					}
+					c.start(forgetful...)
+					for _, h := range forgetful {
+						c.waitsAtGuard(h, "waiting for "+leader.name)
+					}
+					c.start(leader)
+					if r := c.commit(others[0], create("k", "second"))[0]; r.OK {
+						t.Error("the key was created twice")
+					}
+					c.expect("k", "first", c.hosts...)
+					if _, err := os.Stat(filepath.Join(forgetful[0].dir, damagedName)); (err == nil) != (name == "flipped bit") {
+						t.Errorf("the file that was set aside: %v", err)
+					}
+				})
 			})
 		}
 	}
 }
 
 func TestWithoutTheGuardARestoredBackupLosesAConfirmedWrite(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	_, forgetful, others, old := confirmedByBareMajority(c)
-	c.restore(forgetful[0], old[0])
-	c.startUnguarded(forgetful[0])
-	c.expect("k", "", others[0])
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		_, forgetful, others, old := confirmedByBareMajority(c)
+		c.restore(forgetful[0], old[0])
+		c.startUnguarded(forgetful[0])
+		c.expect("k", "", others[0])
+	})
 }
 
 func TestWipedClusterRefusesToStartAfresh(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.kill(c.hosts...)
-	for _, h := range c.hosts {
-		c.wipe(h)
-	}
-	c.start(c.hosts...)
-	for _, h := range c.hosts {
-		c.waitsAtGuard(h, ErrDisksLost.Error())
-		if _, err := h.store.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("%s: %v", h.name, err)
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.kill(c.hosts...)
+		for _, h := range c.hosts {
+			c.wipe(h)
 		}
-	}
+		c.start(c.hosts...)
+		for _, h := range c.hosts {
+			c.waitsAtGuard(h, ErrDisksLost.Error())
+			if _, err := h.store.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
+				t.Errorf("%s: %v", h.name, err)
+			}
+		}
+	})
 }
 
 // One genesis beside two empty disks would look just like a stale survivor beside two lost disks.
 func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	for _, h := range c.hosts {
-		c.wipe(h)
-	}
-	found := func(h *host) {
-		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")}))
-	}
-	found(c.hosts[1])
-	c.start(c.hosts...)
-	for _, h := range c.hosts {
-		c.waitsAtGuard(h, ErrDisksLost.Error())
-	}
-	c.kill(c.hosts[0])
-	found(c.hosts[0])
-	c.start(c.hosts[0])
-	c.expect("k", "v", c.hosts...)
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		for _, h := range c.hosts {
+			c.wipe(h)
+		}
+		found := func(h *host) {
+			c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")}))
+		}
+		found(c.hosts[1])
+		c.start(c.hosts...)
+		for _, h := range c.hosts {
+			c.waitsAtGuard(h, ErrDisksLost.Error())
+		}
+		c.kill(c.hosts[0])
+		found(c.hosts[0])
+		c.start(c.hosts[0])
+		c.expect("k", "v", c.hosts...)
+	})
 }
 
 // A scriptedPeer answers the guard with whatever the test tells it to.
@@ -190,40 +195,42 @@ func (a *scriptedPeer) campaign(c *cluster, voter *host, term uint64) (granted b
 }
 
 func TestRestoredBackupDoesNotVoteTwiceInATerm(t *testing.T) {
-	t.Parallel()
-	for _, guarded := range []bool{true, false} {
-		c := newCluster(t, 3)
-		voter, first, second := c.hosts[0], c.scriptedPeer(c.hosts[1], nil), c.scriptedPeer(c.hosts[2], nil)
-		old := c.backup(voter)
-		c.start(voter)
-		c.eventually("the voter is past the guard", func() bool { return passedGuard(voter) })
-		if !first.campaign(c, voter, 5) {
-			t.Fatal("the first candidate got no vote")
-		}
-		c.kill(voter)
-		c.restore(voter, old)
-		if guarded {
+	sim.Test(t, func(t *testing.T) {
+		for _, guarded := range []bool{true, false} {
+			c := newCluster(t, 3)
+			voter, first, second := c.hosts[0], c.scriptedPeer(c.hosts[1], nil), c.scriptedPeer(c.hosts[2], nil)
+			old := c.backup(voter)
 			c.start(voter)
-		} else {
-			c.startUnguarded(voter)
+			c.eventually("the voter is past the guard", func() bool { return passedGuard(voter) })
+			if !first.campaign(c, voter, 5) {
+				t.Fatal("the first candidate got no vote")
+			}
+			c.kill(voter)
+			c.restore(voter, old)
+			if guarded {
+				c.start(voter)
+			} else {
+				c.startUnguarded(voter)
+			}
+			c.eventually("the voter is back", func() bool { return passedGuard(voter) })
+			if twice := second.campaign(c, voter, 5); twice == guarded {
+				t.Errorf("guarded %v: voted twice %v", guarded, twice)
+			}
 		}
-		c.eventually("the voter is back", func() bool { return passedGuard(voter) })
-		if twice := second.campaign(c, voter, 5); twice == guarded {
-			t.Errorf("guarded %v: voted twice %v", guarded, twice)
-		}
-	}
+	})
 }
 
 func TestGuardStartsOverWhenAPeerRestarts(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	restarting := c.scriptedPeer(c.hosts[1], nil)
-	restarting.restarting.Store(true)
-	c.scriptedPeer(c.hosts[2], nil)
-	c.start(c.hosts[0])
-	c.waitsAtGuard(c.hosts[0], "replica-1 restarted")
-	restarting.restarting.Store(false)
-	c.eventually("it passes", func() bool { return passedGuard(c.hosts[0]) })
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		restarting := c.scriptedPeer(c.hosts[1], nil)
+		restarting.restarting.Store(true)
+		c.scriptedPeer(c.hosts[2], nil)
+		c.start(c.hosts[0])
+		c.waitsAtGuard(c.hosts[0], "replica-1 restarted")
+		restarting.restarting.Store(false)
+		c.eventually("it passes", func() bool { return passedGuard(c.hosts[0]) })
+	})
 }
 
 func TestGuardRefusesABadCopy(t *testing.T) {
@@ -234,15 +241,16 @@ func TestGuardRefusesABadCopy(t *testing.T) {
 		"context canceled": func(ctx context.Context, _ []byte) []byte { <-ctx.Done(); return nil }, // it stalls
 	} {
 		t.Run(because, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 3)
-			genesis := string(c.backup(c.hosts[1]))
-			c.scriptedPeer(c.hosts[1], func(stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
-				return stream.Send(&raftkvpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
-			}).index.Store(7)
-			c.scriptedPeer(c.hosts[2], nil)
-			c.start(c.hosts[0])
-			c.waitsAtGuard(c.hosts[0], because)
+			sim.Test(t, func(t *testing.T) {
+				c := newCluster(t, 3)
+				genesis := string(c.backup(c.hosts[1]))
+				c.scriptedPeer(c.hosts[1], func(stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
+					return stream.Send(&raftkvpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
+				}).index.Store(7)
+				c.scriptedPeer(c.hosts[2], nil)
+				c.start(c.hosts[0])
+				c.waitsAtGuard(c.hosts[0], because)
+			})
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -53,41 +54,42 @@ func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, n)
-			dead, survivors := c.hosts[:(n-1)/2], c.hosts[(n-1)/2:]
-			c.kill(dead...)
-			record := &history{t: t, values: map[string]string{}, winners: map[string]bool{}}
-			ctx, stop := context.WithCancel(t.Context())
-			var clients sync.WaitGroup
-			defer clients.Wait()
-			defer stop()
-			for i, h := range slices.Concat(survivors, survivors) {
-				clients.Go(func() {
-					rng := rand.New(rand.NewPCG(uint64(i), 1))
-					for sleep.For(ctx, 2*time.Millisecond) {
-						record.step(ctx, h.store.Load(), rng)
-					}
-				})
-			}
-			confirmed := func() int {
-				record.mu.Lock()
-				defer record.mu.Unlock()
-				return record.confirmed
-			}
-			for _, h := range slices.Repeat(survivors, longtest.Pick(2, 8)) {
-				c.stopCleanly(h)
-				c.start(h)
-				c.serving(h)
-				before := confirmed()
-				c.eventually("writes are confirmed again", func() bool { return confirmed() > before+10 })
-			}
-			stop()
-			clients.Wait()
-			c.start(dead...)
-			for key, value := range record.values {
-				c.expect(key, value, c.hosts...)
-			}
+			sim.Test(t, func(t *testing.T) {
+				c := startCluster(t, n)
+				dead, survivors := c.hosts[:(n-1)/2], c.hosts[(n-1)/2:]
+				c.kill(dead...)
+				record := &history{t: t, values: map[string]string{}, winners: map[string]bool{}}
+				ctx, stop := context.WithCancel(t.Context())
+				var clients sync.WaitGroup
+				defer clients.Wait()
+				defer stop()
+				for i, h := range slices.Concat(survivors, survivors) {
+					clients.Go(func() {
+						rng := rand.New(rand.NewPCG(uint64(i), 1))
+						for sleep.For(ctx, 2*time.Millisecond) {
+							record.step(ctx, h.store.Load(), rng)
+						}
+					})
+				}
+				confirmed := func() int {
+					record.mu.Lock()
+					defer record.mu.Unlock()
+					return record.confirmed
+				}
+				for _, h := range slices.Repeat(survivors, longtest.Pick(2, 8)) {
+					c.stopCleanly(h)
+					c.start(h)
+					c.serving(h)
+					before := confirmed()
+					c.eventually("writes are confirmed again", func() bool { return confirmed() > before+10 })
+				}
+				stop()
+				clients.Wait()
+				c.start(dead...)
+				for key, value := range record.values {
+					c.expect(key, value, c.hosts...)
+				}
+			})
 		})
 	}
 }
@@ -153,55 +155,58 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 	} {
 		for _, n := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s, of %d", name, n), func(t *testing.T) {
-				t.Parallel()
-				c := startCluster(t, n)
-				h := c.hosts[0]
-				holders := c.stopCleanly(h)
-				rest := slices.DeleteFunc(slices.Clone(c.hosts[1:]), func(o *host) bool { return slices.Contains(holders, o) })[:n/2]
-				test.spoil(c, h, holders, func() { c.kill(rest...) })
-				c.start(h)
-				c.eventually(h.name+" decides", func() bool {
-					return passedGuard(h) || bytes.Contains(fmt.Append(nil, h.store.Load().Err()), []byte(test.refusal.Error()))
+				sim.Test(t, func(t *testing.T) {
+					c := startCluster(t, n)
+					h := c.hosts[0]
+					holders := c.stopCleanly(h)
+					rest := slices.DeleteFunc(slices.Clone(c.hosts[1:]), func(o *host) bool { return slices.Contains(holders, o) })[:n/2]
+					test.spoil(c, h, holders, func() { c.kill(rest...) })
+					c.start(h)
+					c.eventually(h.name+" decides", func() bool {
+						return passedGuard(h) || bytes.Contains(fmt.Append(nil, h.store.Load().Err()), []byte(test.refusal.Error()))
+					})
+					if passedGuard(h) {
+						t.Fatal("it trusted the disk")
+					}
+					c.start(rest...)
+					c.expect("k", "first", c.hosts...)
 				})
-				if passedGuard(h) {
-					t.Fatal("it trusted the disk")
-				}
-				c.start(rest...)
-				c.expect("k", "first", c.hosts...)
 			})
 		}
 	}
 }
 
 func TestAStoreThatIsStoppedAgainAtTheGuardStillResumes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	h := c.hosts[1]
-	c.kill(c.hosts[0])
-	c.commit(h, create("k", "v"))
-	c.stopCleanly(h)
-	for range 2 {
-		// This start gets as far as its survey, which voids the tokens for every later one.
-		s := New(c.nodes.Self(h.name))
-		c.must(s.load(t.Context()))
-		s.survey(t.Context())
-		c.must(s.HandOver(t.Context()))
-	}
-	c.start(h)
-	c.expect("k", "v", h)
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		h := c.hosts[1]
+		c.kill(c.hosts[0])
+		c.commit(h, create("k", "v"))
+		c.stopCleanly(h)
+		for range 2 {
+			// This start gets as far as its survey, which voids the tokens for every later one.
+			s := New(c.nodes.Self(h.name))
+			c.must(s.load(t.Context()))
+			s.survey(t.Context())
+			c.must(s.HandOver(t.Context()))
+		}
+		c.start(h)
+		c.expect("k", "v", h)
+	})
 }
 
 func TestAStopThatNobodyWitnessesLeavesNoNote(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.kill(c.hosts...)
-	s := c.hosts[0].store.Load()
-	if err := s.HandOver(t.Context()); err != handover.ErrTooFew {
-		t.Errorf("handing over gave %v", err)
-	}
-	if _, err := s.readNote(); err != handover.ErrNoNote {
-		t.Errorf("reading the note gave %v", err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		c.kill(c.hosts...)
+		s := c.hosts[0].store.Load()
+		if err := s.HandOver(t.Context()); err != handover.ErrTooFew {
+			t.Errorf("handing over gave %v", err)
+		}
+		if _, err := s.readNote(); err != handover.ErrNoNote {
+			t.Errorf("reading the note gave %v", err)
+		}
+	})
 }
 
 func TestPlantedFaultsInResumingAreCaught(t *testing.T) {
@@ -231,29 +236,31 @@ func TestPlantedFaultsInResumingAreCaught(t *testing.T) {
 // Three peers have passed the guard, which is a majority. But one of them has a full disk, so they
 // cannot commit a barrier, or anything else, until the store that stopped is back.
 func TestACleanStopResumesWhenTheRunningPeersCannotCommitWithoutIt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	dead, full, h := c.hosts[0], c.hosts[1], c.hosts[2]
-	c.kill(dead)
-	full.full.Store(true)
-	c.commit(h, create("k", "v"))
-	c.stopCleanly(h)
-	c.start(h)
-	c.expect("k", "v", h)
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 5)
+		dead, full, h := c.hosts[0], c.hosts[1], c.hosts[2]
+		c.kill(dead)
+		full.full.Store(true)
+		c.commit(h, create("k", "v"))
+		c.stopCleanly(h)
+		c.start(h)
+		c.expect("k", "v", h)
+	})
 }
 
 func TestAFailedReadOfTheNoteIsRetried(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	h := c.hosts[1]
-	c.kill(c.hosts[0])
-	c.commit(h, create("k", "v"))
-	c.stopCleanly(h)
-	note, aside := filepath.Join(h.dir, handover.File), filepath.Join(h.dir, "aside")
-	c.must(os.Rename(note, aside))
-	c.must(os.Symlink(note, note)) // which makes every read fail
-	c.start(h)
-	c.waitsAtGuard(h, syscall.ELOOP.Error())
-	c.must(os.Rename(aside, note))
-	c.expect("k", "v", h)
+	sim.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3)
+		h := c.hosts[1]
+		c.kill(c.hosts[0])
+		c.commit(h, create("k", "v"))
+		c.stopCleanly(h)
+		note, aside := filepath.Join(h.dir, handover.File), filepath.Join(h.dir, "aside")
+		c.must(os.Rename(note, aside))
+		c.must(os.Symlink(note, note)) // which makes every read fail
+		c.start(h)
+		c.waitsAtGuard(h, syscall.ELOOP.Error())
+		c.must(os.Rename(aside, note))
+		c.expect("k", "v", h)
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/link"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -62,7 +63,6 @@ func (f fakeReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results,
 }
 
 func newRig(t *testing.T) *rig {
-	t.Parallel()
 	c := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.Overdue.Duration = time.Second })
 	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]audit.ChallengeSet{}, settled: map[string]uint64{}}
 	var running sync.WaitGroup
@@ -113,101 +113,111 @@ func (r *rig) handIn(openings ...[]byte) (err error) {
 var all = audit.ChallengeSet{0xff}
 
 func TestAnUnsoundOpeningLeavesNoTraceAndStopsNoClock(t *testing.T) {
-	r := newRig(t)
-	other := *r.whole
-	other.Answer.Text = []byte("weights!")
-	for _, data := range [][]byte{
-		nil, []byte("weights"), append(r.honest(), 0),
-		encode(map[uint32]*link.Opening{byRequest: &other}),
-		encode(map[uint32]*link.Opening{inNeighbour: r.first}),
-		encode(map[uint32]*link.Opening{99: r.whole}),
-	} {
-		if err := r.handIn(data); !errors.Is(err, ledger.ErrRejected) {
-			t.Errorf("%q got %v", data, err)
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		other := *r.whole
+		other.Answer.Text = []byte("weights!")
+		for _, data := range [][]byte{
+			nil, []byte("weights"), append(r.honest(), 0),
+			encode(map[uint32]*link.Opening{byRequest: &other}),
+			encode(map[uint32]*link.Opening{inNeighbour: r.first}),
+			encode(map[uint32]*link.Opening{99: r.whole}),
+		} {
+			if err := r.handIn(data); !errors.Is(err, ledger.ErrRejected) {
+				t.Errorf("%q got %v", data, err)
+			}
 		}
-	}
-	r.after(func() {})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.submitted) > 0 || r.standby.Waiting != 0 || r.logs.Load() > 0 {
-		t.Errorf("the tap posted %d blobs, logged %d bytes and says %+v", len(r.submitted), r.logs.Load(), r.standby)
-	}
+		r.after(func() {})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.submitted) > 0 || r.standby.Waiting != 0 || r.logs.Load() > 0 {
+			t.Errorf("the tap posted %d blobs, logged %d bytes and says %+v", len(r.submitted), r.logs.Load(), r.standby)
+		}
+	})
 }
 
 // The replica that took the opening may have lied. Until a majority bears it out, the tap keeps the deadline from
 // running, posts the same bytes again, and at last stops serving.
 func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
-	r := newRig(t)
-	if err := r.handIn(r.honest(), r.honest()); err != nil {
-		t.Fatal(err)
-	}
-	r.after(func() { r.revealed["replica-0"] = all })
-	r.eventually("the tap to post again, and say that it waits", func() bool { return len(r.submitted) >= 2 && r.standby.Waiting == 1 })
-	r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
-	if revealed, _ := r.vault.Revealed(t.Context(), 1); revealed.Has(byRequest) {
-		t.Error("the vault was told that the opening is safe, on one replica's word")
-	}
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		if err := r.handIn(r.honest(), r.honest()); err != nil {
+			t.Fatal(err)
+		}
+		r.after(func() { r.revealed["replica-0"] = all })
+		r.eventually("the tap to post again, and say that it waits", func() bool { return len(r.submitted) >= 2 && r.standby.Waiting == 1 })
+		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
+		if revealed, _ := r.vault.Revealed(t.Context(), 1); revealed.Has(byRequest) {
+			t.Error("the vault was told that the opening is safe, on one replica's word")
+		}
 
-	r.after(func() { r.revealed["replica-1"] = all })
-	r.eventually("the tap to serve again", func() bool { return r.standby.Waiting == 0 && r.relay.Err() == nil })
-	if err := r.handIn(r.honest()); err != nil {
-		t.Fatal(err)
-	}
-	r.after(func() {})
-	if revealed, err := r.vault.Revealed(t.Context(), 1); err != nil || !revealed.Has(byRequest) {
-		t.Errorf("the vault was not told that the opening is safe: %v", err)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if blobs := len(slices.CompactFunc(r.submitted, bytes.Equal)); blobs != 1 {
-		t.Errorf("the tap posted %d different blobs", blobs)
-	}
+		r.after(func() { r.revealed["replica-1"] = all })
+		r.eventually("the tap to serve again", func() bool { return r.standby.Waiting == 0 && r.relay.Err() == nil })
+		if err := r.handIn(r.honest()); err != nil {
+			t.Fatal(err)
+		}
+		r.after(func() {})
+		if revealed, err := r.vault.Revealed(t.Context(), 1); err != nil || !revealed.Has(byRequest) {
+			t.Errorf("the vault was not told that the opening is safe: %v", err)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if blobs := len(slices.CompactFunc(r.submitted, bytes.Equal)); blobs != 1 {
+			t.Errorf("the tap posted %d different blobs", blobs)
+		}
+	})
 }
 
 func TestATapSaysThatItsDrawIsFetchedOnlyWhileAVaultAsksAboutIt(t *testing.T) {
-	r := newRig(t)
-	r.after(func() {})
-	r.mu.Lock()
-	if !r.standby.Unfetched {
-		t.Error("the deadline runs before any vault has called")
-	}
-	r.mu.Unlock()
-	nodetest.Eventually(t, "the tap to say that the draw is fetched", func() bool {
-		r.vault.Revealed(t.Context(), 1)
-		return !r.relay.statement().Unfetched
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() {})
+		r.mu.Lock()
+		if !r.standby.Unfetched {
+			t.Error("the deadline runs before any vault has called")
+		}
+		r.mu.Unlock()
+		nodetest.Eventually(t, "the tap to say that the draw is fetched", func() bool {
+			r.vault.Revealed(t.Context(), 1)
+			return !r.relay.statement().Unfetched
+		})
+		r.eventually("the tap to notice that the vault has gone", func() bool { return r.relay.statement().Unfetched })
+		if r.logs.Load() > 0 {
+			t.Error("the vault's comings and goings are in the tap's log")
+		}
 	})
-	r.eventually("the tap to notice that the vault has gone", func() bool { return r.relay.statement().Unfetched })
-	if r.logs.Load() > 0 {
-		t.Error("the vault's comings and goings are in the tap's log")
-	}
 }
 
 func TestATapStopsServingWhileAMajoritySaysThatNobodyFetchesTheDraw(t *testing.T) {
-	r := newRig(t)
-	r.after(func() { r.unfetched = map[string]bool{"replica-0": true} })
-	for range 3 { // for longer than Overdue
-		r.after(func() {})
-	}
-	if err := r.relay.Err(); errors.Is(err, ErrUnfetched) {
-		t.Error("one replica stopped the link")
-	}
-	r.after(func() { r.unfetched["replica-1"] = true })
-	r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrUnfetched) })
-	r.after(func() { clear(r.unfetched) })
-	r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.unfetched = map[string]bool{"replica-0": true} })
+		for range 3 { // for longer than Overdue
+			r.after(func() {})
+		}
+		if err := r.relay.Err(); errors.Is(err, ErrUnfetched) {
+			t.Error("one replica stopped the link")
+		}
+		r.after(func() { r.unfetched["replica-1"] = true })
+		r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrUnfetched) })
+		r.after(func() { clear(r.unfetched) })
+		r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
+	})
 }
 
 // Vaults prune what is settled.
 func TestOneReplicaCannotTellTheVaultsThatAnEpochIsSettled(t *testing.T) {
-	r := newRig(t)
-	r.after(func() { r.settled["replica-0"] = 1 })
-	if status, err := r.vault.Status(t.Context()); err != nil || status.Settled != 0 || status.Drawn != 1 {
-		t.Errorf("the vault heard %+v, %v", status, err)
-	}
-	r.after(func() { r.settled["replica-2"] = 1 })
-	if _, err := r.vault.Await(t.Context(), func(s ledger.Status) bool { return s.Settled == 1 }); err != nil {
-		t.Error(err)
-	}
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.settled["replica-0"] = 1 })
+		if status, err := r.vault.Status(t.Context()); err != nil || status.Settled != 0 || status.Drawn != 1 {
+			t.Errorf("the vault heard %+v, %v", status, err)
+		}
+		r.after(func() { r.settled["replica-2"] = 1 })
+		if _, err := r.vault.Await(t.Context(), func(s ledger.Status) bool { return s.Settled == 1 }); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // A tap that died with an opening at this point would look to the replicas like one that had offered nothing. They would

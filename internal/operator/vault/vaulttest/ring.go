@@ -5,9 +5,7 @@ package vaulttest
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -15,10 +13,13 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodedisk"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/sim"
 )
 
 // A Ring is a set of vaults, numbered from 0. Its methods fail the test on any error.
@@ -44,8 +45,18 @@ type running struct {
 
 // Start starts n vaults. Epochs last an hour unless an edit says otherwise.
 func Start(t testing.TB, n int, edits ...func(*audit.Terms)) *Ring {
+	return start(t, n, sim.NetworkOf(t) == nil, edits)
+}
+
+// StartOnFiles is Start with real folders even within [sim.Test], for a test that needs [Ring.Folder].
+func StartOnFiles(t testing.TB, n int, edits ...func(*audit.Terms)) *Ring {
+	return start(t, n, true, edits)
+}
+
+func start(t testing.TB, n int, realFolders bool, edits []func(*audit.Terms)) *Ring {
 	hour := func(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }
 	cluster := nodetest.New(t, nodetest.Counts{audit.Vault: n}, append([]func(*audit.Terms){hour}, edits...)...)
+	cluster.RealFolders = realFolders
 	r := &Ring{Cluster: cluster, t: t, reader: cluster.Self("vault-0"), nodes: make([]running, n)}
 	r.Restart(r.All()...)
 	return r
@@ -94,7 +105,15 @@ func (r *Ring) Stop(numbers ...int) {
 func (r *Ring) Wipe(numbers ...int) {
 	r.Stop(numbers...)
 	for _, i := range numbers {
-		r.check(os.RemoveAll(r.Folder(i)))
+		if r.RealFolders {
+			r.check(os.RemoveAll(r.Folder(i)))
+			continue
+		}
+		names, err := r.shards(i).List()
+		r.check(err)
+		for _, name := range names {
+			r.check(r.shards(i).Remove(name))
+		}
 	}
 }
 
@@ -140,7 +159,15 @@ func (r *Ring) Tell(numbers ...int) {
 }
 
 // Folder returns where a vault keeps its shards.
-func (r *Ring) Folder(i int) string { return vault.Folder(r.nodes[i].self.Dir) }
+func (r *Ring) Folder(i int) string {
+	if !r.RealFolders {
+		panic("the ring's disks are simulated; use StartOnFiles")
+	}
+	return vault.Folder(r.nodes[i].self.Dir)
+}
+
+// shards is Folder for a disk that may be simulated.
+func (r *Ring) shards(i int) disk.Disk { return nodedisk.Of(r.nodes[i].self, vault.Folder("")) }
 
 // Settled gives every running vault a seal whose reveals are settled.
 func (r *Ring) Settled(cut ...audit.Entry) {
@@ -158,14 +185,11 @@ func (r *Ring) Settled(cut ...audit.Entry) {
 // Bytes returns the size of all the vaults' files.
 func (r *Ring) Bytes() (total int64) {
 	for i := range r.nodes {
-		_ = filepath.WalkDir(r.Folder(i), func(_ string, d fs.DirEntry, err error) error { // files come and go
-			if err == nil && !d.IsDir() {
-				if info, err := d.Info(); err == nil {
-					total += info.Size()
-				}
-			}
-			return nil
-		})
+		names, _ := r.shards(i).List() // a vault that has stored nothing may have no folder
+		for _, name := range names {
+			size, _ := r.shards(i).Size(name) // files come and go
+			total += size
+		}
 	}
 	return total
 }

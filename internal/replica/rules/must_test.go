@@ -3,14 +3,7 @@ package rules_test
 import (
 	"errors"
 	"testing"
-
-	"github.com/tapseal/tapseal/internal/longtest"
 )
-
-func TestMain(m *testing.M) {
-	longtest.Overlap()
-	m.Run()
-}
 
 func must(t testing.TB, err error) {
 	t.Helper()
