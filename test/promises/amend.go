@@ -30,7 +30,7 @@ func (r *run) amend(ctx context.Context, turn int) {
 }
 
 // replaceKey enacts an amendment that sets the number of samples and gives n a new key. It then restarts n with that key.
-func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, samples int) {
+func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, samples int, enactFlags ...string) {
 	keys, folder := filepath.Join(r.Dir, "keys"), r.rig.Scratch("new-key")
 	must(os.RemoveAll(folder))
 	if err := r.command(ctx, "keys", "new", "--dir", folder, "--replacing", keys, n.Name); err != nil {
@@ -45,7 +45,7 @@ func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, s
 			terms["draw_key"] = public["draw"]
 		}
 		return err
-	})
+	}, enactFlags...)
 	if !enacted {
 		return
 	}
@@ -72,7 +72,7 @@ func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, s
 }
 
 // enact has both parties sign a change to the terms, and fetches the amended accord with the key of the node as.
-func (r *run) enact(ctx context.Context, rng *rand.Rand, as *rig.Node, what string, change func(terms table) error) bool {
+func (r *run) enact(ctx context.Context, rng *rand.Rand, as *rig.Node, what string, change func(terms table) error, enactFlags ...string) bool {
 	file, proposal := r.rig.Scratch("terms.toml"), r.rig.Scratch("proposal")
 	drafted := r.await(ctx, "new terms can be drafted", func() error {
 		os.Remove(file)
@@ -95,7 +95,7 @@ func (r *run) enact(ctx context.Context, rng *rand.Rand, as *rig.Node, what stri
 		from = r.history.published(time.Now()) + 3 + rng.Uint64N(3)
 		err := r.command(ctx, "accord", "propose", "--dir", r.Dir, file, "--from", fmt.Sprint(from), "--out", proposal)
 		if err == nil {
-			err = r.command(ctx, "accord", "enact", "--dir", r.Dir, proposal, "--sign")
+			err = r.command(ctx, append([]string{"accord", "enact", "--dir", r.Dir, proposal, "--sign"}, enactFlags...)...)
 		}
 		// An enactment that failed may have landed all the same, so only the ledger can say.
 		err = errors.Join(err, r.command(ctx, "accord", "fetch", "--dir", r.Dir, "--as="+as.Name))

@@ -25,7 +25,6 @@ func (r *run) load(ctx context.Context) {
 	var open sync.WaitGroup
 	defer open.Wait()
 	maxOpen := min(max(1500, int(5*r.Rate)), 20_000) // a client that would exceed it does not send
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: max(256, int(r.Rate))}}
 	slots := make(chan struct{}, maxOpen)
 	if r.Heavy {
 		r.heavyLoad(ctx, &open)
@@ -43,7 +42,7 @@ func (r *run) load(ctx context.Context) {
 		select {
 		case slots <- struct{}{}:
 			open.Go(func() {
-				r.send(ctx, client, x)
+				r.send(ctx, x)
 				<-slots
 			})
 		default:
@@ -118,8 +117,8 @@ func (x *exchange) String() string {
 	return fmt.Sprintf("the request sent to %s at %s", x.tap(), stamp(x.sent))
 }
 
-func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
-	if r.sendTo(ctx, client, r.rig.Links[x.link], x) {
+func (r *run) send(ctx context.Context, x *exchange) {
+	if r.sendTo(ctx, r.clients[rand.N(len(r.clients))], r.rig.Links[x.link], x) {
 		r.served[x.link].set(x.sent)
 	}
 }
@@ -138,6 +137,7 @@ func (r *run) sendTo(ctx context.Context, client *http.Client, link string, x *e
 	ending := "unanswered"
 	if response, err := client.Do(request); err == nil {
 		ending = r.receive(x, response)
+		r.count("responses over "+request.URL.Scheme+" and "+response.Proto, 1)
 		response.Body.Close()
 	}
 	r.count("exchanges", 1)

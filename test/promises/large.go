@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -34,7 +33,7 @@ func (r *run) heavyLoad(ctx context.Context, clients *sync.WaitGroup) {
 		clients.Go(func() {
 			for sleep(ctx, rand.N(2*pause)) {
 				if !r.quiet.Load() {
-					r.send(ctx, http.DefaultClient, newLargeExchange(rand.N(taps), size, tokens))
+					r.send(ctx, newLargeExchange(rand.N(taps), size, tokens))
 				}
 			}
 		})
@@ -55,7 +54,7 @@ func (f *fault) sendOnlyLarge(size, tokens int, every time.Duration, during func
 	defer stop()
 	open.Go(func() {
 		for ok := true; ok; ok = sleep(sending, every) {
-			open.Go(func() { f.send(f.ctx, http.DefaultClient, newLargeExchange(0, size, tokens)) })
+			open.Go(func() { f.send(f.ctx, newLargeExchange(0, size, tokens)) })
 		}
 	})
 	during()

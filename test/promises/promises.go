@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,21 +29,24 @@ import (
 
 // A Config describes one run.
 type Config struct {
-	Dir      string        // a new folder, for the cluster, its logs and the timeline
-	Binary   string        // from rig.Build
-	Seed     uint64        // chooses the faults and the requests
-	Duration time.Duration // no round starts after this
-	Storm    time.Duration // for how long each round starts faults
-	Timeout  time.Duration // how long a calm may wait for any one sign of progress
-	Deadline time.Duration // for reveals: longer than any vault can be kept out of reach
-	Replicas int
-	Rate     float64  // mean requests a second
-	Cheat    bool     // the last link's gateways serve another model, and the last checker lies unless a replica does
-	Withhold bool     // the vaults withhold some openings, so that deadlines pass among the faults
-	Amend    bool     // some rounds begin with an amendment, which takes effect among their faults
-	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
-	Until    []string // stop at the first violation of one of these promises
-	Out      io.Writer
+	Dir       string        // a new folder, for the cluster, its logs and the timeline
+	Binary    string        // from rig.Build, unless Stock is set
+	Stock     bool          // the binary is an ordinary build, so the faults that need rig.Build are left out
+	Cleartext bool          // the links and the console serve HTTP, and not HTTPS
+	Seed      uint64        // chooses the faults and the requests
+	Duration  time.Duration // no round starts after this
+	Storm     time.Duration // for how long each round starts faults
+	Timeout   time.Duration // how long a calm may wait for any one sign of progress
+	Poll      time.Duration // the mean pause between two questions to a replica; the other commands that watch keep in step
+	Deadline  time.Duration // for reveals: longer than any vault can be kept out of reach
+	Replicas  int
+	Rate      float64  // mean requests a second
+	Cheat     bool     // the last link's gateways serve another model, and the last checker lies unless a replica does
+	Withhold  bool     // the vaults withhold some openings, so that deadlines pass among the faults
+	Amend     bool     // some rounds begin with an amendment, which takes effect among their faults
+	Faults    []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
+	Until     []string // stop at the first violation of one of these promises
+	Out       io.Writer
 
 	Scenarios []string // played in turn, one after each storm; the run lasts until each has been played
 	Heavy     bool     // a few clients send huge prompts, or ask for very long answers
@@ -74,6 +78,7 @@ type run struct {
 	Config
 	*recorder
 	rig          *rig.Rig
+	clients      [2]*http.Client // over HTTPS, the second speaks HTTP/2
 	accord       *verify.Accord
 	absences     *absences
 	secrets      *secrets
@@ -191,6 +196,9 @@ func start(c Config, stop func()) (*run, error) {
 		"--epoch=2s", fmt.Sprint("--samples=", c.Samples), "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
 		fmt.Sprint("--policy=silence=", silence), fmt.Sprint("--policy=grace=", grace), "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
 	}
+	if !c.Cleartext {
+		flags = append(flags, "--https")
+	}
 	if c.Volume > 0 {
 		flags = append(flags, fmt.Sprint("--volume-requests=", c.Volume), fmt.Sprint("--volume-bytes=", c.Volume<<12), fmt.Sprint("--max-samples=", 3*c.Samples))
 	}
@@ -215,6 +223,11 @@ func start(c Config, stop func()) (*run, error) {
 	}
 	if r.rig, err = rig.New(c.Dir, c.Binary, names, flags); err != nil {
 		return nil, err
+	}
+	for i := range r.clients {
+		r.clients[i] = &http.Client{Transport: &http.Transport{
+			TLSClientConfig: r.rig.TLS.Clone(), ForceAttemptHTTP2: i == 1, MaxIdleConnsPerHost: max(256, int(c.Rate)),
+		}}
 	}
 	text, err := os.ReadFile(filepath.Join(c.Dir, "accord.toml"))
 	if err != nil {

@@ -79,40 +79,51 @@ func takeTurn(t *testing.T) {
 	t.Cleanup(func() { <-turns })
 }
 
+// This soak has four replicas and HTTPS, as all do unless they say otherwise. It alone runs the binary that the other
+// packages' tests use, because the one whose clock and system calls can fail takes longer to build than to test.
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
-	harness.TakeSmallMachine(t)
-	wantKept(t, "--seed=1", "--replicas=3", "--duration=1s", "--storm=12s")
+	if longtest.Race() {
+		t.Skip("the soak is a program of its own, which the race detector would not see")
+	}
+	t.Parallel()
+	out := wantKept(t, "--seed=1", "--duration=1s", "--storm=12s", "--poll=2s", "--stock", "--binary", harness.Binary(t))
+	for _, want := range []string{"4 replicas:", "responses over https and HTTP/1.1", "responses over https and HTTP/2.0"} {
+		if !strings.Contains(out, want) {
+			t.Errorf("the run does not say %q", want)
+		}
+	}
 }
 
+// This soak and the next are in cleartext, which takes a shorter path through a tap.
 func TestPromisesHoldWithThreeReplicas(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	wantKept(t, "--seed=3", "--duration=10m", "--replicas=3")
+	wantKept(t, "--seed=3", "--duration=10m", "--replicas=3", "--cleartext")
 }
 
 func TestPromisesHoldWithFiveReplicasAndCheats(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	wantKept(t, "--seed=5", "--duration=10m", "--replicas=5", "--cheat")
+	wantKept(t, "--seed=5", "--duration=10m", "--replicas=5", "--cleartext", "--cheat")
 }
 
 func TestPromisesHoldWhileDeadlinesPass(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantKept(t, "--seed=7", "--replicas=3", "--duration=4m", "--withhold", "--deadline=5s")
+	wantKept(t, "--seed=7", "--duration=4m", "--withhold", "--deadline=5s")
 }
 
 func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantKept(t, "--seed=9", "--replicas=3", "--duration=4m", "--storm=6s", "--amend")
+	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
 // Between them, these two play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
-func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
+func TestPromisesHoldInEveryScenario(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantPlayed(t, "--seed=11", "--replicas=3", "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
+	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
 }
 
 // This one does not run beside the other soaks, because no request may fail in it.

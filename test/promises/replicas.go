@@ -80,7 +80,7 @@ func (f *fault) missedAmendment() {
 	must(err)
 	must(os.WriteFile(file, text, 0o644))
 	start := f.stop(nodes{stale}, syscall.SIGKILL)
-	f.replaceKey(f.ctx, f.rng, order[1], f.rig.Role("tap")[0], f.Samples)
+	f.replaceKey(f.ctx, f.rng, order[1], f.rig.Role("tap")[0], f.Samples, "--force") // since it cannot be spared
 	sleep(f.ctx, 2*time.Second)
 	was := stale.SetFlag("--accord", file)
 	start()

@@ -65,6 +65,9 @@ var kinds = []kind{
 // after a tap has gone silent, so faults of their own aim at it.
 var failpoints = []string{"release", "seal", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
 
+// needsBuild lists the kinds that need the failpoints, the clock or the failing system calls of [rig.Build].
+var needsBuild = []string{"clock", "clock-leap", "io-errors", "slow-disk", "aim", "zombie-tap", "last-word"}
+
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
 	for _, k := range slices.Concat(kinds, relayKinds) {
@@ -85,9 +88,13 @@ func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	r.note("round %d", round)
 	r.absences.forget()
 	r.backUp(rng)
+	redraw := rand.New(rand.NewPCG(r.Seed, 3<<32+uint64(round))) // so that the other faults are the same on either binary
 	var faults sync.WaitGroup
 	for began := time.Now(); time.Since(began) < r.Storm && ctx.Err() == nil; r.restartCrashed() {
 		k := deck[rng.IntN(len(deck))]
+		for r.Stock && slices.Contains(needsBuild, k.name) {
+			k = deck[redraw.IntN(len(deck))]
+		}
 		f := &fault{run: r, ctx: ctx, name: k.name, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), alone: gap == 0 || r.Faults != nil}
 		// Half are over in a second, and the rest outlast a silence, an election or an epoch.
 		f.hold = f.between(0, time.Second)

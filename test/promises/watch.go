@@ -34,7 +34,7 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 		})
 	}
 	for _, n := range r.rig.Role("replica") {
-		every(600*time.Millisecond, func(ctx context.Context) {
+		every(r.Poll, func(ctx context.Context) {
 			if from := max(r.history.audited(), 4) - 3; rand.N(40) > 0 {
 				r.askEpochs(ctx, n.Name, from)
 			} else {
@@ -42,12 +42,12 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 			}
 		})
 	}
-	every(400*time.Millisecond, r.askChallenges)
-	every(500*time.Millisecond, r.askUnpublished)
+	every(r.Poll*2/3, r.askChallenges)
+	every(r.Poll*5/6, r.askUnpublished)
 	every(time.Second, r.askOffice)
 	every(3*time.Second, r.askFindings)
 	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
-	every(500*time.Millisecond, r.complain)
+	every(r.Poll*5/6, r.complain)
 	every(30*time.Millisecond, r.gatherBlobs)
 	if r.Liar != "" {
 		every(2*time.Second, r.watchAsNewReader)
@@ -156,12 +156,12 @@ func (r *run) askFindings(ctx context.Context) {
 	}
 }
 
-var console = &http.Client{Timeout: 3 * time.Second}
-
 func (r *run) page(ctx context.Context, path string) ([]byte, bool) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, "GET", r.rig.Console+path, nil)
 	request.Header.Set("Authorization", "Bearer "+rig.Token)
-	response, err := console.Do(request)
+	response, err := r.clients[0].Do(request)
 	if err != nil {
 		return nil, false
 	}

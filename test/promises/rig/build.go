@@ -98,11 +98,11 @@ func Compiles(patch string) error {
 	if err != nil {
 		return err
 	}
-	var packages []string
+	args := []string{"-gcflags=-N -l"} // the code is never run, and this compiles sooner
 	for file := range overlay {
-		packages = append(packages, filepath.Dir(file))
+		args = append(args, filepath.Dir(file))
 	}
-	return buildWith(root, scratch, overlay, packages...)
+	return buildWith(root, scratch, overlay, args...)
 }
 
 func buildWith(root, scratch string, overlay map[string]string, args ...string) error {

@@ -49,6 +49,8 @@ func (n *Node) Start() {
 	defer log.Close()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(n.rig.env(), "TAPSEAL_SWITCHES="+n.switchesFile()), log, log
+	// The kernel sends SIGHUP to a group with a paused member when it is orphaned, as ours is if its shell exits.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	must(cmd.Start())
 	p := &process{Process: cmd.Process, ended: make(chan struct{})}
 	n.process.Store(p)

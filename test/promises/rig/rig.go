@@ -9,6 +9,8 @@ package rig
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,6 +70,7 @@ type Rig struct {
 	Links   []string
 	Console string
 	Nodes   []*Node
+	TLS     *tls.Config `json:"-"` // trusts the links and the console, if they serve HTTPS
 
 	network network
 }
@@ -94,6 +97,10 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 	if err := r.found(flags); err != nil {
 		return nil, err
 	}
+	if authority, err := os.ReadFile(r.authorityFile()); err == nil {
+		r.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		r.TLS.RootCAs.AppendCertsFromPEM(authority)
+	}
 	for _, n := range r.Nodes {
 		n.rig, n.host, n.machine = r, slices.Index(names, n.Name), n.Name
 		if err := errors.Join(n.fitSwitches(), n.fitDisk()); err != nil {
@@ -102,6 +109,8 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 	}
 	return r, nil
 }
+
+func (r *Rig) authorityFile() string { return filepath.Join(r.Dir, "ca.pem") }
 
 func (r *Rig) hardware(parts ...string) string {
 	return filepath.Join(r.Dir, "rig", filepath.Join(parts...))
@@ -148,7 +157,9 @@ func (r *Rig) Role(roles ...string) []*Node {
 func (r *Rig) Ask(ctx context.Context, stdin []byte, args ...string) (stdout, stderr []byte, exit int) {
 	cmd := exec.CommandContext(ctx, r.Binary, args...)
 	var complaints strings.Builder
-	cmd.Env, cmd.Stdin, cmd.Stderr = r.env(), strings.NewReader(string(stdin)), &complaints
+	cmd.Env = append(r.env(), "SSL_CERT_FILE="+r.authorityFile(), "SSL_CERT_DIR="+os.DevNull)
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=1", "GOGC=400") // a soak runs a dozen commands a second
+	cmd.Stdin, cmd.Stderr = strings.NewReader(string(stdin)), &complaints
 	stdout, _ = cmd.Output()
 	return stdout, []byte(complaints.String()), cmd.ProcessState.ExitCode()
 }

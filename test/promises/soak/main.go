@@ -10,6 +10,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,10 +28,11 @@ var flags struct {
 	Seed        uint64        `default:"1" help:"Chooses the faults and the requests."`
 	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
 	Replicas    int           `default:"4" enum:"3,4,5,6" help:"From 3 to 6."`
+	Cleartext   bool          `help:"The links and the console serve HTTP, and not HTTPS."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
 	Cheat       bool          `help:"One link serves another model, and one checker lies unless a replica does."`
 	Liar        string        `placeholder:"CHEAT" help:"From the second storm on, replica-0 lies: ${liars}. If that halts the audit, the run goes on with a new cluster and the next seed."`
-	Up          []string      `sep:"none" placeholder:"FLAG" help:"Give tapseal up another flag, as in --up=--https. Repeat it for more."`
+	Up          []string      `sep:"none" placeholder:"FLAG" help:"Give tapseal up another flag, as in --up=--release-tick=100ms. Repeat it for more."`
 	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
 	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
 	Faults      []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
@@ -39,6 +41,7 @@ var flags struct {
 	Heavy       bool          `help:"Add clients that send 8 MB prompts, or ask for up to 32,768 tokens."`
 	Storm       time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Timeout     time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
+	Poll        time.Duration `default:"600ms" help:"How often to ask each replica for its epochs. Questions about challenges and receipts keep in step."`
 	Deadline    time.Duration `default:"2m" help:"The reveal deadline. Unless the vaults are spared it must outlast a storm, or an honest operator may miss it."`
 	Samples     int           `default:"20" help:"Samples in each epoch of two seconds."`
 	Volume      int           `help:"Declare so many requests an epoch, of 4 KiB each. Samples then grow with the traffic, and taps refuse what is beyond three times that."`
@@ -46,6 +49,7 @@ var flags struct {
 	Until       []string      `placeholder:"PROMISE" help:"Stop at the first violation of one of these."`
 	Dir         string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
 	Binary      string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
+	Stock       bool          `help:"The --binary is an ordinary build. Leave out the faults that need failpoints, a false clock or failing system calls."`
 	Bug         string        `type:"existingfile" help:"A patch to build with."`
 	OneCluster  bool          `hidden:"" help:"This process runs one of a liar's clusters."`
 }
@@ -64,6 +68,9 @@ func main() {
 }
 
 func soak() (violations int, err error) {
+	if flags.Stock && (flags.Binary == "" || flags.Faults != nil || flags.Relays) {
+		return 0, errors.New("--stock needs --binary, and cannot be used with --faults or --relays")
+	}
 	if flags.Liar != "" && !flags.OneCluster {
 		return soakClusters()
 	}
@@ -80,10 +87,10 @@ func soak() (violations int, err error) {
 	}
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
-		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Deadline: flags.Deadline,
+		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Poll: flags.Poll, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
 		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays, Volume: flags.Volume,
-		Liar: flags.Liar, Up: flags.Up,
+		Liar: flags.Liar, Up: flags.Up, Stock: flags.Stock, Cleartext: flags.Cleartext,
 	})
 	return violations, err
 }
