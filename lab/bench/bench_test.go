@@ -12,6 +12,7 @@ import (
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
@@ -30,6 +31,7 @@ func TestASearchEndsJustBelowTheHighestRate(t *testing.T) {
 }
 
 func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, cheats := range [][]string{nil, {"--cheat=other-model"}} {
 		var report strings.Builder

@@ -164,7 +164,7 @@ func TestAUserWithNoKeyKeepsAProofThatOutlivesTheReceiptWindow(t *testing.T) {
 
 // A proof must not give the operator back the channel that a release schedule closes.
 func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
-	longtest.Variant(t)
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", withToken, "--release-tick=100ms", "--pace=100")
 	user := asUser(t, c)

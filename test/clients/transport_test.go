@@ -38,7 +38,7 @@ func (x exchange) answer(status int, receipt, body string) harness.Answer {
 }
 
 func TestCurlSpeaksHTTP2WithAndWithoutTLS(t *testing.T) {
-	longtest.Variant(t) // internal/openai runs its tests over each protocol, with Go's client
+	longtest.Only(t)
 	t.Parallel()
 	curl := harness.Tool(t, "curl")
 	run := func(t *testing.T, c *harness.Cluster, wantVersion string, flags ...string) (answers []harness.Answer) {
@@ -91,7 +91,7 @@ window.results = results;
 </script>`
 
 func TestAWebPageReadsAnswersReceiptsAndErrors(t *testing.T) {
-	longtest.Variant(t) // internal/openai checks the headers without a browser
+	longtest.Only(t)
 	t.Parallel()
 	chromium := harness.Tool(t, "chromium", "chromium-browser", "google-chrome")
 	c := harness.Start(t)

@@ -58,7 +58,7 @@ func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 // offline, and checks every route and field against docs/api.md.
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
 	c.Chat(40)
 	var bad harness.Epoch
 	for _, e := range c.WaitClosed(c.Settle().Epoch) {
@@ -141,7 +141,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		}
 	}))
 	t.Cleanup(hook.Close)
-	c := harness.Start(t, "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
+	c := harness.Start(t, "--vaults=3", "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
 	receipt := must(audit.ParseReceipt(c.Chat(1)[0].Receipt))
 
 	// The complaint goes through a relay that sees what the office does.

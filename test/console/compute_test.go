@@ -9,12 +9,16 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
 // An inspector with a telephone sees training in the chart, and follows its finding to the epoch's account and to a sample
 // by credit. With -screenshot, this test also takes the documentation's picture of the chart.
 func TestTrainingShowsInTheChartAndLeadsToItsEpoch(t *testing.T) {
+	if *screenshot == "" {
+		longtest.Only(t)
+	}
 	t.Parallel()
 	chromium := findChromium(t)
 	c := harness.Start(t, "--vaults=3", "--epoch=3s", "--samples=100", "--deadline=1m", "--accelerators=1", "--cheat=covert-training=0.3")

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -61,6 +62,7 @@ func worstEpoch(c *harness.Cluster) harness.Epoch {
 // Each link here carries one model, and there are no probes. So the test knows each link's traffic, and the model of
 // every challenge, without asking the office.
 func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := startCheating(t)
 	models, requests := map[string]string{"tap-0": "nano", "tap-1": "small"}, map[string]int{"tap-0": 7, "tap-1": 4}

@@ -77,11 +77,7 @@ func (c *crawler) isPage(path string) (html bool) {
 func (c *crawler) check(path, name string) []string {
 	c.open(c.console + path)
 	run(c.browser, chromedp.Evaluate[bool](c.axe+`; document.querySelectorAll("details").forEach(d => d.open = true); true`))
-	widths := []int{telephone}
-	if longtest.Variants() || *gallery != "" {
-		widths = []int{desktop, telephone}
-	}
-	for _, width := range widths {
+	for _, width := range []int{desktop, telephone} {
 		c.do(chromedp.EmulateViewport(int64(width), 800))
 		c.until(fmt.Sprint("innerWidth == ", width))
 		for _, fault := range c.faults() {
@@ -106,8 +102,11 @@ func (c *crawler) faults() []string {
 }
 
 // Every page must fit a telephone and pass axe-core, and every link must work. The test finds the pages by following
-// links, so a new page is covered as soon as another links to it. With the variants, it checks a desktop's width too.
+// links, so a new page is covered as soon as another links to it. It checks a desktop's width too.
 func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
+	if *gallery == "" {
+		longtest.Only(t)
+	}
 	t.Parallel()
 	chromium, axe := findChromium(t), installAxe(t)
 	c := startCheating(t)
@@ -119,7 +118,7 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	mismatch, dissent := fmt.Sprint("/findings/mismatch/operator/", bad.Epoch), fmt.Sprint("/findings/dissented/checker-2/", bad.Epoch)
 	get(t, c.Console+dissent, token)
 	harness.Eventually(t, "a note to be saved", func() bool {
-		return postNote(c, strings.TrimPrefix(mismatch, "/findings/"), "Asked the operator to explain: https://tickets.office.example/"+strings.Repeat("0", 64))
+		return postNote(http.DefaultClient, c.Console, strings.TrimPrefix(mismatch, "/findings/"), "Asked the operator to explain: https://tickets.office.example/"+strings.Repeat("0", 64))
 	})
 
 	b := &crawler{
@@ -148,14 +147,12 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	t.Log("the pages' heights:", b.heights)
 
 	// A busy machine can put the warnings of a stale page on any of those, so see them once for certain.
-	if longtest.Variants() {
-		c.Kill("replica-0", "replica-1", "replica-2", "replica-3")
-		harness.Eventually(t, "the console to be out of date", func() bool {
-			return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
-		})
-		b.check("/", "/stale")
-		b.check("/links", "/stale/links")
-	}
+	c.Kill("replica-0", "replica-1", "replica-2", "replica-3")
+	harness.Eventually(t, "the console to be out of date", func() bool {
+		return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
+	})
+	b.check("/", "/stale")
+	b.check("/links", "/stale/links")
 
 	// The checks themselves must be able to fail.
 	run(b.browser, chromedp.Evaluate[bool](`document.body.insertAdjacentHTML("beforeend",

@@ -93,6 +93,9 @@ func (b *browser) openFile(text string) {
 // Somebody who has not signed in checks receipts on a telephone, saves the proofs, and reports a receipt that is not on
 // record. The office must get no text and no salt (P5).
 func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
+	if *screenshot == "" {
+		longtest.Only(t)
+	}
 	t.Parallel()
 	const secret = "marmalade"
 	chromium := findChromium(t)
@@ -160,7 +163,6 @@ func checkReceiptPage(t *testing.T, b *browser) {
 		t.Errorf("at %d px: %s", telephone, fault)
 	}
 	t.Run("axe-core", func(t *testing.T) {
-		longtest.Variant(t)
 		run(b, chromedp.Evaluate[bool](installAxe(t)+"; true"))
 		for _, fault := range (&crawler{browser: b, layout: layout}).faults() {
 			t.Error(fault)

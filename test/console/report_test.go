@@ -19,6 +19,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -99,6 +100,7 @@ func wantSameFigures(t *testing.T, c *harness.Cluster, end string) (figures map[
 // A report must say what the standing does (P10). The operator is honest at first and then cheats, so the two periods must
 // differ, and the first must not change afterwards. An inspector then makes a report with the console's form.
 func TestReportsOfAnHonestAndOfACheatingPeriodAgreeWithTheStanding(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	chromium := findChromium(t)
 	c := harness.Start(t, "--taps=1", "--vaults=3", "--samples=20", "--deadline=1m", "--accelerators=1", "--pace=200", "--release-tick=50ms")

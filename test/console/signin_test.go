@@ -19,10 +19,12 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -128,11 +130,11 @@ func waitListening(t *testing.T, c *harness.Cluster) {
 }
 
 // postNote sends a note with the token, and reports whether the office confirmed it.
-func postNote(c *harness.Cluster, finding, text string) (confirmed bool) {
+func postNote(client *http.Client, office, finding, text string) (confirmed bool) {
 	body := must(json.Marshal(map[string]any{"finding": finding, "author": "Ada Okafor", "acknowledges": true, "text": text}))
-	r := must(http.NewRequest("POST", c.Console+"/api/v1/notes", bytes.NewReader(body)))
+	r := must(http.NewRequest("POST", office+"/api/v1/notes", bytes.NewReader(body)))
 	r.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(r)
+	response, err := client.Do(r)
 	if err != nil {
 		return false
 	}
@@ -142,50 +144,60 @@ func postNote(c *harness.Cluster, finding, text string) (confirmed bool) {
 
 // In each round, the office and another replica lose their disks just as a note is confirmed, while more are on their way.
 func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
-	longtest.Variant(t) // the next test loses those disks once
-	t.Parallel()
-	c, _, id := startWithAFinding(t)
-	var confirmed sync.Map
-	for round, replica := range c.Nodes("replica") {
-		post := func(number int) bool {
-			text := fmt.Sprint("note ", round, ".", number)
-			saved := postNote(c, id, text)
-			if saved {
-				confirmed.Store(text, nil)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--cheat=other-model")
+		c.Chat(4)
+		epochs := c.WaitClosed(c.Settle().Epoch)
+		bad := epochs[slices.IndexFunc(epochs, func(e *audit.Summary) bool { return e.Verdicts().Mismatch > 0 })]
+		office, id := c.Node("office-0").Public, fmt.Sprint("mismatch/operator/", bad.Epoch)
+		var confirmed sync.Map
+		for round, replica := range c.Names("replica") {
+			post := func(number int) bool {
+				text := fmt.Sprint("note ", round, ".", number)
+				saved := postNote(c.HTTP, office, id, text)
+				if saved {
+					confirmed.Store(text, nil)
+				}
+				return saved
 			}
-			return saved
-		}
-		harness.Eventually(t, "a first note to be saved", func() bool { return post(0) })
-		var writers sync.WaitGroup
-		answered := make(chan bool, 15)
-		for number := range cap(answered) {
-			writers.Go(func() { answered <- post(1 + number) })
-		}
-		<-answered
-		c.Wipe("office-0", replica.Name)
-		writers.Wait()
-		c.Restart("office-0", replica.Name)
-		c.WaitReady(replica.Name)
-		waitListening(t, c)
+			bubble.Eventually(t, "a first note to be saved", func() bool { return post(0) })
+			var writers sync.WaitGroup
+			answered := make(chan bool, 15)
+			for number := range cap(answered) {
+				writers.Go(func() { answered <- post(1 + number) })
+			}
+			<-answered
+			c.Wipe("office-0", replica)
+			writers.Wait()
+			c.Restart("office-0", replica)
+			c.WaitReady(replica)
 
-		after := completeNotes(t, c).Notes
-		for text := range confirmed.Range {
-			if !slices.ContainsFunc(after, func(n notes.Note) bool { return n.Text == text }) {
-				t.Errorf("%s is lost", text)
+			var after []notes.Note
+			bubble.Eventually(t, "the office to read all the notes", func() bool {
+				var list console.NoteList
+				err := json.Unmarshal([]byte(c.Page("/api/v1/notes?limit=1000")), &list)
+				after = list.Notes
+				return err == nil && len(list.Unread) == 0
+			})
+			for text := range confirmed.Range {
+				if !slices.ContainsFunc(after, func(n notes.Note) bool { return n.Text == text }) {
+					t.Errorf("%s is lost", text)
+				}
 			}
+			// The next loss is a new fault only once this replica has its copies back.
+			wiped := replicapb.NewReplicaClient(c.As("office-0").RPC.Dial(replica))
+			bubble.Eventually(t, "the replica to copy the notes", func() bool {
+				page, _ := wiped.Notes(t.Context(), new(replicapb.Cursor))
+				return len(page.GetFacts()) >= len(after)
+			})
 		}
-		// The next loss is a new fault only once this replica has its copies back.
-		wiped := replicapb.NewReplicaClient(c.As("office-0").RPC.Dial(replica.Name))
-		harness.Eventually(t, "the replica to copy the notes", func() bool {
-			page, _ := wiped.Notes(t.Context(), new(replicapb.Cursor))
-			return len(page.GetFacts()) >= len(after)
-		})
-	}
+	})
 }
 
 // An inspector signs in at a real provider, and acknowledges a finding in the browser. That changes no evidence, only
 // inspectors can read it, and it outlives the office's disk.
 func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	chromium, packages := findChromium(t), harness.InstallPackages(t, "testdata/provider")
 	c, bad, id := startWithAFinding(t)

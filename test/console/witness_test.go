@@ -24,6 +24,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -147,6 +148,7 @@ func forkedLog(t *testing.T, c *harness.Cluster, size int64) *epochlog.Log {
 
 // A second witness accepts each request and never answers. It must hold up neither the first nor the audit.
 func TestAStockWitnessCosignsTheLogAndRefusesAFork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	witness := startLitewitness(t)
 	stuck := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -33,7 +33,7 @@ func read(t *testing.T, path string) string {
 
 // This test runs the README's shell blocks as a reader would, changing only the paths.
 func TestTheReadmesCommandsWork(t *testing.T) {
-	longtest.Variant(t) // test/e2e runs the same commands
+	longtest.Only(t)
 	harness.Tool(t, "curl")
 	c := harness.New(t)
 	here := strings.NewReplacer("./tapseal", harness.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())
@@ -68,7 +68,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 }
 
 func TestTheGuidesCurlRecipeChecksAReceipt(t *testing.T) {
-	longtest.Variant(t)
+	longtest.Only(t)
 	harness.Tool(t, "curl")
 	recipe := regexp.MustCompile("(?s)```sh\n(echo .*?)```").FindStringSubmatch(read(t, root+"/docs/clients.md"))
 	if recipe == nil {

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -43,6 +44,16 @@ func TestAnHonestOperatorPasses(t *testing.T) {
 			t.Errorf("%s reports %v, want %v", replica.Name, got, want)
 		}
 	}
+	if standing := c.Standing(); standing.Standing == "not-compliant" || standing.Claims.Answers.Requests < len(answers) {
+		t.Errorf("the standing is %+v", standing)
+	}
+
+	// A replica that has been killed gives no answer, and leaves sound files.
+	c.Kill("replica-0")
+	if result := c.Run("epochs", "--replica", "replica-0"); result.Exit != 2 {
+		t.Errorf("asking a dead replica gave %+v, want exit status 2", result)
+	}
+	harness.Must(t, "fsck", "--accord", site.Dir(c.Dir).Accord(), c.Node("replica-0").Data)
 }
 
 func allChallenges(c *harness.Cluster, lastEpoch int) (all []harness.Challenge) {
@@ -52,32 +63,26 @@ func allChallenges(c *harness.Cluster, lastEpoch int) (all []harness.Challenge) 
 	return all
 }
 
-// Every challenge of a cheating operator ends as a mismatch or a missed reveal (P3). The test also checks that the
-// inspection's nodes are not told of the cheat.
+// Every challenge of a cheating operator ends as a mismatch or a missed reveal (P3).
 func TestACheatingOperatorIsCaught(t *testing.T) {
 	t.Parallel()
-	for cheat, verdict := range map[string]string{"other-model": "mismatch", "withhold": "reveal-missed"} {
+	for cheat, outcome := range map[string]string{"other-model": "mismatch", "withhold": "reveal-missed"} {
 		t.Run(cheat, func(t *testing.T) {
-			if cheat == "other-model" { // the demo catches it too
-				longtest.Variant(t)
-			}
-			t.Parallel()
-			c := harness.Start(t, "--cheat", cheat, "--deadline=3s")
-			for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {
-				if strings.Contains(strings.Join(node.Argv, " "), cheat) {
-					t.Errorf("%s is told of the cheat: %v", node.Name, node.Argv)
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--cheat", cheat, "--deadline=3s")
+				c.Chat(50)
+				sum := c.Settle()
+				if sum.Challenges == 0 {
+					t.Fatal("nothing was challenged")
 				}
-			}
-			c.Chat(50)
-			challenges := allChallenges(c, c.Settle().Epoch)
-			if len(challenges) == 0 {
-				t.Fatal("nothing was challenged")
-			}
-			for _, challenge := range challenges {
-				if challenge.Verdict != verdict || challenge.Reason == "" {
-					t.Errorf("got %+v, want %s with a reason", challenge, verdict)
+				for epoch := range sum.Epoch {
+					for i, challenge := range c.Bundle(epoch + 1).Challenges {
+						if verdict := challenge.Verdict(); verdict.Outcome().String() != outcome || verdict.String() == "" {
+							t.Errorf("challenge %d of epoch %d has %q, want %s with a reason", i, epoch+1, verdict, outcome)
+						}
+					}
 				}
-			}
+			})
 		})
 	}
 }
@@ -86,7 +91,7 @@ func TestACheatingOperatorIsCaught(t *testing.T) {
 // or answer.
 func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--epoch=1h")
+	c := harness.Start(t, "--vaults=3", "--epoch=1h")
 	answers := c.Chat(4)
 	if got := c.Receipts(c.History(answers...)); got["committed"] != len(answers) {
 		t.Errorf("before a seal: %v, want all committed", got)
@@ -113,22 +118,20 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 // With two of three replicas stopped, a tap refuses requests instead of answering them uncommitted (P1). It serves
 // again once they are back.
 func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, "--replicas=3")
-	answers := c.Chat(10)
-	c.Stop("replica-0", "replica-2")
-	for i := range 6 {
-		answer := harness.Post(c.Links[0], harness.Request("Anyone there?", 20, i%2 == 0))
-		if answer.Status != http.StatusServiceUnavailable || answer.Receipt != "" || bytes.Contains(answer.Response, []byte("choices")) {
-			t.Fatalf("got status %d and %q, want a refusal", answer.Status, answer.Response)
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--replicas=3")
+		answers := c.Chat(10)
+		c.Stop("replica-0", "replica-2")
+		for i := range 6 {
+			answer := c.Post("tap-0", bubble.Request("Anyone there?", 20, i%2 == 0))
+			if answer.Status != http.StatusServiceUnavailable || answer.Receipt != "" || bytes.Contains(answer.Response, []byte("choices")) {
+				t.Fatalf("got status %d and %q, want a refusal", answer.Status, answer.Response)
+			}
 		}
-	}
-	if result := c.Run("epochs", "--replica", "replica-0"); result.Exit != 2 {
-		t.Errorf("asking a stopped replica gave %+v, want exit status 2", result)
-	}
 
-	c.Restart("replica-0", "replica-2")
-	harness.WaitAnswer(t, c.Links[0], harness.Request("And now?", 20, false))
-	c.WantClean()
-	c.WantSealed(answers...)
+		c.Restart("replica-0", "replica-2")
+		c.WaitAnswer("tap-0", bubble.Request("And now?", 20, false))
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
 }

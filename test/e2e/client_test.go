@@ -16,11 +16,12 @@ import (
 	"github.com/openai/openai-go/v3/option"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-func officialClient(link string) openai.Client {
-	return openai.NewClient(option.WithBaseURL(link+"/v1"), option.WithAPIKey("any"), option.WithMaxRetries(0))
+func officialClient(link string, client *http.Client) openai.Client {
+	return openai.NewClient(option.WithBaseURL(link+"/v1"), option.WithAPIKey("any"), option.WithMaxRetries(0), option.WithHTTPClient(client))
 }
 
 func question(model string, tokens int64) openai.ChatCompletionNewParams {
@@ -35,52 +36,53 @@ func question(model string, tokens int64) openai.ChatCompletionNewParams {
 var ignoreEOS = option.WithJSONSet("ignore_eos", true)
 
 func TestTheOfficialGoClientWorks(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t)
-	client := officialClient(c.Links[0])
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t)
+		client := officialClient(c.Node("tap-0").Public, c.HTTP)
 
-	models, err := client.Models.List(t.Context())
-	if err != nil || len(models.Data) != 2 {
-		t.Fatalf("models: %v, %v", models, err)
-	}
-	for _, model := range models.Data {
-		var response *http.Response
-		whole, err := client.Chat.Completions.New(t.Context(), question(model.ID, 30), ignoreEOS, option.WithResponseInto(&response))
-		if err != nil {
-			t.Fatal(err)
+		models, err := client.Models.List(t.Context())
+		if err != nil || len(models.Data) != 2 {
+			t.Fatalf("models: %v, %v", models, err)
 		}
-		if whole.Choices[0].Message.Content == "" || whole.Choices[0].FinishReason != "length" ||
-			whole.Usage.CompletionTokens != 30 || response.Header.Get("Tapseal-Receipt") == "" {
-			t.Errorf("unstreamed: %s with %v", whole.RawJSON(), response.Header)
+		for _, model := range models.Data {
+			var response *http.Response
+			whole, err := client.Chat.Completions.New(t.Context(), question(model.ID, 30), ignoreEOS, option.WithResponseInto(&response))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if whole.Choices[0].Message.Content == "" || whole.Choices[0].FinishReason != "length" ||
+				whole.Usage.CompletionTokens != 30 || response.Header.Get("Tapseal-Receipt") == "" {
+				t.Errorf("unstreamed: %s with %v", whole.RawJSON(), response.Header)
+			}
+
+			params := question(model.ID, 30)
+			params.StreamOptions.IncludeUsage = openai.Bool(true)
+			stream := client.Chat.Completions.NewStreaming(t.Context(), params, ignoreEOS)
+			var sum openai.ChatCompletionAccumulator
+			for stream.Next() {
+				sum.AddChunk(stream.Current())
+			}
+			if stream.Err() != nil || sum.Choices[0].Message.Content == "" || sum.Choices[0].FinishReason != "length" || sum.Usage.CompletionTokens != 30 {
+				t.Errorf("streamed: %+v, %v", sum.ChatCompletion, stream.Err())
+			}
 		}
 
-		params := question(model.ID, 30)
-		params.StreamOptions.IncludeUsage = openai.Bool(true)
-		stream := client.Chat.Completions.NewStreaming(t.Context(), params, ignoreEOS)
-		var sum openai.ChatCompletionAccumulator
-		for stream.Next() {
-			sum.AddChunk(stream.Current())
+		var refusal *openai.Error
+		if _, err := client.Chat.Completions.New(t.Context(), question("undeclared", 30)); !errors.As(err, &refusal) || refusal.StatusCode/100 != 4 {
+			t.Errorf("an undeclared model gave %v", err)
 		}
-		if stream.Err() != nil || sum.Choices[0].Message.Content == "" || sum.Choices[0].FinishReason != "length" || sum.Usage.CompletionTokens != 30 {
-			t.Errorf("streamed: %+v, %v", sum.ChatCompletion, stream.Err())
-		}
-	}
-
-	var refusal *openai.Error
-	if _, err := client.Chat.Completions.New(t.Context(), question("undeclared", 30)); !errors.As(err, &refusal) || refusal.StatusCode/100 != 4 {
-		t.Errorf("an undeclared model gave %v", err)
-	}
-	c.WantClean()
+		c.WantClean()
+	})
 }
 
 // The whole answer would take half an hour, so its first words can only come
 // from a stream that is not buffered. The client then hangs up.
 func TestStreamsReallyStream(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--pace=20")
+	c := harness.Start(t, "--vaults=3", "--pace=20")
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	client := officialClient(c.Links[0])
+	client := officialClient(c.Links[0], http.DefaultClient)
 	stream := client.Chat.Completions.NewStreaming(ctx, question("nano", 32768), ignoreEOS)
 	began := time.Now()
 	for chunks := 0; chunks < 20; chunks++ {
@@ -98,7 +100,7 @@ func TestStreamsReallyStream(t *testing.T) {
 // Each kind of bad request gets an error in OpenAI's format, and none leads to an accusation (P7). One upload
 // stalls throughout, and must not hold up the others.
 func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
-	longtest.Variant(t) // internal/openai tests the errors, and the soak sends bad requests
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t)
 	stalled, err := net.Dial("tcp", strings.TrimPrefix(c.Links[0], "http://"))

@@ -11,9 +11,8 @@ import (
 )
 
 func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
-	longtest.Variant(t) // audit_test.go has an honest operator and a cheating one too
+	longtest.Only(t)
 	t.Parallel()
-	harness.New(t) // waits for a slot in which to run a cluster
 	scratch := t.TempDir()
 	demo := exec.CommandContext(t.Context(), harness.Binary(t), "demo")
 	demo.Env = append(os.Environ(), "TMPDIR="+scratch)

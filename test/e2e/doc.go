@@ -1,5 +1,5 @@
-// Package e2e tests the whole job from outside, on clusters of real processes: serving, committing,
-// sealing, drawing, revealing, replaying and judging.
+// Package e2e tests the whole job from outside: serving, committing, sealing, drawing, revealing, replaying
+// and judging. The tests of the command line, of signals and of the short HTTP path run on real processes.
 //
 // Read audit_test.go first, for the main path. client_test.go covers the HTTP API, evidence_test.go
 // offline verification, intruder_test.go and flood_test.go hostile peers, and up_test.go the

@@ -26,9 +26,15 @@ func must[T any](v T, err error) T {
 
 // A third party can verify an epoch's verdicts from its bundle and the accord alone. The bundle holds no prompt
 // (P5), and fails to verify if a challenge is dropped (P3), a bit is flipped or the file is truncated.
+// The test also checks that "tapseal up" does not tell the inspection's nodes of the cheat.
 func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--cheat=other-model=0.5")
+	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5")
+	for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {
+		if strings.Contains(strings.Join(node.Argv, " "), "cheat") {
+			t.Errorf("%s is told of the cheat: %v", node.Name, node.Argv)
+		}
+	}
 	c.Chat(100)
 	epochs := c.WaitClosed(c.Settle().Epoch)
 	busiest := slices.MaxFunc(epochs, func(a, b harness.Epoch) int { return a.Exchanges - b.Exchanges })

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -17,16 +16,14 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/linkpb"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/proto/vaultpb"
-	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // everyMethod maps each full method name to a node that serves it.
@@ -88,71 +85,70 @@ func junk(random *rand.Rand) (message []byte) {
 // No message may crash a node or cause a finding. The test calls every gRPC method as a stranger, who must fail
 // the handshake, as the office, which must be denied, and then with junk under a real key of each role.
 func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
-	longtest.Variant(t) // test/privacy calls every method with the wrong key, and the decoders have fuzz tests
-	t.Parallel()
-	c := harness.Start(t)
-	answers := c.Chat(20)
-	dir, quiet, methods := site.Dir(c.Dir), slog.New(slog.DiscardHandler), everyMethod()
-	a := must(accord.Load(dir.Accord()))
-	as := func(a *audit.Accord, name string, secrets accord.Secrets) *node.Self {
-		self := must(node.New(a, name, secrets, "", quiet))
-		t.Cleanup(self.Close)
-		return self
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t)
+		answers := c.Chat(20)
+		a, machine, quiet, methods := c.Accord(), c.Machine("intruder"), slog.New(slog.DiscardHandler), everyMethod()
+		as := func(a *audit.Accord, name string, secrets accord.Secrets) *node.Self {
+			self := must(node.NewOn(machine, a, name, secrets, "", quiet))
+			t.Cleanup(self.Close)
+			return self
+		}
 
-	// A stranger has the accord, with a key of its own written in for a replica's.
-	terms, strangerKey := a.Terms, accord.Secrets{Signing: accord.NewSecret()}
-	terms.Nodes = slices.Clone(terms.Nodes)
-	terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
-	stranger := as(must(audit.NewAccord(terms)), "replica-1", strangerKey)
-	office := as(a, "office-0", must(accord.LoadSecrets(dir.Key("office-0"))))
-	for method, target := range methods {
-		if code := send(t.Context(), stranger, target, method, nil); code != codes.Unavailable {
-			t.Errorf("a stranger's %s ended with %v, and should not have got past the handshake", method, code)
-		}
-		if strings.Contains(method, ".Replica/") {
-			continue // the office has business there
-		}
-		want := codes.PermissionDenied
-		if n, _ := a.Node(target); n.Role.Inside() {
-			want = codes.Unavailable // it cannot even connect
-		}
-		if code := send(t.Context(), office, target, method, nil); code != want {
-			t.Errorf("the office's %s ended with %v, want %v", method, code, want)
-		}
-	}
-
-	// Every party but the replicas, which are trusted not to lie, sends rubbish everywhere.
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, name := range []string{"tap-0", "gateway-1", "vault-1", "office-0", "checker-1"} {
-		self := as(a, name, must(accord.LoadSecrets(dir.Key(name))))
+		// A stranger has the accord, with a key of its own written in for a replica's.
+		terms, strangerKey := a.Terms, accord.Secrets{Signing: accord.NewSecret()}
+		terms.Nodes = slices.Clone(terms.Nodes)
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
+		stranger := as(must(audit.NewAccord(terms)), "replica-1", strangerKey)
+		office := as(a, "office-0", c.Secrets("office-0"))
 		for method, target := range methods {
-			if self.Node().Role.Inside() && strings.Contains(method, ".Replica/") {
-				target = "tap-0" // which answers the operator's nodes in the replicas' place
+			if code := send(t.Context(), stranger, target, method, nil); code != codes.Unavailable {
+				t.Errorf("a stranger's %s ended with %v, and should not have got past the handshake", method, code)
 			}
-			for _, message := range [][]byte{nil, {0xff, 0xff, 0xff}, junk(random), junk(random), junk(random)} {
-				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // some calls wait for news
-				send(ctx, self, target, method, message)
-				cancel()
+			if strings.Contains(method, ".Replica/") {
+				continue // the office has business there
+			}
+			want := codes.PermissionDenied
+			if n, _ := a.Node(target); n.Role.Inside() {
+				want = codes.Unavailable // it cannot even connect
+			}
+			if code := send(t.Context(), office, target, method, nil); code != want {
+				t.Errorf("the office's %s ended with %v, want %v", method, code, want)
 			}
 		}
-	}
-	for _, n := range a.Nodes {
-		if conn, err := net.Dial("tcp", n.Addr); err == nil {
-			conn.Write(junk(random))
-			conn.Close()
-		}
-	}
 
-	answers = append(answers, c.Chat(20)...)
-	c.WantClean()
-	c.WantSealed(answers...)
-	for _, n := range c.Nodes() {
-		if !harness.Running(n.PID) {
-			t.Errorf("%s has died", n.Name)
+		// Every party but the replicas, which are trusted not to lie, sends rubbish everywhere.
+		random := rand.New(rand.NewPCG(1, 2))
+		for _, name := range []string{"tap-0", "gateway-1", "vault-1", "office-0", "checker-1"} {
+			self := as(a, name, c.Secrets(name))
+			for method, target := range methods {
+				if self.Node().Role.Inside() && strings.Contains(method, ".Replica/") {
+					target = "tap-0" // which answers the operator's nodes in the replicas' place
+				}
+				for _, message := range [][]byte{nil, {0xff, 0xff, 0xff}, junk(random), junk(random), junk(random)} {
+					ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // some calls wait for news
+					send(ctx, self, target, method, message)
+					cancel()
+				}
+			}
 		}
-	}
-	if findings := c.Findings(); len(findings) > 0 {
-		t.Errorf("findings: %v", findings)
-	}
+		for _, n := range a.Nodes {
+			if conn, err := machine.Dial(t.Context(), n.Addr); err == nil {
+				conn.Write(junk(random))
+				conn.Close()
+			}
+		}
+
+		answers = append(answers, c.Chat(20)...)
+		c.WantClean()
+		c.WantSealed(answers...)
+		for _, name := range c.Names() {
+			if c.Self(name) == nil {
+				t.Errorf("%s has died", name)
+			}
+		}
+		if findings := c.Findings(); len(findings) > 0 {
+			t.Errorf("findings: %v", findings)
+		}
+	})
 }

@@ -63,7 +63,7 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 }
 
 func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
-	longtest.Variant(t) // every Restart shows it for one node
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t)
 	c.KillUp()
@@ -77,6 +77,7 @@ func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
 }
 
 func TestUpRestartsNodesThatDie(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--restart")
 	for _, name := range []string{"tap-0", "gateway-0", "vault-0", "replica-0", "office-0", "checker-0", "replayer-0"} {
@@ -113,6 +114,7 @@ func TestBareServesWithNoAudit(t *testing.T) {
 // This tests the bypass cheat itself, on which other tests rely: while the tap is dead, a bare server answers at
 // its address.
 func TestBypassHoldsADeadTapsAddress(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--cheat=bypass", "--restart")
 	answered := func(withReceipt bool) func() bool {
@@ -152,6 +154,7 @@ func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
 }
 
 func TestUpServesHTTPSWithACertificateOfItsOwn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, flags := range [][]string{{"--https"}, {"--https", "--bare"}} {
 		c := harness.Start(t, flags...)

@@ -33,7 +33,8 @@ func wantResult(t *testing.T, got harness.Result, exit int, texts ...string) {
 }
 
 func TestEngineCheckPassesTheRecipeAndFailsTheStockFlags(t *testing.T) {
-	newCluster(t) // only to wait for a turn
+	longtest.Only(t)
+	t.Parallel()
 	check := func(serve, replay *enginetest.Server) harness.Result {
 		return harness.Run(t, "engine", "check", "--serve", serve.URL, "--replay", replay.URL, "--requests=32", "--seed=1")
 	}
@@ -50,7 +51,8 @@ func TestEngineCheckPassesTheRecipeAndFailsTheStockFlags(t *testing.T) {
 }
 
 func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.T) {
-	newCluster(t) // only to wait for a turn
+	longtest.Only(t)
+	t.Parallel()
 	sound := enginetest.Start(t, recipe(4))
 	target, _ := url.Parse(sound.URL)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -72,6 +74,7 @@ func TestEngineCheckTellsAFailedRequestFromAnAnswerThatDoesNotReplay(t *testing.
 }
 
 func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	server := enginetest.Start(t, recipe(4))
 	path := filepath.Join(t.TempDir(), "wordnet.toml")
@@ -103,7 +106,7 @@ func TestUpSaysWhatAnEngineLacks(t *testing.T) {
 
 func TestTheDemoRunsOnARealEngine(t *testing.T) {
 	longtest.Only(t)
-	newCluster(t) // only to wait for a turn
+	t.Parallel()
 	demo := exec.Command("../../lab/engine/demo.sh", enginetest.Dir(t))
 	demo.Env = append(os.Environ(), fmt.Sprint("PORT=", 9100+5*rand.IntN(150))) // above those of enginetest
 	out, err := demo.CombinedOutput()
@@ -114,7 +117,8 @@ func TestTheDemoRunsOnARealEngine(t *testing.T) {
 }
 
 func TestEngineBenchGetsTheSameAnswersWithAndWithoutTheAudit(t *testing.T) {
-	newCluster(t) // only to wait for a turn
+	longtest.Only(t)
+	t.Parallel()
 	server := fmt.Sprintf("'%s/serve.sh' '%s' $PORT 4", filepath.Dir(enginetest.Weights()), enginetest.Dir(t))
 	got := harness.Run(t, "engine", "bench", "--serve", server, "--replay", server, "--seed=1",
 		"--turns=2", "--clients=4", "--requests=4", "--tokens=8", "--load=0.25", "--duration=100ms", "--", "--taps=1", "--epoch=2s", "--samples=2")

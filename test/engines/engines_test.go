@@ -32,8 +32,8 @@ func recipe(slots int, flags ...string) enginetest.Config {
 	return enginetest.Config{Slots: slots, Context: contextSize, Flags: flags}
 }
 
-// newCluster waits for the test's turn to run a cluster. Call it before starting engines, so that they do not
-// all run at once.
+// newCluster skips the test if there is no engine, and otherwise waits for its turn among the parallel tests. Call it
+// before starting engines, so that they do not all run at once.
 func newCluster(t *testing.T) *harness.Cluster {
 	enginetest.Dir(t)
 	t.Parallel()
@@ -124,6 +124,7 @@ func TestHonestAnswersOfEveryKindMatch(t *testing.T) {
 }
 
 func TestALazyCheckerIsNamedOnARealEngine(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	c.Up(engineFlags(enginetest.Start(t, recipe(4)), enginetest.Start(t, recipe(2)), "--cheat=lazy-checker")...)
 	ask(t, c, 8)
@@ -138,6 +139,7 @@ func TestALazyCheckerIsNamedOnARealEngine(t *testing.T) {
 }
 
 func TestOtherWeightsAreCaught(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for kind, weights := range map[string]func(testing.TB) string{"quantised": enginetest.Quantised, "nudged": enginetest.Nudged} {
 		t.Run(kind, func(t *testing.T) {
@@ -191,6 +193,7 @@ func settleOrSetAside(t *testing.T, c *harness.Cluster) (sum harness.Epoch) {
 }
 
 func TestAnEnginesRefusalsReachTheClient(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	keyFile := func(key string) string {
 		path := filepath.Join(t.TempDir(), "key")
@@ -225,6 +228,7 @@ func TestAnEnginesRefusalsReachTheClient(t *testing.T) {
 }
 
 func TestAnAmendmentAddsAnEnginesModel(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	serve, replay := enginetest.Start(t, recipe(2)), enginetest.Start(t, recipe(2))
 	c.Up()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/engine/enginetest"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -51,6 +52,7 @@ func interrupt(t *testing.T, c *harness.Cluster, fault func()) {
 }
 
 func TestAnEngineThatCrashesOrHangsAccusesNobody(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	roomy := enginetest.Config{Slots: 2, Context: 4096} // so that a long stream lasts for seconds
 	serve, replay := enginetest.Start(t, roomy), enginetest.Start(t, roomy)
@@ -85,6 +87,7 @@ func TestAnEngineThatCrashesOrHangsAccusesNobody(t *testing.T) {
 }
 
 func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
+	longtest.Only(t)
 	c := newCluster(t)
 	first, second, replay := enginetest.Start(t, recipe(2)), enginetest.Start(t, recipe(5)), enginetest.Start(t, recipe(2))
 	c.Up(engineFlags(first, replay, "--engine="+name+"="+second.URL)...)
@@ -128,6 +131,7 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 
 // All three checkers share one replay engine here, so they would all be wrong together.
 func TestAReplayEngineThatChangesAccusesNobody(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	changes := map[string]func(*testing.T, *enginetest.Config){
 		"weights": func(t *testing.T, c *enginetest.Config) { c.Weights = enginetest.Nudged(t) },
