@@ -47,6 +47,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
 | [old-terms](old-terms.md) | What keeps a node from working under an old accord, and an unreachable vault from being accused? | Amendments travel ahead of every message on a request's path; a deadline runs only while a vault is in touch |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
+| [retirement](retirement.md) | When does a retired node leave, and which amendments are refused? | At a point in the audit's progress; each party asks its own nodes what they can spare |
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |

@@ -26,7 +26,7 @@ would go on working for up to two, and a node would have to switch keys at the i
 
 | What | When |
 |---|---|
-| Addresses, and keys on the network | As soon as a node hears of it |
+| Addresses, and keys on the network | As soon as a node hears of it; [a retired node](retirement.md) stays longer |
 | Signatures | A statement about an epoch is good under that epoch's key or a later one, so the new key can finish old epochs |
 | Models, policy, the draw key and the opening key | From the stated epoch, exactly |
 
