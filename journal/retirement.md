@@ -46,9 +46,16 @@ With reads from retiring vaults taken out, the same test missed all 160.
 ## The matrix
 
 `test/amendments` crosses 26 kinds of amendment with 11 victims and four faults: dead, paused, unable to dial, and unreachable. Each fault begins before the amendment, and outlasts the deadline and the stated epoch.
-That is 1,092 clusters on a fake clock, each about 10 s of one AMD EPYC core (`TAPSEAL_LONG=1 go test -timeout 0 ./test/amendments`).
+That is 1,092 clusters on a fake clock, each about 10 s of one AMD EPYC core (`go test -timeout 0 ./test/amendments -run Across -matrix`).
 
-RESULTS
+We ran 18 of the kinds in full, 756 clusters, and the other eight only with one fault each: `rekey-vault`, `add-vault`, `retire-vault`, `add-gateway`, `change-gateways`, `loosen-policy` and both changes of models.
+None lost an answer, or had a mismatch, a missed reveal or a finding of concealment. Seven failed at first, and in each we changed the test and not the system:
+
+| Cases | What happened | What changed |
+|---|---|---|
+| 4 | One of two taps was retired while the other was out, and `reveals-overdue` followed | The test expects that finding when no other tap is left |
+| 2 | One replica was replaced while another was out, and `seal-overdue` followed | The test expects that finding when two replicas are out |
+| 1 | The status called a moved vault down, because the test's own client was still dialling its old address | The test makes a new client after each amendment, as a command does |
 
 ## Limits
 

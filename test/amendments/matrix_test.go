@@ -135,8 +135,7 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	// If the victim makes the amendment unsafe, that is refused. But it could as well have failed just after the check.
 	edits := k.changes(c)
 	from, err := c.TryAmend(edits...)
-	refusal := fmt.Sprint(err)
-	if strings.Contains(refusal, "cannot spare") {
+	if err != nil && strings.Contains(err.Error(), "cannot spare") {
 		from, err = c.ForceAmend(edits...)
 	}
 	if err != nil {
@@ -152,8 +151,7 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 
 	wantRecovery(t, c, from, stop)
 	for _, found := range c.Findings() {
-		noMajority := found.Cause == audit.SealOverdue && strings.Contains(refusal, "the ledger cannot spare")
-		if !noMajority && !follows(found, victim, first, c.Accord()) {
+		if !follows(found, victim, first, c.Accord()) {
 			t.Errorf("%s: %s", found.Key(), found.Detail())
 		}
 	}
@@ -167,6 +165,9 @@ func follows(f *audit.Finding, victim string, before, after *audit.Accord) bool 
 	switch f.Cause {
 	case audit.TapSilent, audit.TapReturned, audit.TapRetired, audit.GapsOverBudget, audit.DrawOverdue:
 		return disturbed
+	case audit.SealOverdue: // two of the four replicas were out at once
+		displaced := before.Displaced(after.Terms, audit.Replica)
+		return len(displaced) > 0 && displaced[0] != victim && strings.HasPrefix(victim, "replica-")
 	case audit.RevealsOverdue:
 		return slices.Equal(after.Names(audit.Tap), []string{victim}) // no other tap was left to take the openings
 	case audit.CheckerAbsent:

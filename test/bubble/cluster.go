@@ -54,7 +54,7 @@ type Cluster struct {
 	accord   *audit.Accord                // the latest that is known; see Accord
 	keys     map[audit.Key]accord.Secrets // all that were ever made, by their public half
 	hosts    map[string]*host
-	tools    map[audit.Key]*node.Self
+	tools    map[tool]*node.Self
 	metrics  map[string]bool // each that was asked for, and whether any node had it
 	stopping bool
 }
@@ -100,7 +100,7 @@ func New(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{
 		t: t, net: sim.NewNetwork(), dir: t.TempDir(), keys: map[audit.Key]accord.Secrets{}, hosts: map[string]*host{},
-		tools: map[audit.Key]*node.Self{}, metrics: map[string]bool{},
+		tools: map[tool]*node.Self{}, metrics: map[string]bool{},
 	}
 	c.log.began = time.Now()
 	var up cluster.Flags

@@ -21,23 +21,28 @@ import (
 	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
+// A tool names an identity that [Cluster.As] has made. Each amendment brings a new one, as each command has, so that none
+// is still dialling a node's old address.
+type tool struct {
+	key     audit.Key
+	version audit.Hash
+}
+
 // As returns an identity with a node's present key, so that the test can call other nodes as that node. It is on a
 // machine that no cut affects.
 func (c *Cluster) As(name string) *node.Self {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, secrets := c.latest(), c.secrets(name)
-	self := c.tools[secrets.Public()]
+	id := tool{secrets.Public(), a.Version()}
+	self := c.tools[id]
 	if self == nil {
 		var err error
 		self, err = node.NewOn(c.desk, a, name, secrets, "", slog.New(slog.DiscardHandler))
 		if err != nil {
 			panic(err) // this may not be the test's goroutine
 		}
-		c.tools[secrets.Public()] = self
-	}
-	if _, err := self.Adopt(a.Amendments()); err != nil {
-		c.t.Error(err)
+		c.tools[id] = self
 	}
 	return self
 }
