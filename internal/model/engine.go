@@ -149,6 +149,9 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	} else {
 		go func() {
 			e.readers <- struct{}{}
+			if s.cancelled.Load() { // the worker will only end it
+				s.exchange = new(link.Exchange)
+			}
 			s.begin(w.model)
 			<-e.readers
 			e.unread.Add(-int64(unread))

@@ -209,6 +209,9 @@ func (o *outliner) resolve(ref string) any {
 // merge returns s without one keyword, and with the keywords of other schemas. Lists of required properties
 // and of allOf add up, and so do properties. For any other keyword, the last schema that has it decides.
 func (o *outliner) merge(s schema, without string, others ...any) any {
+	if others[0] == false { // no effort is spent on that, so nothing may be copied for it
+		return false
+	}
 	merged := maps.Clone(s)
 	delete(merged, without)
 	for _, v := range others {

@@ -1,0 +1,47 @@
+package model
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/lineartest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// answerBriefly reads a prompt, and makes the first few tokens of its answer.
+func answerBriefly(prompt []byte) {
+	x := exchange("nano", 1, 8)
+	x.Prompt = prompt
+	Answer(Named("nano"), x, 1)
+}
+
+func outlineSchema(schema []byte) { answerBriefly(asking(format(string(schema)), 1).Prompt) }
+
+var promptExamples = [][]byte{
+	link.UserPrompt("a"),
+	[]byte(`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"stop":["a"],"messages":[{"role":"tool"}]}`),
+}
+
+var schemaExamples = []string{
+	`{"anyOf":[false],"properties":{"a":1}}`,
+	`{"allOf":[{"required":["a"]}],"properties":{"a":{"enum":[1]}}}`,
+	`{"minItems":9999,"items":{"$ref":"#/a"},"a":{"format":"a"}}`,
+}
+
+func TestAPromptCostsAFixedTimeForEachByte(t *testing.T) {
+	for _, example := range promptExamples {
+		lineartest.Check(t, example, answerBriefly)
+	}
+	for _, example := range schemaExamples {
+		lineartest.Check(t, []byte(example), outlineSchema)
+	}
+}
+
+func FuzzTimeOfAPrompt(f *testing.F) { lineartest.Fuzz(f, answerBriefly, promptExamples...) }
+
+func FuzzTimeOfASchema(f *testing.F) {
+	var seeds [][]byte
+	for _, schema := range append(schemaExamples, schemas...) {
+		seeds = append(seeds, []byte(schema))
+	}
+	lineartest.Fuzz(f, outlineSchema, seeds...)
+}
