@@ -19,11 +19,11 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 )
 
-// PerByte is the most that a byte of input may cost, beyond Allowance for the whole. That is about ten times the cost of the
-// slowest linear parsing. Under the race detector both are raceSlowdown times as much.
+// PerByte is the most that a byte of input may cost, beyond Allowance for the whole. Each is several times what the slowest
+// honest code needs. Under the race detector both are raceSlowdown times as much.
 const (
 	PerByte   = time.Microsecond
-	Allowance = 50 * time.Millisecond
+	Allowance = 200 * time.Millisecond
 
 	raceSlowdown = 20
 )

@@ -19,7 +19,7 @@ const maxDrain = 8 * MaxBody
 // ServeHTTP is the general path, on net/http. It serves HTTP/2, and every request that the short path
 // ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	s.turns.wait(cheapStep) // one read can bring hundreds of requests
+	s.turns.wait(generalStep) // one read can bring hundreds of requests
 	setHandled(r.Context().Value(connKey{}), true)
 	if !r.ProtoAtLeast(1, 1) { // net/http ignores such a request's Transfer-Encoding, and a proxy might not
 		w.Header().Set("Connection", "close")
@@ -91,7 +91,7 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 	for begun := false; !out.last; {
 		select {
 		case <-woken:
-			s.turns.wait(cheapStep) // one frame can wake thousands of handlers
+			s.turns.wait(generalStep) // one frame can wake thousands of handlers
 		case <-r.Context().Done():
 			panic(http.ErrAbortHandler) // returning would send an empty 200 to a client that has only half closed
 		}

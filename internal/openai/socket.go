@@ -82,10 +82,16 @@ func (s *socket) Close() error {
 // on the short path, begins here.
 func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.read(b)
-	if n > 0 && s.handshaking {
-		s.server.turns.wait(connectingStep)
-	} else if n > 0 {
-		s.server.turns.wait(stepOf(n))
+	switch turns := &s.server.turns; {
+	case n == 0:
+	case s.handshaking:
+		turns.wait(connectingStep)
+	case s.ordinary:
+		turns.wait(generalStep)
+	case n > smallStep:
+		turns.wait(costlyStep)
+	default:
+		turns.wait(cheapStep)
 	}
 	return n, err
 }

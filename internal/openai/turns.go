@@ -32,16 +32,9 @@ const (
 	cheapStep stepKind = iota
 	costlyStep
 	connectingStep // accepting a connection, or its TLS handshake
+	generalStep    // a step of net/http's, where one connection can have hundreds waiting
 	stepKinds
 )
-
-// stepOf returns the kind of a step that handles so many bytes.
-func stepOf(size int) stepKind {
-	if size > smallStep {
-		return costlyStep
-	}
-	return cheapStep
-}
 
 // turns holds back clients' steps while the process is behind. Otherwise a step costs only a lock and a look at the clock.
 // It is safe for concurrent use, and its zero value is ready.

@@ -90,9 +90,8 @@ func resetStreams(n int) (b []byte) {
 	return b
 }
 
-// run floods an address until ctx ends, and returns how many bytes it sent.
-func (f flood) run(ctx context.Context, address string) int64 {
-	var sent atomic.Int64
+// run floods an address until ctx ends, and adds the bytes that it sends to sent.
+func (f flood) run(ctx context.Context, address string, sent *atomic.Int64) {
 	connect := func() {
 		tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
@@ -124,7 +123,6 @@ func (f flood) run(ctx context.Context, address string) int64 {
 		})
 	}
 	clients.Wait()
-	return sent.Load()
 }
 
 func TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce(t *testing.T) {
@@ -152,12 +150,12 @@ func wantUnharmed(t *testing.T, threads int, floods ...flood) {
 	var flooding sync.WaitGroup
 	defer flooding.Wait()
 	defer stop()
-	for _, f := range floods {
-		flooding.Go(func() {
-			if sent := f.run(ctx, strings.TrimPrefix(c.Links[0], "https://")); sent == 0 {
-				t.Error("a flood sent nothing")
-			}
-		})
+	sent := make([]atomic.Int64, len(floods))
+	for i, f := range floods {
+		flooding.Go(func() { f.run(ctx, strings.TrimPrefix(c.Links[0], "https://"), &sent[i]) })
+	}
+	for i := range floods { // one flood's handshakes can wait long behind another's
+		harness.Eventually(t, "every flood to begin", func() bool { return sent[i].Load() > 0 })
 	}
 	// The flood goes on until the tap has relayed the openings of several epochs that began in it.
 	c.WaitClosed(len(c.Epochs()) + 8)
