@@ -2,6 +2,7 @@ package openai_test
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -238,7 +239,14 @@ func converse(t testing.TB) func([]byte) {
 			conn.Write(data)
 			conn.(*net.TCPConn).CloseWrite()
 		}()
-		io.Copy(io.Discard, conn)
+		// After an HTTP/2 error, the server does nothing for a second before it hangs up.
+		goAway := []byte(http2Frame(7, 0, 0, "12345678")[:9])
+		for buffer := make([]byte, 32<<10); ; {
+			n, err := conn.Read(buffer)
+			if err != nil || bytes.Contains(buffer[:n], goAway) {
+				return
+			}
+		}
 	}
 }
 

@@ -15,9 +15,12 @@ import (
 
 const (
 	// A probe sleeps for probeInterval, and is woken through the network poller, as a replica's message would be. If it has
-	// not run after turnWindow, the process is behind, and no step begins until it has.
+	// not run after tolerableLag, the process is behind, and no step begins until it has. For as long as any step is
+	// waiting, steps begin only in the turnWindow after each run. The first limit is the longer, because a busy machine
+	// often pauses a process for a few milliseconds, and holding steps back would only add to that.
 	probeInterval = 4 * time.Millisecond
 	turnWindow    = 8 * time.Millisecond
+	tolerableLag  = 50 * time.Millisecond
 
 	// A step that handles up to smallStep bytes takes about 0.1 ms at worst, and one of up to largestStep a few milliseconds.
 	// A larger request is not a step: see [server.large].
@@ -55,7 +58,11 @@ func (t *turns) wait(kind stepKind) {
 		t.probed = time.Now()
 		go t.probe()
 	}
-	if len(t.queues[kind]) == 0 && time.Since(t.probed) < turnWindow {
+	window := tolerableLag
+	if t.waiting+t.waking > 0 {
+		window = turnWindow
+	}
+	if len(t.queues[kind]) == 0 && time.Since(t.probed) < window {
 		return
 	}
 	turn := make(chan struct{})
