@@ -15,6 +15,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
+| [floods](floods.md) | How does a tap keep its lane when clients flood it? | Parsing in linear time, and short steps that wait while the process is behind |
 | [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
@@ -27,7 +28,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
-| [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, and an open stream holds no buffer |
+| [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |

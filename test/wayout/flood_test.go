@@ -127,21 +127,26 @@ func (f flood) run(ctx context.Context, address string, sent *atomic.Int64) {
 
 func TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce(t *testing.T) {
 	longtest.Only(t)
-	wantUnharmed(t, 1, slices.Collect(maps.Values(floods()))...)
+	wantUnharmed(t, 1, slices.Collect(maps.Values(floods())))
+}
+
+func TestFloodsUnderAReleaseScheduleCountAgainstNobody(t *testing.T) {
+	longtest.Only(t)
+	wantUnharmed(t, 2, slices.Collect(maps.Values(floods())), "--release-tick=100ms")
 }
 
 func TestATapKeepsItsLaneAndRelaysUnderEachFlood(t *testing.T) {
 	longtest.Only(t)
 	for name, f := range floods() {
 		for _, threads := range []int{1, 2} {
-			t.Run(fmt.Sprint(name, "/", threads), func(t *testing.T) { wantUnharmed(t, threads, f) })
+			t.Run(fmt.Sprint(name, "/", threads), func(t *testing.T) { wantUnharmed(t, threads, []flood{f}) })
 		}
 	}
 }
 
 // wantUnharmed floods the only tap of an honest operator, while ordinary clients use it too.
-func wantUnharmed(t *testing.T, threads int, floods ...flood) {
-	c := harness.Start(t, "--https", "--vaults=3", "--pace=100", fmt.Sprint("--node-flag=tap=--threads=", threads))
+func wantUnharmed(t *testing.T, threads int, floods []flood, flags ...string) {
+	c := harness.Start(t, append(flags, "--https", "--vaults=3", "--pace=100", fmt.Sprint("--node-flag=tap=--threads=", threads))...)
 	stopCustomers := c.StartLoad("--rate=20")
 	c.WaitClosed(len(c.Epochs()) + 2)
 	logged, _ := os.ReadFile(c.Node("tap-0").Log)
