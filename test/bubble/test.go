@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sim"
 )
 
@@ -15,16 +14,6 @@ const Timeout = 2 * time.Minute
 func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	sim.Test(t, test)
-}
-
-// Machines returns simulated machines on one network, by name, for a test that runs a few roles by itself and needs
-// no [Cluster].
-func Machines(t testing.TB, names ...string) map[string]node.Machine {
-	machines := map[string]node.Machine{}
-	for _, name := range names {
-		machines[name] = sim.NetworkOf(t).Add(name, "").NewProcess()
-	}
-	return machines
 }
 
 // Eventually waits until done returns true, and fails the test if that takes longer than [Timeout]. The

@@ -11,9 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,8 +45,6 @@ type rig struct {
 	linkpb.UnimplementedLinkServer
 	*nodetest.Cluster
 	t            *testing.T
-	machines     map[string]node.Machine
-	dir          string
 	http         *http.Client
 	url          string
 	nodes        map[string]*node.Self
@@ -144,15 +140,10 @@ func pass[T any](ctx context.Context, to chan<- T, value T) {
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
 	r.seeds = make(chan exchange, 1024)
-	names := []string{"client"}
-	for _, n := range r.Accord.Nodes {
-		names = append(names, n.Name)
-	}
-	r.machines, r.dir = bubble.Machines(t, names...), t.TempDir()
-	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.machines["client"])}}
+	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.Machine("client"))}}
 	r.capacity.Store(100)
 	for _, name := range r.Accord.Names(audit.Replica) {
-		if err := replica.Create(r.self(name)); err != nil {
+		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
 		}
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
@@ -169,22 +160,10 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	return r
 }
 
-// self returns the named node as if it had just started, on its own machine.
-func (r *rig) self(name string) *node.Self {
-	r.t.Helper()
-	log := slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", name)
-	self, err := node.NewOn(r.machines[name], r.Accord, name, r.Secrets[name], filepath.Join(r.dir, name), log)
-	if err != nil {
-		r.t.Fatal(err)
-	}
-	r.t.Cleanup(self.Close)
-	return self
-}
-
 // attest has every checker say that it can replay the models, as no checker runs in these tests.
 func (r *rig) attest() {
 	for _, name := range r.Accord.Names(audit.Checker) {
-		client := ledger.New(r.self(name))
+		client := ledger.New(r.Self(name))
 		for profile := range r.Accord.Profiles() {
 			attestation := &audit.Attestation{Profile: profile, Version: 1, Able: true}
 			r.Sign(attestation, name)
@@ -201,7 +180,7 @@ func runTap(ctx context.Context, self *node.Self) error { return tap.Run(ctx, se
 // run runs a node in this process, until stop is called or the test ends.
 func (r *rig) run(name string, role func(context.Context, *node.Self) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	self, done := r.self(name), make(chan error, 1)
+	self, done := r.Self(name), make(chan error, 1)
 	r.nodes[name] = self
 	go func() { done <- role(ctx, self) }()
 	stop = sync.OnceFunc(func() {
@@ -285,7 +264,7 @@ func (r *rig) sealedHead(wanted func(audit.Counters) bool) audit.Head {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
-	c := ledger.New(r.self("office-0"))
+	c := ledger.New(r.Self("office-0"))
 	for epoch := uint64(1); ; epoch++ {
 		if _, err := c.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }); err != nil {
 			r.t.Fatal(err)
@@ -442,7 +421,7 @@ func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 		m.Terms.Models = []audit.Model{nodetest.Model("other")}
 		m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
 		r.Sign(m, "office-0")
-		office := ledger.New(r.self("office-0"))
+		office := ledger.New(r.Self("office-0"))
 		nodetest.Eventually(t, "the amendment", func() bool {
 			results, err := office.Submit(t.Context(), m)
 			return errors.Join(append(results, err)...) == nil

@@ -85,7 +85,7 @@ func (r *rig) chat(gateway func(exchange)) served {
 
 // lookUp asks the replicas about a release, or complains of it.
 func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.ReleaseStatus) {
-	client := ledger.New(r.self("office-0"))
+	client := ledger.New(r.Self("office-0"))
 	nodetest.Eventually(r.t, "the replicas to look a release up", func() bool {
 		var err error
 		if complain {
@@ -239,7 +239,7 @@ func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 			t.Fatalf("a forged receipt is %v", state)
 		}
 		nodetest.Eventually(t, "the finding", func() bool {
-			findings, _, _ := ledger.New(r.self("office-0")).Findings(t.Context(), 0)
+			findings, _, _ := ledger.New(r.Self("office-0")).Findings(t.Context(), 0)
 			return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.ReceiptMissing && f.NonInclusion.Index() == 0 })
 		})
 	})

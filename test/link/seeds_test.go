@@ -200,7 +200,7 @@ func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
 func (r *rig) drawFirstCredit() *ledger.Challenges {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 3*timeout)
 	defer cancel()
-	c := ledger.New(r.self("office-0"))
+	c := ledger.New(r.Self("office-0"))
 	draw := func(epoch uint64) (*ledger.Challenges, error) {
 		p, err := c.Seal(ctx, epoch)
 		if err != nil {
