@@ -29,7 +29,10 @@ func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 		answers := c.Chat(10)
 		c.Kill("replica-0")
 		must(c.ForceAmend(c.NewKey("replica-1")))
-		c.Stop("replica-1")
+		// It stops by itself and gets its new key. If replica-2 happens to witness that stop, it can go on without
+		// replica-0. After a kill it never can.
+		time.Sleep(5 * time.Second)
+		c.Kill("replica-1")
 		c.Restart("replica-1")
 		time.Sleep(5 * time.Second)
 		if c.Ready("replica-1") == nil {
