@@ -5,15 +5,12 @@ package longtest
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -30,33 +27,12 @@ func Only(t testing.TB) {
 	}
 }
 
-// Variant skips a test that is cheap enough for a small machine, but that checks a promise which other
-// tests check too. The test runs with TAPSEAL_LONG=1, or with TAPSEAL_VARIANTS=1, which CI always sets.
-func Variant(t testing.TB) {
-	t.Helper()
-	if !Variants() {
-		t.Skip("set TAPSEAL_VARIANTS=1")
-	}
-}
-
-// Variants reports whether the tests that call [Variant] are wanted.
-func Variants() bool { return On() || os.Getenv("TAPSEAL_VARIANTS") == "1" }
-
 // Pick returns short, or long if the long tests are wanted.
 func Pick[T any](short, long T) T {
 	if On() {
 		return long
 	}
 	return short
-}
-
-// Overlap lets at least four parallel tests run at once, where "go test" would allow only one for each
-// core. Call it from the TestMain of a package whose tests mostly wait for timers. The -parallel flag
-// overrides it. It does nothing under the race detector, which leaves no processor time to spare.
-func Overlap() {
-	if !Race() && runtime.GOMAXPROCS(0) < 4 {
-		flag.Set("test.parallel", "4")
-	}
 }
 
 // Race reports whether the test was built with the race detector.
@@ -113,14 +89,4 @@ func Overlay(t testing.TB, texts map[string]string) string {
 	}
 	list, _ := json.Marshal(map[string]any{"Replace": copies}) // strings always encode
 	return write("overlay.json", list)
-}
-
-// LimitUnderRace lets only a few parallel tests run at once under the race detector. Call it from the TestMain of
-// a package whose tests each run several nodes in the test's own process. With dozens of those, the detector stalls
-// the whole process for seconds, however many cores there are. The -parallel flag overrides it.
-func LimitUnderRace() {
-	const most = 4
-	if Race() && runtime.GOMAXPROCS(0) > most {
-		flag.Set("test.parallel", strconv.Itoa(most))
-	}
 }

@@ -51,7 +51,7 @@ func Program(t testing.TB, name string) string {
 func build(name string) (string, error) {
 	noteSources()
 	os.Setenv("GORACE", "atexit_sleep_ms=0") // or each command that a test runs would take a second more
-	lock, err := lockFile(fmt.Sprint("build-", name, "-", race()), syscall.LOCK_EX)
+	lock, err := lockFile(fmt.Sprint("build-", name, "-", race()))
 	if err != nil {
 		return "", err
 	}
@@ -68,6 +68,27 @@ func build(name string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
+// lockFile takes a lock that all the packages of one "go test" command share. The lock is held until the
+// file is closed.
+//
+// The file is in the go command's temporary folder, WORK. That command runs each package's tests from
+// WORK/bN/NAME.test, and removes WORK when it ends.
+func lockFile(name string) (*os.File, error) {
+	work := filepath.Join(os.Args[0], "../..")
+	if !strings.HasPrefix(filepath.Base(work), "go-build") { // a test binary that is run by hand
+		work = os.TempDir()
+	}
+	file, err := os.Create(filepath.Join(work, fmt.Sprint("tapseal-", os.Getuid(), "-", name)))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
 // noteSources reads the programs' source folders. "go test" records that, and so does not reuse a cached
 // result once a file in them has changed.
 func noteSources() {
@@ -76,6 +97,9 @@ func noteSources() {
 		filepath.WalkDir(filepath.Join(file, "../../..", dir), func(string, os.DirEntry, error) error { return nil })
 	}
 }
+
+// coresToRaceNodes is the least that a machine must have for the nodes to get the race detector.
+const coresToRaceNodes = 12
 
 // race reports whether nodes get the race detector: if the test has it, and the machine has room.
 func race() bool {

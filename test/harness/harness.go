@@ -57,7 +57,6 @@ func Start(t testing.TB, flags ...string) *Cluster {
 func New(t testing.TB) *Cluster {
 	t.Helper()
 	Binary(t)
-	acquireSlot(t)
 	dir, err := os.MkdirTemp("", "tapseal-test-")
 	if err != nil {
 		t.Fatal(err)

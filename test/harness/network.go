@@ -68,14 +68,3 @@ func (c *Cluster) Drop(matches ...string) (heal func()) {
 	nft(table + " {\nchain out {\ntype filter hook output priority 0\n" + strings.Join(matches, " drop\n") + " drop\n}\n}\n")
 	return func() { nft("delete " + table + "\n") }
 }
-
-// Partition restarts a node under a group id of its own, waits until it is ready, and then drops every
-// packet that it sends until heal is called.
-func (c *Cluster) Partition(name string) (heal func()) {
-	c.t.Helper()
-	group := NextGroups(1)
-	c.Kill(name)
-	c.StartByHand(name, append(InGroup(group), c.Node(name).Argv...))
-	c.WaitReady(name)
-	return c.Drop(fmt.Sprint("meta skgid ", group))
-}
