@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
@@ -121,7 +122,7 @@ func (in *inspection) computeFindings() (found []string) {
 func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
 	for replicas := 3; replicas <= 6; replicas++ {
 		a := busyAccord(t, replicas)
-		for seed := range uint64(100) {
+		for seed := range longtest.Pick[uint64](15, 100) {
 			right, wrong := story(a, seed, nil), story(a, seed, rand.New(rand.NewPCG(seed, 1)))
 			if got, want := wrong.computeFindings(), right.computeFindings(); !slices.Equal(got, want) || len(want) > 1 {
 				t.Fatalf("%d replicas, seed %d: the findings of compute are %v, and with true clocks %v", replicas, seed, got, want)

@@ -11,6 +11,7 @@ package lineartest
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ const (
 // work must not change its input. It should ignore errors, since much of what it gets is invalid.
 func Check(t testing.TB, example []byte, work func(input []byte)) {
 	t.Helper()
+	// With so small a heap, the collector would take half of the time, and its bursts would look like growth.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	pumps := pumpsOf(example)
 	for i, first := range pumps {
 		for _, second := range pumps[i:] {

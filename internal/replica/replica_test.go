@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/sim"
@@ -20,7 +21,7 @@ import (
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
-	for _, replicas := range []int{3, 4, 5, 6} {
+	for _, replicas := range longtest.Pick([]int{3, 4}, []int{3, 4, 5, 6}) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {

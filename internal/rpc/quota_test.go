@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -55,7 +56,6 @@ func (v *victim) Submit(ctx context.Context, _ *pb.Submission) (*pb.Results, err
 // newVictim starts a tap, which the operator's nodes call, or a replica, which taps call.
 // Only the replica may report that it held a caller back, and it must.
 func newVictim(t *testing.T, name string) *victim {
-	t.Parallel()
 	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{audit.Vault: 2, audit.Tap: 2}), t: t, released: make(chan struct{})}
 	v.self = v.Self(name)
 	v.self.Monitor()
@@ -99,8 +99,12 @@ func (v *victim) metric(name string) float64 {
 
 func TestOneKeyCannotHoldManyConnections(t *testing.T) {
 	t.Parallel()
-	t.Run("at a tap", func(t *testing.T) { holdManyConnections(t, newVictim(t, "tap-0"), "gateway-0") })
-	t.Run("at a replica", func(t *testing.T) { holdManyConnections(t, newVictim(t, "replica-0"), "tap-0") })
+	t.Run("at a tap", func(t *testing.T) {
+		sim.Test(t, func(t *testing.T) { holdManyConnections(t, newVictim(t, "tap-0"), "gateway-0") })
+	})
+	t.Run("at a replica", func(t *testing.T) {
+		sim.Test(t, func(t *testing.T) { holdManyConnections(t, newVictim(t, "replica-0"), "tap-0") })
+	})
 }
 
 func holdManyConnections(t *testing.T, v *victim, caller string) {
@@ -108,11 +112,15 @@ func holdManyConnections(t *testing.T, v *victim, caller string) {
 	config.NextProtos = []string{"h2"}
 	var closed atomic.Int64
 	for range 40 {
-		conn, err := tls.Dial("tcp", v.self.Node().Addr, config)
+		plain, err := v.Machine(caller).Dial(t.Context(), v.self.Node().Addr)
 		if err != nil {
 			t.Fatal(err)
 		}
+		conn := tls.Client(plain, config)
 		defer conn.Close()
+		if err := conn.Handshake(); err != nil {
+			t.Fatal(err)
+		}
 		io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
 		go func() { io.Copy(io.Discard, conn); closed.Add(1) }()
 	}
@@ -122,8 +130,12 @@ func holdManyConnections(t *testing.T, v *victim, caller string) {
 
 func TestOneKeyCannotFillMemoryWithItsMessages(t *testing.T) {
 	t.Parallel()
-	t.Run("at a tap", func(t *testing.T) { sendManyMessages(t, newVictim(t, "tap-0"), "vault-0", "vault-1") })
-	t.Run("at a replica", func(t *testing.T) { sendManyMessages(t, newVictim(t, "replica-0"), "tap-0", "tap-1") })
+	t.Run("at a tap", func(t *testing.T) {
+		sim.Test(t, func(t *testing.T) { sendManyMessages(t, newVictim(t, "tap-0"), "vault-0", "vault-1") })
+	})
+	t.Run("at a replica", func(t *testing.T) {
+		sim.Test(t, func(t *testing.T) { sendManyMessages(t, newVictim(t, "replica-0"), "tap-0", "tap-1") })
+	})
 }
 
 func sendManyMessages(t *testing.T, v *victim, caller, bystander string) {
@@ -148,53 +160,57 @@ func sendManyMessages(t *testing.T, v *victim, caller, bystander string) {
 }
 
 func TestOneKeyCannotCallTooOftenOrKeepManyCallsOpen(t *testing.T) {
-	v := newVictim(t, "tap-0")
-	gateway, began := v.as("gateway-0"), time.Now()
-	for range 3 * 256 {
+	sim.Test(t, func(t *testing.T) {
+		v := newVictim(t, "tap-0")
+		gateway, began := v.as("gateway-0"), time.Now()
+		for range 3 * 256 {
+			v.mustServe(gateway)
+		}
+		if took := time.Since(began); took < 1900*time.Millisecond {
+			t.Errorf("three seconds' worth of calls took %v", took)
+		}
+		var refused atomic.Int64
+		for range 300 {
+			go func() {
+				if _, err := gateway.Submit(t.Context(), nil); status.Code(err) == codes.ResourceExhausted {
+					refused.Add(1)
+				}
+			}()
+		}
+		nodetest.Eventually(t, "every call to be held or refused", func() bool { return v.holding.Load()+refused.Load() == 300 })
+		if v.holding.Load() > 256 {
+			t.Errorf("one gateway has %d calls open", v.holding.Load())
+		}
+		v.mustServe(v.as("vault-0"))
+		close(v.released)
 		v.mustServe(gateway)
-	}
-	if took := time.Since(began); took < 1900*time.Millisecond {
-		t.Errorf("three seconds' worth of calls took %v", took)
-	}
-	var refused atomic.Int64
-	for range 300 {
-		go func() {
-			if _, err := gateway.Submit(t.Context(), nil); status.Code(err) == codes.ResourceExhausted {
-				refused.Add(1)
-			}
-		}()
-	}
-	nodetest.Eventually(t, "every call to be held or refused", func() bool { return v.holding.Load()+refused.Load() == 300 })
-	if v.holding.Load() > 256 {
-		t.Errorf("one gateway has %d calls open", v.holding.Load())
-	}
-	v.mustServe(v.as("vault-0"))
-	close(v.released)
-	v.mustServe(gateway)
+	})
 }
 
 func TestOneKeyCannotFillMemoryWithAnswersThatItDoesNotTake(t *testing.T) {
-	v := newVictim(t, "tap-0")
-	conn := v.Self("gateway-0").RPC.Dial("tap-0")
-	gateway := pb.NewReplicaClient(conn)
-	for _, method := range []string{pb.Replica_Opening_FullMethodName, pb.Replica_Bundle_FullMethodName} {
-		ctx, hangUp := context.WithCancel(t.Context())
-		for range 2 {
-			call, err := conn.NewStream(ctx, new(grpc.StreamDesc), method, grpc.WaitForReady(true))
-			if err != nil {
-				t.Fatal(err)
+	sim.Test(t, func(t *testing.T) {
+		v := newVictim(t, "tap-0")
+		conn := v.Self("gateway-0").RPC.Dial("tap-0")
+		gateway := pb.NewReplicaClient(conn)
+		for _, method := range []string{pb.Replica_Opening_FullMethodName, pb.Replica_Bundle_FullMethodName} {
+			ctx, hangUp := context.WithCancel(t.Context())
+			for range 2 {
+				call, err := conn.NewStream(ctx, new(grpc.StreamDesc), method, grpc.WaitForReady(true))
+				if err != nil {
+					t.Fatal(err)
+				}
+				call.SendMsg(new(pb.Empty))
+				call.Header()
 			}
-			call.SendMsg(new(pb.Empty))
-			call.Header()
+			if _, err := gateway.Opening(ctx, nil); status.Code(err) != codes.ResourceExhausted {
+				t.Errorf("after 24 MiB from %s that were not taken: %v", method, err)
+			}
+			v.mustServe(v.as("vault-0"))
+			hangUp()
+			v.mustServe(gateway)
+			for range 4 { // what it takes is no longer held against it
+				nodetest.Eventually(t, "a large answer", func() bool { _, err := gateway.Opening(t.Context(), nil); return err == nil })
+			}
 		}
-		if _, err := gateway.Opening(ctx, nil); status.Code(err) != codes.ResourceExhausted {
-			t.Errorf("after 24 MiB from %s that were not taken: %v", method, err)
-		}
-		v.mustServe(v.as("vault-0"))
-		hangUp()
-		v.mustServe(gateway)
-		for range 4 { // what it takes is no longer held against it
-			nodetest.Eventually(t, "a large answer", func() bool { _, err := gateway.Opening(t.Context(), nil); return err == nil })
-		}
-	}
+	})
 }

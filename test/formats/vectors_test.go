@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/link"
 )
@@ -274,7 +275,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 func TestNoByteOfABundleCanChange(t *testing.T) {
 	e := workedExample()
 	data := audit.Marshal(&e.bundle)
-	for i := range data {
+	for i := 0; i < len(data); i += longtest.Pick(7, 1) {
 		data[i] ^= 1 << (i % 8)
 		if verify(e.accord, data) == nil {
 			t.Errorf("byte %d changed and the bundle still verifies", i)

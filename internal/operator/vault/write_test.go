@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
@@ -97,6 +98,9 @@ func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
 	for _, c := range []struct{ vaults, down, paused, lost int }{{4, 0, 1, 2}, {9, 0, 1, 2}, {9, 2, 5, 7}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			if c.down > 0 {
+				longtest.Only(t)
+			}
 			sim.Test(t, func(t *testing.T) {
 				ring := vaulttest.Start(t, c.vaults)
 				l := ring.Link(ring.Client(), 1)

@@ -84,10 +84,10 @@ func (h *history) step(ctx context.Context, s *Store, rng *rand.Rand) error {
 
 func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	for _, n := range []int{3, 4, 5, 6} {
+	for _, n := range longtest.Pick([]int{3, 4}, []int{3, 4, 5, 6}) {
 		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
-				randomFaults(t, n, longtest.Pick(5, 300))
+				randomFaults(t, n, longtest.Pick(12, 300))
 			})
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
@@ -171,6 +172,9 @@ func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
 		{"trickling", 20 * time.Second, true, 25},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			if c.every > 5*time.Second {
+				longtest.Only(t)
+			}
 			t.Parallel()
 			r := runRace(t, c.every, func(uint32) bool { return false })
 			if r.missed > 0 || r.findings[audit.DrawOverdue] > 0 {
