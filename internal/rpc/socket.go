@@ -20,7 +20,7 @@ const keptBuffer = 1 << 20
 type socket struct {
 	net.Conn
 	in    *bufio.Reader   // nil until takeOver
-	raw   syscall.RawConn // nil if the connection is not the kernel's; drain then sends everything
+	raw   syscall.RawConn // nil if the connection is not the kernel's
 	heard atomic.Bool     // set by each read, and cleared by the stream's heartbeat
 
 	mu       sync.Mutex
@@ -80,6 +80,8 @@ func (s *socket) push() error {
 			n, _ = syscall.Write(int(fd), s.queue) // if the error persists, drain will meet it again and report it
 			return true
 		})
+	} else if c, ok := s.Conn.(interface{ TryWrite([]byte) int }); ok { // the same, on a simulated network
+		n = c.TryWrite(s.queue)
 	}
 	if s.err == nil && n < len(s.queue) {
 		s.queue, s.draining = s.queue[max(n, 0):], true

@@ -322,6 +322,12 @@ func (c *conn) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+// TryWrite is a write that must not block, for which package rpc would make a system call on a real connection.
+func (c *conn) TryWrite(b []byte) int {
+	n, _ := c.Write(b)
+	return n
+}
+
 // send sends bytes, or with nil the end of the stream.
 func (c *conn) send(b []byte) {
 	to, arrives := c.peer, time.Now().Add(2*latency-1).Truncate(latency)
