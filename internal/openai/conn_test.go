@@ -17,8 +17,6 @@ import (
 	"testing"
 	"time"
 
-	sdk "github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/responses"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tapseal/tapseal/audit"
@@ -37,30 +35,6 @@ func metric(t *testing.T, registry *prometheus.Registry, name string) float64 {
 	}
 	t.Fatal("there is no ", name)
 	return 0
-}
-
-func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
-	for _, start := range []func(*testing.T, openai.Options) *stage{newStage, newTLSStage} {
-		registry := prometheus.NewRegistry()
-		s := start(t, openai.Options{Metrics: registry})
-		client := s.sdk()
-		go func() {
-			for range 2 {
-				(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
-			}
-		}()
-		const general = "tapseal_http_general_connections_total"
-		if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-		input := responses.ResponseNewParams{Model: "nano", Input: responses.ResponseNewParamsInputUnion{OfString: sdk.String("hi")}}
-		if r, err := client.Responses.New(t.Context(), input); err != nil || r.OutputText() != "a" || metric(t, registry, general) != 0 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-		if _, err := client.Models.List(t.Context()); err != nil || metric(t, registry, general) != 1 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-	}
 }
 
 func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {

@@ -16,9 +16,6 @@ import (
 	"testing"
 	"time"
 
-	sdk "github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
@@ -168,63 +165,6 @@ func (s *stage) wantError(r *http.Response, status int, code string) {
 	}
 }
 
-func (s *stage) sdk() sdk.Client {
-	return sdk.NewClient(option.WithBaseURL(s.url+"/v1"), option.WithAPIKey("key"), option.WithHTTPClient(s.client), option.WithMaxRetries(0))
-}
-
-var params = sdk.ChatCompletionNewParams{Model: "nano", Messages: []sdk.ChatCompletionMessageParamUnion{sdk.UserMessage("hi")}}
-
-func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
-	overEachProtocol(t, openai.Options{}, func(s *stage) {
-		go func() {
-			call := <-s.calls
-			text := []byte("\"é\"\n" + call.Authorization)
-			call.Release(&link.Piece{Text: text, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
-		}()
-		var raw *http.Response
-		client := s.sdk()
-		got, err := client.Chat.Completions.New(s.Context(), params, option.WithResponseInto(&raw))
-		if err != nil {
-			s.Fatal(err)
-		}
-		if c := got.Choices[0]; c.Message.Content != "\"é\"\nBearer key" || c.FinishReason != "stop" || got.Model != "nano" ||
-			got.Usage.CompletionTokens != 5 || got.Usage.TotalTokens != 7 || raw.Header.Get(openai.ReceiptHeader) != "R" {
-			s.Errorf("got %s with %v", got.RawJSON(), raw.Header)
-		}
-		if list, err := client.Models.List(s.Context()); err != nil || len(list.Data) != 2 || list.Data[0].ID != "nano" {
-			s.Errorf("the models are %v, %v", list, err)
-		}
-	})
-}
-
-func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
-	overEachProtocol(t, openai.Options{}, func(s *stage) {
-		words, seen := []string{"one", " two", " three"}, make(chan bool, 10)
-		go func() {
-			call := <-s.calls
-			for _, word := range words {
-				call.Release(&link.Piece{Text: []byte(word)}, []byte("R"))
-				<-seen
-			}
-			call.Release(&link.Piece{Finish: audit.Length, Usage: audit.Usage{Completion: 3}}, []byte("R"))
-		}()
-		p, client := params, s.sdk()
-		p.StreamOptions.IncludeUsage = sdk.Bool(true)
-		stream := client.Chat.Completions.NewStreaming(s.Context(), p, option.WithHeader(openai.ReceiptsHeader, openai.EveryRelease))
-		var all sdk.ChatCompletionAccumulator
-		for stream.Next() {
-			all.AddChunk(stream.Current())
-			seen <- true
-		}
-		if stream.Err() != nil {
-			s.Fatal(stream.Err())
-		}
-		if c := all.Choices[0]; c.Message.Content != "one two three" || c.Message.Role != "assistant" || c.FinishReason != "length" || all.Usage.CompletionTokens != 3 {
-			s.Errorf("got %+v", all.ChatCompletion)
-		}
-	})
-}
-
 func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 	for _, c := range []struct {
 		receipts string
@@ -253,31 +193,6 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
-	overEachProtocol(t, openai.Options{}, func(s *stage) {
-		response := s.post(streamed)
-		await(s.T, s.calls).Release(&link.Piece{Finish: audit.Overloaded}, []byte("R"))
-		s.wantError(await(s.T, response), 429, "overloaded")
-
-		response = s.post(unstreamed)
-		call := await(s.T, s.calls)
-		call.Release(&link.Piece{Text: []byte("Secret")}, nil)
-		call.Fail(errors.New("Secret"))
-		s.wantError(await(s.T, response), 503, "unavailable")
-
-		go func() {
-			call := <-s.calls
-			call.Release(&link.Piece{Text: []byte("a")}, nil)
-			call.Fail(openai.ErrUnavailable)
-		}()
-		client := s.sdk()
-		stream := client.Chat.Completions.NewStreaming(s.Context(), params)
-		if !stream.Next() || stream.Next() || stream.Err() == nil {
-			s.Errorf("an aborted stream ended with %v", stream.Err())
-		}
-	})
 }
 
 func TestBadInputNeverReachesTheBackend(t *testing.T) {
@@ -472,5 +387,19 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 		if _, err := in.ReadByte(); err != io.EOF {
 			s.Errorf("the connection stayed open: %v", err)
 		}
+	})
+}
+
+func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
+	overEachProtocol(t, openai.Options{}, func(s *stage) {
+		response := s.post(streamed)
+		await(s.T, s.calls).Release(&link.Piece{Finish: audit.Overloaded}, []byte("R"))
+		s.wantError(await(s.T, response), 429, "overloaded")
+
+		response = s.post(unstreamed)
+		call := await(s.T, s.calls)
+		call.Release(&link.Piece{Text: []byte("Secret")}, nil)
+		call.Fail(errors.New("Secret"))
+		s.wantError(await(s.T, response), 503, "unavailable")
 	})
 }

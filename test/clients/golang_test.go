@@ -1,9 +1,12 @@
+//go:build sdk
+
 package clients
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -11,6 +14,8 @@ import (
 	"github.com/openai/openai-go/v3/option"
 	"github.com/openai/openai-go/v3/responses"
 	"github.com/openai/openai-go/v3/shared"
+
+	"github.com/tapseal/tapseal/receipt"
 )
 
 // This file has the quick-starts of OpenAI's Go library. They ask what those in testdata ask.
@@ -212,4 +217,26 @@ func respond(ctx context.Context, client *openai.Client, params responses.Respon
 		return nil, errors.Join(events.Err(), errors.New("the stream did not end with the response that its deltas made"))
 	}
 	return &last.Response, events.Err()
+}
+
+func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
+	t.Parallel()
+	testLibraries(t, map[string]library{"openai-go": goLibrary})
+}
+
+func TestOpenAIsGoLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
+	t.Parallel()
+	testCheckedLibrary(t, func(t *testing.T, user receipt.Config) library {
+		transport := &receipt.Transport{Verifier: must(receipt.NewVerifier(t.Context(), user))}
+		return func(t *testing.T, baseURL, model, api string) func(string) error {
+			run := goLibraryWith(t, baseURL, model, api, option.WithHTTPClient(&http.Client{Transport: transport}))
+			return func(name string) error {
+				err := run(name)
+				if err != nil && !errors.Is(err, receipt.ErrMissing) {
+					t.Errorf("the application cannot tell why %s failed: %v", name, err)
+				}
+				return err
+			}
+		}
+	})
 }

@@ -55,11 +55,6 @@ var paths = map[string]string{"chat": "/v1/chat/completions", "responses": "/v1/
 // A library starts a client of one API, and returns a function that runs one of its quick-starts.
 type library func(t *testing.T, baseURL, model, api string) (run func(name string) error)
 
-func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
-	t.Parallel()
-	testLibraries(t, map[string]library{"openai-go": goLibrary})
-}
-
 func TestTheQuickStartsOfTheJavaScriptLibrariesWork(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -13,8 +12,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"github.com/openai/openai-go/v3/option"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -180,23 +177,6 @@ func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
 
 // A checkedLibrary returns one of OpenAI's own libraries, set up to check receipts.
 type checkedLibrary func(t *testing.T, user receipt.Config) library
-
-func TestOpenAIsGoLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
-	t.Parallel()
-	testCheckedLibrary(t, func(t *testing.T, user receipt.Config) library {
-		transport := &receipt.Transport{Verifier: must(receipt.NewVerifier(t.Context(), user))}
-		return func(t *testing.T, baseURL, model, api string) func(string) error {
-			run := goLibraryWith(t, baseURL, model, api, option.WithHTTPClient(&http.Client{Transport: transport}))
-			return func(name string) error {
-				err := run(name)
-				if err != nil && !errors.Is(err, receipt.ErrMissing) {
-					t.Errorf("the application cannot tell why %s failed: %v", name, err)
-				}
-				return err
-			}
-		}
-	})
-}
 
 func TestOpenAIsJavaScriptLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
 	longtest.Only(t)
