@@ -86,7 +86,7 @@ func Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) {
 func checkPair(example []byte, first, second pump, work func([]byte)) error {
 	input := pumped(example, smallest, first, second)
 	previous := min(cost(work, input), cost(work, input)) // the first run warms the caches
-	for size := growth * smallest; size <= largest; size *= growth {
+	for size, step := growth*smallest, growth; ; size = min(step*size, largest) {
 		input = pumped(example, size, first, second)
 		took, limit := cost(work, input), limitFor(len(input))
 		if took > limit {
@@ -94,15 +94,17 @@ func checkPair(example []byte, first, second pump, work func([]byte)) error {
 		}
 		if took > limit {
 			return fmt.Errorf("%d bytes took %v, and the limit is %v; %d times fewer took %v.\nThe input was %q, with many of %v and of %v",
-				len(input), took, limit, growth, previous, example, first, second)
+				len(input), took, limit, step, previous, example, first, second)
 		}
 		// A large cost is suspect even if it has not grown faster than the input, since a fixed cost can hide a growing one.
-		if took < (growth+1)*previous && took < limit/8 {
-			break
+		if size == largest || took < time.Duration(step+1)*previous && took < limit/8 {
+			return nil
 		}
-		previous = took
+		previous, step = took, growth
+		if took > limit/4 { // a whole step could take quadratic work far beyond the limit
+			step = 2
+		}
 	}
-	return nil
 }
 
 var slowdown = map[bool]time.Duration{false: 1, true: raceSlowdown}[longtest.Race()]
