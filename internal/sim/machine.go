@@ -40,6 +40,7 @@ type Process struct {
 	paused, dead bool // guarded by net.mu
 
 	writing sync.RWMutex // held for reading during each use of the drive, so that none ends after the process has died
+	spares  sync.Map     // the keys point to the io.Closers of the space that it has set aside
 }
 
 var _ nodedisk.Machine = (*Process)(nil)
@@ -71,6 +72,9 @@ func (p *Process) SetPaused(paused bool) { p.net.change(func() { p.paused = paus
 func (p *Process) Die(losePower bool) {
 	p.writing.Lock()
 	defer p.writing.Unlock()
+	for taken := range p.spares.Range {
+		_ = spare{p, taken.(*io.Closer)}.Close() // which cannot fail
+	}
 	p.net.change(func() {
 		for c := range p.net.conns {
 			if c.process == p {
@@ -164,8 +168,29 @@ func (f folder) List() (names []string, _ error) {
 	return names, err
 }
 
-func (f folder) SetAside(size int64) (io.Closer, error) {
-	return f.p.Drive.SetAside(size)
+func (f folder) SetAside(size int64) (held io.Closer, _ error) {
+	err := f.p.Use(func() error {
+		taken, err := f.p.Drive.SetAside(size)
+		if err == nil {
+			f.p.spares.Store(&taken, nil)
+			held = spare{f.p, &taken}
+		}
+		return err
+	})
+	return held, err
+}
+
+// A spare is space that a process has set aside. As with a real one, the space is free as soon as the process dies.
+type spare struct {
+	p     *Process
+	taken *io.Closer
+}
+
+func (s spare) Close() error {
+	if _, held := s.p.spares.LoadAndDelete(s.taken); !held {
+		return nil
+	}
+	return (*s.taken).Close()
 }
 
 func (f folder) Rename(from, to string) error {
