@@ -58,6 +58,7 @@ func hoursTrained(t *testing.T, c *bubble.Cluster, from, to time.Time) (hours fl
 // The operator trains with half of its capacity. Meanwhile a gateway crashes, and then every replica stops for longer than
 // an epoch's length can show. None of it is a violation, and all of it is unexplained.
 func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
+	longtest.Only(t)
 	harness.Binary(t) // built now, since the fake clock stands still while a command runs
 	bubble.Test(t, func(t *testing.T) {
 		launched := time.Now()

@@ -86,6 +86,7 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 }
 
 func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
+	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--vaults=3", "--policy=overdue=10s")
 		var broken [2]atomic.Bool
