@@ -27,7 +27,8 @@ type Schedule struct {
 	ErrorBits uint8 `toml:"error_bits"` // a request is refused, or an answer is cut short
 
 	// The operator promises Pace tokens a second to each stream that has begun, while a link has at most Streams
-	// answers open. Only a stall or a cut that breaks this promise is its own doing. Clients can cause all the others.
+	// answers open. Only a stall or a cut that breaks this promise is its own doing, and not even that once a gateway has
+	// said that it is behind. Clients can cause all the others.
 	Pace    uint32 `toml:"pace"`
 	Streams uint32 `toml:"streams"`
 

@@ -70,7 +70,6 @@ A server's own rejection still gives no verdict: it may pass, and another server
 
 ## What is left
 
-- Under a release schedule, a stream that falls behind the pace counts against the operator unless its own link is crowded. One heavy schema, or another link's clients, can slow a shared engine.
 - A client can keep a server from even reporting its status. If nobody restarts it, that becomes the operator's fault after the restart time.
 - A client that leaves a gateway or a vault with no processor time causes the same as their crash would.
 - Clients that keep an engine full or down also get the checkers' probes refused, which in time makes the coverage unconfirmed.

@@ -67,6 +67,20 @@ A client could also spend an honest operator's budget. It asks again for an answ
 And `up --accelerators 1 --release-tick 100ms` promised 2,048 streams on each link, far beyond that hardware. Ten seconds of 350 requests a second, on two links of a busy machine, gave an honest operator 117,852 bits of its "own doing".
 The default now follows from the declared capacity, and the same load gave 0.
 
+## Clients of another link
+
+A tap excused only what it could see on its own link. On the fake clock, with one accelerator behind two links, 2,000 long streams on one link slowed the other's from 2.24 s to 2.74 s, and an honest operator was charged 12 bits
+(`TestClientsOfAnotherLinkCannotSpendTheOperatorsBudgetForStalls`, whose budget is 5). A heavy schema, slow vaults and tokens with no text look the same to a tap. So does a cheat, and no rule in a tap can tell them apart.
+
+| Option | Why not, or why |
+|---|---|
+| Excuse more kinds of request, such as `ignore_eos` | The request that is slowed is not the one that does the harm |
+| Have replicas excuse an epoch in which any link was crowded | One heavy request crowds no link |
+| Have the gateway cut a stream that falls behind, as `overloaded` | One client could then end everybody's answers, where it could only slow them |
+| **The gateway marks a frame that is late for the pace, and the tap excuses its open streams** | It covers every cause up to the gateway's socket. A stall is charged only when the next piece comes, so the mark cannot be too late |
+
+Any cheat can set that mark, and the cheat `signal` gets its finding only because it does not. But it could already avoid one, by sending metadata early or crowding its own link. The budget never held a careful cheat: only the `limit` does.
+
 ## What it costs
 
 [The figures](../docs/performance.md#what-a-release-schedule-costs) are in the guide. The first measurement, with 2,100 streams on a machine that had two to three times more work than cores, showed a flaw. A tap that missed a tick went on from the next,

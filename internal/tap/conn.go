@@ -147,6 +147,9 @@ func (c *conn) receive(ctx context.Context) error {
 		if len(msg.Data) == 0 {
 			continue
 		}
+		if msg.Behind {
+			c.session.excuseStreams()
+		}
 		if c.limiter.Wait(ctx) != nil {
 			return errGone
 		}

@@ -77,6 +77,16 @@ func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel fun
 	return x.cancel, nil
 }
 
+// excuseStreams frees the open streams from the pace, because a gateway says that load has slowed it. A tap cannot check
+// that, since it sees neither the other links nor what a request costs.
+func (s *session) excuseStreams() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticker != nil {
+		s.ticker.Crowded = s.ticker.Now + 1
+	}
+}
+
 // hidesLackOfGateway reports whether the tap's readiness must not yet show that no gateway is serving.
 func (s *session) hidesLackOfGateway() bool {
 	s.mu.Lock()

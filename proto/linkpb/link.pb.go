@@ -26,6 +26,7 @@ type Message struct {
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`          // the canonical encoding of one of those types
 	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"` // from the gateway: new exchanges should go elsewhere for now
 	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"` // from the gateway: how many exchanges this connection may have open; only the first message counts
+	Behind        bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`     // from the gateway: this frame has a piece that is too late for the release schedule's pace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,15 +82,23 @@ func (x *Message) GetCapacity() uint32 {
 	return 0
 }
 
+func (x *Message) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 var File_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17proto/linkpb/link.proto\x12\ftapseal.link\"U\n" +
+	"\x17proto/linkpb/link.proto\x12\ftapseal.link\"m\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
-	"\bcapacity\x18\x03 \x01(\rR\bcapacity2C\n" +
+	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\bR\x06behind2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B)Z'github.com/tapseal/tapseal/proto/linkpbb\x06proto3"
 

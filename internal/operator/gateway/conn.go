@@ -52,6 +52,7 @@ type conn struct {
 	mu     sync.Mutex
 	open   map[uint64]*exchange
 	next   []link.Piece // the next frame's pieces; the spare capacity keeps old buffers for reuse
+	due    time.Time    // the earliest that one of those was due at the schedule's pace, or zero
 	closed bool
 }
 
@@ -61,6 +62,10 @@ type exchange struct {
 	cancel     func() // nil until the engine has started the exchange
 	cancelled  bool
 	isSeed     bool // nobody is waiting for its answer
+
+	// These are for a stream that a release schedule holds to its pace.
+	perMetadata time.Duration // how long each byte of its metadata may take; 0 for any other exchange
+	due         time.Time     // when its next piece is; zero until it has begun
 }
 
 // stop cancels the exchange, either now or as soon as the engine has started it. The caller holds conn.mu.
@@ -75,6 +80,7 @@ func (e *exchange) stop() {
 type pendingFrame struct {
 	data          []byte    // encoded for the tap
 	flushed, sent time.Time // when its flush began, and when its shards had been sent to the vaults
+	due           time.Time // as in conn
 	confirmed     *retention.Confirmation
 	endsRound     bool // it is the last frame of its flush, and so releases the slot
 }
@@ -127,7 +133,7 @@ func (c *conn) receive(ctx context.Context) error {
 // have confirmed it, because a frame is not confirmed before its requests are. Otherwise the first frame with a piece
 // of its answer would hold up every other exchange in that frame.
 func (c *conn) admit(ctx context.Context, x *link.Exchange) {
-	e := &exchange{isSeed: x.Idle()}
+	e := &exchange{isSeed: x.Idle(), perMetadata: c.paceOf(x)}
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
@@ -144,6 +150,19 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	} else {
 		c.start(x, e, c.retention.Err())
 	}
+}
+
+// paceOf returns how long each byte of an answer's metadata may take, or 0 if no pace is promised. Taps count tokens by that.
+func (c *conn) paceOf(x *link.Exchange) time.Duration {
+	a := c.self.Accord()
+	if !a.Policy.Schedule.On() || !x.Stream || !link.PlainPrompt(x.Prompt) || c.engines.HideDelays {
+		return 0
+	}
+	m, _ := a.Model(x.Model)
+	if m == nil {
+		return 0
+	}
+	return time.Second / time.Duration(a.Policy.Schedule.Pace) / time.Duration(m.MetadataPerToken)
 }
 
 // start runs an exchange on the engine, or refuses it if its request could not be retained.
@@ -206,6 +225,15 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
+	if e.perMetadata > 0 {
+		if e.due.IsZero() {
+			e.due = time.Now()
+		}
+		if c.due.IsZero() || e.due.Before(c.due) {
+			c.due = e.due
+		}
+		e.due = e.due.Add(time.Duration(len(p.Metadata)) * e.perMetadata)
+	}
 	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open && !e.isSeed
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
@@ -229,8 +257,8 @@ func (c *conn) flushFrames(ctx context.Context) {
 		}
 		start := time.Now()
 		c.mu.Lock()
-		pieces := c.next
-		c.next, spare = spare[:0], pieces
+		pieces, due := c.next, c.due
+		c.next, c.due, spare = spare[:0], time.Time{}, pieces
 		c.flushTimer.Stop()
 		c.mu.Unlock()
 		if len(pieces) == 0 {
@@ -247,7 +275,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 			c.observeEncoded(start)
 			data := canon.Append(make([]byte, 0, size+12), f.Code)
 			select {
-			case c.frames <- pendingFrame{data: data, flushed: start, sent: sent, confirmed: confirmed, endsRound: len(pieces) == 0}:
+			case c.frames <- pendingFrame{data: data, flushed: start, sent: sent, due: due, confirmed: confirmed, endsRound: len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -288,9 +316,9 @@ func (c *conn) send(ctx context.Context) error {
 	heartbeat := time.NewTicker(link.HeartbeatInterval)
 	defer heartbeat.Stop()
 	var noteTold sync.Once
-	for data := []byte(nil); ; {
+	for data, behind := []byte(nil), false; ; {
 		refusing := c.ready() != nil
-		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity}); err != nil {
+		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity, Behind: behind}); err != nil {
 			return err
 		}
 		if !refusing {
@@ -308,13 +336,20 @@ func (c *conn) send(ctx context.Context) error {
 			if f.endsRound {
 				<-c.slots
 			}
-			data = f.data
+			data, behind = f.data, c.tooLate(f.due)
 		case <-heartbeat.C:
-			data = nil
+			data, behind = nil, false
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// tooLate reports whether a tap could count a stall against the operator for a piece that was due at the given time. Links
+// share engines and vaults, so any client may be the cause, and the tap must be told. It allows a whole tick, of which half
+// is left for the way there.
+func (c *conn) tooLate(due time.Time) bool {
+	return !due.IsZero() && time.Since(due) > c.self.Accord().Policy.Schedule.Tick.Duration/2
 }
 
 // awaitVaults waits for the outcome of a frame's write. Meanwhile it sends heartbeats just often enough that

@@ -32,6 +32,9 @@ var errStopping = errors.New("the gateway is stopping")
 type Engines struct {
 	Requests link.Engine // for those of clients
 	Seeds    link.Engine // for seeds of idle work, usually an [Idler]; if it is nil, they are refused
+
+	// HideDelays keeps taps from being told that streams are behind the pace. Only a cheat sets it.
+	HideDelays bool
 }
 
 // gateway is the state that all connections from taps share.

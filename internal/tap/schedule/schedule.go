@@ -50,6 +50,7 @@ type Answer struct {
 	metadata uint64     // bytes so far, which give the number of tokens
 	steered  uint64     // tokens whose steering has been counted
 	arrived  uint64     // the latest tick when the first piece came
+	owed     uint64     // the price of its stalls behind the pace, since the last piece
 
 	admitted, due, hold uint64 // in ticks
 	begun               bool   // the client has had text
@@ -65,7 +66,13 @@ func (c *Clock) NewAnswer(r *link.Request, profile *audit.Profile) *Answer {
 }
 
 // Add buffers the next piece, which must be valid. The last may have one of the tap's own finish reasons.
+//
+// Stalls become the operator's own only now, since a gateway that is slowed can say so no sooner than with the late piece.
 func (a *Answer) Add(p *link.Piece) {
+	if a.promised() {
+		a.clock.Choices.OwnBits += a.owed
+	}
+	a.owed = 0
 	a.rest.Text, a.rest.Finish, a.rest.Usage = append(a.rest.Text, p.Text...), p.Finish, p.Usage
 	if p.Size() == 0 {
 		return
@@ -155,8 +162,8 @@ func (a *Answer) stall() {
 	// tokens, too, are behind the pace. They get two ticks of slack: one because the first may have come at any time within a
 	// tick, and one for their way from the engine to the tap. Only plain requests count, because an engine must hold back
 	// tokens that may turn out to be a stop string or the name of a tool.
-	if a.promised() && a.plain && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
-		c.Choices.OwnBits += uint64(c.StallBits)
+	if a.begun && a.plain && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
+		a.owed += uint64(c.StallBits)
 	}
 	a.due, a.hold = c.Now+a.hold, min(2*a.hold, MaxHold)
 }

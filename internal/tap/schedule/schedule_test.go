@@ -213,3 +213,23 @@ func TestTextThatAStopStringHoldsBackIsNotTheOperatorsOwnStall(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallIsExcusedByWordThatComesWithTheLatePiece(t *testing.T) {
+	for _, excused := range []bool{false, true} {
+		var counted audit.Choices
+		clock := &Clock{Schedule: terms, Choices: &counted}
+		a := clock.NewAnswer(&link.Request{Stream: true, Prompt: link.UserPrompt("hi")}, profile)
+		a.Add(&link.Piece{Text: []byte(strings.Repeat("word", 10)), Metadata: make([]byte, 10)})
+		for range 50 {
+			clock.Now++
+			a.Tick()
+		}
+		if excused {
+			clock.Crowded = clock.Now + 1
+		}
+		a.Add(&link.Piece{Finish: audit.ClientGone})
+		if counted.Stalls == 0 || (counted.OwnBits == 0) != excused {
+			t.Errorf("excused %t: %+v", excused, counted)
+		}
+	}
+}
