@@ -35,9 +35,13 @@ const commands = "github.com/tapseal/tapseal/cmd/"
 // builds maps a program's name to a function that builds it once.
 var builds sync.Map
 
-// Program returns the path of one of the module's programs, such as tapseald.
+// Program returns the path of one of the module's programs, such as tapseald. With -short it skips the test, which
+// leaves the tests that keep their nodes in their own process.
 func Program(t testing.TB, name string) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("this test runs real processes")
+	}
 	once, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return build(name) }))
 	path, err := once.(func() (string, error))()
 	if err != nil {
