@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"testing"
+	"time"
 )
 
 const example = `{"a": [1, {"b":"c"}], "d": {"e":""}}`
@@ -28,6 +29,7 @@ func (r *recorder) Error(...any) { r.failed = true }
 
 func TestLinearWorkPassesAndQuadraticWorkFails(t *testing.T) {
 	var sink int
+	defer func(usual time.Duration) { slowdown = usual }(slowdown)
 	for _, c := range []struct {
 		name, example string
 		work          func([]byte)
@@ -45,6 +47,9 @@ func TestLinearWorkPassesAndQuadraticWorkFails(t *testing.T) {
 			}
 		}, true},
 	} {
+		if c.slow { // with the race detector's allowance, work would run for minutes before it was too slow
+			slowdown = 1
+		}
 		r := &recorder{TB: t}
 		Check(r, []byte(c.example), c.work)
 		if r.failed != c.slow {
