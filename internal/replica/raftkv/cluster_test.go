@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
@@ -36,6 +37,7 @@ type cluster struct {
 // A host is one replica's machine: its folder, the store that runs on it, and its faults.
 type host struct {
 	name, dir       string
+	fakeClock       bool
 	store           atomic.Pointer[Store] // the latest, running or not
 	stop            func()
 	partitionedFrom sync.Map     // names of the peers whose surveys and Raft messages do not reach this host
@@ -47,7 +49,7 @@ func newCluster(t testing.TB, n int) *cluster {
 	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{audit.Replica: n})}
 	c.nodes.RealFolders = true
 	for _, name := range c.nodes.Accord.Names(audit.Replica) {
-		h := &host{name: name, dir: c.nodes.Self(name).Dir}
+		h := &host{name: name, dir: c.nodes.Self(name).Dir, fakeClock: sim.NetworkOf(t) != nil}
 		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID()))
 		c.hosts = append(c.hosts, h)
 	}
@@ -260,7 +262,10 @@ func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 
 func (f *faultyFile) Sync() error {
 	f.host.synced.Store(f.written)
-	return nil // a test imitates a power loss by cutting the file to that length
+	if f.host.fakeClock { // a real sync would take no time on it, and tests imitate a power loss by cutting the file
+		return nil
+	}
+	return f.File.Sync()
 }
 
 // A faultyDisk opens files as faultyFiles.
