@@ -189,8 +189,11 @@ func (v violations) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// shown is how many events a timeline shows at most, besides the amendments. The kept log has them all.
-const shown = 30
+// A timeline shows the amendments, the faults that were long or are still on, and the latest events. The kept log has all.
+const (
+	longFault    = 5 * time.Second
+	latestEvents = 15
+)
 
 // report adds the run to the totals and, if it failed, prints its timeline.
 func (r *run) report(seed uint64) {
@@ -207,11 +210,12 @@ func (r *run) report(seed uint64) {
 	fmt.Fprintf(&text, "-seeds %d -storm %v, on a cluster with %s\n", seed, *storm, strings.Join(r.flags, " "))
 	last := r.timeline[len(r.timeline)-1].from
 	for i, e := range r.timeline {
-		if i < len(r.timeline)-shown && !strings.HasPrefix(e.what, "amend") && e.to >= 0 && e.to < last {
+		on := e.to < 0 || e.to >= last
+		if !on && e.to-e.from < longFault && i < len(r.timeline)-latestEvents && !strings.HasPrefix(e.what, "amend") {
 			continue
 		}
 		until := ""
-		if e.to > last || e.to < 0 {
+		if on {
 			until = "on"
 		} else if e.to > e.from+50*time.Millisecond {
 			until = fmt.Sprintf("to %.1f", e.to.Seconds())
