@@ -99,6 +99,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side |
+| [fake-clock](fake-clock.md) | Can the real roles run without real time? | Yes, in one process, at about a second of one core for a short scenario |
+| [explorer](explorer.md) | Can a program find what only people had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
 
 ## Where the system departs from the first plan
 

@@ -1,0 +1,49 @@
+# The explorer
+
+Each fresh check of the promises found losses that our tests had not, and all in aimed scenarios: random storms of 1,360 faults had found none. The three worst needed an amendment, or a load balancer, together with an ordinary fault.
+The soak makes one amendment in four rounds, in real time. So `test/explorer` runs clusters [on a fake clock](fake-clock.md), with an administrator who never stops.
+
+## Choices
+
+**It has no checker of its own.** The soak's clients, history and second verifier are behind `promises.Checker`. The explorer adds recovery, complaints about true receipts, findings that no fault could have caused, and coverage over a later period.
+It does not read openings, and has no cheats, accelerators or release schedule. The soak has those.
+
+**Each seed uses only a few kinds of fault and task,** and prefers a few roles. This is known as swarm testing. A uniform mix almost never replaces four vaults in a row while one gateway stays out of touch.
+
+**Faults stay within what is promised, so no failure needs excusing.** Several vaults are away together for at most a quarter of the deadline, unless everything is. One vault or replica loses its disk at a time, until its role is ready again. One clock is wrong at a time.
+Everything else may overlap, for any time. The other way was to allow everything and excuse some misses afterwards, but a wrong excuse hides a bug silently.
+
+**A failure prints a timeline,** of the amendments, the long faults and the last 15 events. Our first showed only the amendments and the latest events, and so left out the cut that had lasted the whole storm and lost the data.
+We do not shrink failures, since a run does not repeat exactly.
+
+## Can it find what people found?
+
+We ran it on 02854a1, from before the fixes, with the fake clock added: seeds 1 to 138, with 14,081 faults. A run stops at its first violation.
+
+| Bug | Runs | First seed |
+|---|---|---|
+| A valid receipt from another tap is called a bypass | 21 | 2 |
+| Taps move, the vaults never hear of it, and reveals are missed | 12 | 9 |
+| The same class: the vaults cannot call a tap that stands by | 1 | 123 |
+| A gateway that missed amendments writes to retired vaults, and confirmed data is lost | 1 | 117 |
+
+Ten more runs failed its checks of recovery there, and we did not trace those. Seed 117 logged the loss again in two of four reruns; all four stopped at a false bypass. With the fixes, seeds 9, 19, 56, 117 and 123 pass.
+
+No action stages any of these bugs. But we knew them when we wrote it, and it did not find the last at once. An earlier version found the first two in 58 runs, and not that one. We then had the administrator repeat a task,
+replace vaults twice as often, and left up to three nodes unable to call out for a whole storm. One run in 138 is still rare, which is the reason for the long tier.
+
+We also gave it seven of the soak's planted bugs, with seeds 1 to 5. It caught `plaintext-in-a-log`, `prune-before-the-reveal` and `hasty-complaint` with seed 1, `verdict-from-one-vote` and `ack-before-sync` with seed 4,
+and `close-without-fencing` with seed 5. Those five seeds missed `no-start-up-guard`.
+
+## What it found after the fixes
+
+In 319 runs, on several commits, it injected 32,686 faults among 3,040 of the administrator's actions, and checked 86,855 exchanges and 28,723 challenges. Two exchanges in five got a whole answer, so the storms are harsh.
+
+One run failed. Checkers probed with a model that an amendment declared only from a later epoch. Taps rightly refused it, so a healthy link looked dark, and a bypass there might have gone unseen. Checkers now ask only for what taps serve.
+
+Its first failures were our own. A node must be started again when a swap of addresses is undone, or while its new address is still taken. And a retired tap's last lane is no outage.
+
+## Cost
+
+A seed has about 100 faults, and takes 20 to 25 s of one core of an AMD EPYC. So 100,000 faults are about seven hours of one core, which `-seeds` divides among machines. We have not yet run that many.
+Our first version had 26 faults in a run that cost no less, because the cluster's own work is most of the cost. Faults are nearly free, so we made them denser and many of them shorter.
