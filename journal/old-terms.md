@@ -51,10 +51,23 @@ A vault already asks a tap which challenges are revealed, four times a second, a
 **We got one case wrong.** `TestAFloodNeitherPutsOffAMissNorStarvesTheClients` failed on the first version. The flood used up the vaults' own quota at the tap, so they never fetched the draws, and misses came after 13 s instead of 3.
 A vault that is over its quota now counts as in touch.
 
+**Reaching a tap was not enough.** With all nine vaults paused nobody was accused, but with four paused the other five went on asking, and ran the deadline for samples that they could not read.
+An independent check found that on the fake clock, with epochs of 2 s, six samples and a deadline of 4 s. Each case ran once:
+
+| For 15 to 20 s | Missed before |
+|---|---|
+| Four of nine vaults are paused | 6 of 24 |
+| Four of five are cut off | 12 of 36 |
+| Five vaults reach the taps, but not each other. No request fails | 48 of 84 |
+| Only a retired vault reaches the taps, and it gets no shares | 42 of 84 |
+
+A retired vault now asks about no new draw. One that gets no answer from two of its peers asks only while it holds an opening, which it must do to learn when it can drop it.
+That gives a cheat nothing, since it could always stay away. We did not make it depend on a failed read: a vault takes over others' shares late in the window, and would fail too late.
+
 **The price.** A miss comes about a second later. Each standby carries a bit that the operator chooses, so the tap samples it once a second: at most 64 bits a second for 64 taps, which only a replica can read.
 
 ## Limits
 
 - A gateway that nobody can tell still believes a quorum made up wholly of retired vaults that nobody could tell either. With nine vaults, that takes seven replacements within the 15 s, at most, for which a tap's silent stream stays open. With three vaults it takes two.
-- One vault that reaches a tap runs the deadline, even if it is cut off from all the other vaults and they reach no tap. That is P7's exception.
+- A vault counts a peer as reached if it answers at all. So peers that answer, but cannot read their disks or have the wrong retention key, leave the deadline running. That is P7's exception.
 - A replica that restarts counts its day from zero.

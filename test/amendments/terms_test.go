@@ -69,6 +69,44 @@ func TestVaultsThatReachNoTapCostServiceAndNoVerdict(t *testing.T) {
 	})
 }
 
+// Some vault still reaches the taps in each case, but none that does can open a sample.
+func TestVaultsThatCannotReadEachOtherCostServiceAndNoVerdict(t *testing.T) {
+	cuts := map[string]func(c *bubble.Cluster){
+		"all but one are cut off": func(c *bubble.Cluster) { c.Isolate(c.Names("vault")[1:]...) },
+		"they reach only the taps": func(c *bubble.Cluster) {
+			for _, vault := range c.Names("vault") {
+				c.CutPort(c.Node(vault).Addr, "vault")
+			}
+		},
+		"only a retired one reaches the taps": func(c *bubble.Cluster) {
+			c.Amend(c.Retire("vault-0"), c.Add("vault-5"))
+			cutFromTaps(c, c.Names("vault")...)
+		},
+	}
+	for name, cut := range cuts {
+		t.Run(name, func(t *testing.T) {
+			if name != "they reach only the taps" {
+				longtest.Only(t)
+			}
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--vaults=5", "--epoch=2s", "--samples=6", "--deadline=4s")
+				stop := c.StartLoad(bubble.Load{Rate: 4})
+				time.Sleep(3 * time.Second)
+				cut(c)
+				time.Sleep(20 * time.Second)
+				if c.Post("tap-0", hello).Whole() {
+					t.Error("the link serves, though nothing can be audited")
+				}
+				c.Heal()
+				c.WaitAnswer("tap-0", hello)
+				answers := stop().Whole()
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
 func TestATapThatTheVaultsDoNotUseGoesOnServing(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {

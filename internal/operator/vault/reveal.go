@@ -106,6 +106,9 @@ func (r *revealer) run(ctx context.Context) {
 // revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until
 // ctx ends. status must be the ledger's current status.
 func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.Status) {
+	if _, retired := r.self.Accord().Retirement(r.self.Name); retired {
+		return // It gets no shares, so it must not run the deadline by asking about the draw.
+	}
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
@@ -136,9 +139,14 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	defer w.running.Wait()
 	w.running.Go(func() { w.deliver(ctx) })
 	r.pollReveals(ctx, epoch, tasks)
+	// Asking a tap about the draw runs the deadline. So a vault that may be unable to read the samples asks only while
+	// it has openings to hand in. The taps then stop serving, and nothing is missed for want of shards that still exist.
+	var cutOff atomic.Bool
 	w.running.Go(func() {
 		for sleep.For(ctx, min(pollEvery, schedule.step())) {
-			r.pollReveals(ctx, epoch, tasks)
+			if !cutOff.Load() || r.unposted.bytes(epoch) > 0 {
+				r.pollReveals(ctx, epoch, tasks)
+			}
 		}
 	})
 	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
@@ -150,11 +158,13 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 			gather()
 		}
 	})
-	for first := true; len(untaken) > 0; first = false {
+	for first := true; ; first = false {
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
-			quiet = r.quietVaults(ctx, schedule)
+			var unreachable int
+			quiet, unreachable = r.quietVaults(ctx, schedule.step()/2)
+			cutOff.Store(unreachable > 1) // A confirmed write is sure to survive the loss of only one.
 		}
 		elapsed := age + time.Since(began) // since the draw
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
@@ -185,16 +195,20 @@ func (r *revealer) active() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// quietVaults asks the other vaults whether they are active. One that does not say so within half a step is quiet.
-func (r *revealer) quietVaults(ctx context.Context, schedule revealSchedule) (quiet func(vault string) bool) {
-	ctx, cancel := context.WithTimeout(ctx, schedule.step()/2)
+// quietVaults asks the other vaults whether they are active. One that does not say so in time is quiet. It also returns
+// how many did not answer at all.
+func (r *revealer) quietVaults(ctx context.Context, timeout time.Duration) (quiet func(vault string) bool, unreachable int) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var active sync.Map
+	var failed atomic.Int32
 	var asking sync.WaitGroup
-	for _, name := range schedule.vaults {
+	for _, name := range r.self.Accord().Names(audit.Vault) {
 		asking.Go(func() {
-			reply, _ := grpc_health_v1.NewHealthClient(r.self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: askRevealing})
-			if reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+			reply, err := grpc_health_v1.NewHealthClient(r.self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: askRevealing})
+			if err != nil && name != r.self.Name {
+				failed.Add(1)
+			} else if reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
 				active.Store(name, true)
 			}
 		})
@@ -203,5 +217,5 @@ func (r *revealer) quietVaults(ctx context.Context, schedule revealSchedule) (qu
 	return func(vault string) bool {
 		_, isActive := active.Load(vault)
 		return !isActive
-	}
+	}, int(failed.Load())
 }

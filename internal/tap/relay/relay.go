@@ -226,7 +226,7 @@ func (r *Relay) watchVaults(ctx context.Context) {
 var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
 
 // ErrUnfetched is the reason for which a tap stops serving when it is the vaults that keep a deadline from running.
-var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach the taps' addresses; after a day the reveals count as missed")
+var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach each other and the taps' addresses; after a day the reveals count as missed")
 
 // Err returns an error if the tap must not serve, because it has long failed to stand by, or the vaults have long stayed
 // away. Deadlines do not run in either case. So if the tap went on serving, the operator could put them off at no cost.
