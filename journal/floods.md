@@ -16,7 +16,7 @@ It takes two, because the bug needed two. A ratio of timings is too noisy to fai
 | The stand-in's schemas | **A second bug.** Each `false` in an `anyOf` copied the schema around it, and was charged nothing for that: 16 ms for 8 KB, and 227 ms for 32 KB |
 | Both of those after the fixes, the stand-in's prompts, whole connections, and `link`'s decoders | Nothing, in 30 s of fuzzing each |
 
-The connections are in cleartext, so nothing checks TLS in this way. The stand-in's search for a value has a fixed limit, which took up to 38 ms to reach. So each input is also allowed 200 ms.
+The connections are in cleartext, so nothing checks TLS in this way. The stand-in's search for a value has a fixed limit, which took up to 38 ms to reach. So a schema is also allowed 200 ms there, and any other input 50 ms.
 
 ## Linear was not enough
 

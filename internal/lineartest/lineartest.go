@@ -20,11 +20,15 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 )
 
-// PerByte is the most that a byte of input may cost, beyond Allowance for the whole. Each is several times what the slowest
+// An Allowance is what an input may cost as a whole, beyond [PerByte] for each byte. Only code that has a large fixed cost
+// needs one of its own.
+type Allowance time.Duration
+
+// PerByte is the most that a byte of input may cost, beyond the usual allowance. Each is several times what the slowest
 // honest code needs. Under the race detector both are raceSlowdown times as much.
 const (
-	PerByte   = time.Microsecond
-	Allowance = 200 * time.Millisecond
+	PerByte = time.Microsecond
+	usual   = Allowance(50 * time.Millisecond)
 
 	raceSlowdown = 20
 )
@@ -42,12 +46,18 @@ const (
 // work must not change its input. It should ignore errors, since much of what it gets is invalid.
 func Check(t testing.TB, example []byte, work func(input []byte)) {
 	t.Helper()
+	usual.Check(t, example, work)
+}
+
+// Check is [Check] with this allowance.
+func (a Allowance) Check(t testing.TB, example []byte, work func(input []byte)) {
+	t.Helper()
 	// With so small a heap, the collector would take half of the time, and its bursts would look like growth.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	pumps := pumpsOf(example)
 	for i, first := range pumps {
 		for _, second := range pumps[i:] {
-			if err := checkPair(example, first, second, work); err != nil {
+			if err := a.checkPair(example, first, second, work); err != nil {
 				t.Error(err)
 				return
 			}
@@ -57,7 +67,10 @@ func Check(t testing.TB, example []byte, work func(input []byte)) {
 
 // Fuzz is the body of a fuzz test that looks for input on which work is too slow. It pumps one random pair of parts in each
 // input. Some of those parts are arbitrary ranges of bytes, so it also serves for formats other than JSON and lines of text.
-func Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) {
+func Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) { usual.Fuzz(f, work, seeds...) }
+
+// Fuzz is [Fuzz] with this allowance.
+func (a Allowance) Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) {
 	for i, seed := range seeds {
 		f.Add(seed, uint64(i))
 	}
@@ -73,7 +86,7 @@ func Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) {
 			start := random.IntN(len(input))
 			return pump{repeat(input, start, start+1+random.IntN(min(len(input)-start, 64)))}
 		}
-		if err := checkPair(input, choose(), choose(), work); err != nil {
+		if err := a.checkPair(input, choose(), choose(), work); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -83,12 +96,12 @@ func Fuzz(f *testing.F, work func(input []byte), seeds ...[]byte) {
 //
 // Timings are noisy, so a ratio of two only decides whether to try a larger size. The verdict compares the best of
 // three runs with a generous limit.
-func checkPair(example []byte, first, second pump, work func([]byte)) error {
+func (a Allowance) checkPair(example []byte, first, second pump, work func([]byte)) error {
 	input := pumped(example, smallest, first, second)
 	previous := min(cost(work, input), cost(work, input)) // the first run warms the caches
 	for size, step := growth*smallest, growth; ; size = min(step*size, largest) {
 		input = pumped(example, size, first, second)
-		took, limit := cost(work, input), limitFor(len(input))
+		took, limit := cost(work, input), a.limitFor(len(input))
 		if took > limit {
 			took = min(took, cost(work, input), cost(work, input))
 		}
@@ -109,7 +122,9 @@ func checkPair(example []byte, first, second pump, work func([]byte)) error {
 
 var slowdown = map[bool]time.Duration{false: 1, true: raceSlowdown}[longtest.Race()]
 
-func limitFor(size int) time.Duration { return slowdown * (Allowance + time.Duration(size)*PerByte) }
+func (a Allowance) limitFor(size int) time.Duration {
+	return slowdown * (time.Duration(a) + time.Duration(size)*PerByte)
+}
 
 // cost returns how much processor time the process uses while work runs.
 func cost(work func([]byte), input []byte) time.Duration {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/lineartest"
 	"github.com/tapseal/tapseal/link"
@@ -21,6 +22,9 @@ var promptExamples = [][]byte{
 	[]byte(`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"stop":["a"],"messages":[{"role":"tool"}]}`),
 }
 
+// search allows for the search for a value that fits a schema, which has a fixed limit that takes about 40 ms to reach.
+const search = lineartest.Allowance(200 * time.Millisecond)
+
 var schemaExamples = []string{
 	`{"anyOf":[false],"properties":{"a":1}}`,
 	`{"allOf":[{"required":["a"]}],"properties":{"a":{"enum":[1]}}}`,
@@ -32,7 +36,7 @@ func TestAPromptCostsAFixedTimeForEachByte(t *testing.T) {
 		lineartest.Check(t, example, answerBriefly)
 	}
 	for _, example := range schemaExamples {
-		lineartest.Check(t, []byte(example), outlineSchema)
+		search.Check(t, []byte(example), outlineSchema)
 	}
 }
 
@@ -43,5 +47,5 @@ func FuzzTimeOfASchema(f *testing.F) {
 	for _, schema := range append(schemaExamples, schemas...) {
 		seeds = append(seeds, []byte(schema))
 	}
-	lineartest.Fuzz(f, outlineSchema, seeds...)
+	search.Fuzz(f, outlineSchema, seeds...)
 }
