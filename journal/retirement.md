@@ -54,7 +54,7 @@ None lost an answer, or had a mismatch, a missed reveal or a finding of concealm
 | Cases | What happened | What changed |
 |---|---|---|
 | 4 | One of two taps was retired while the other was out, and `reveals-overdue` followed | The test expects that finding when no other tap is left |
-| 2 | One replica was replaced while another was out, and `seal-overdue` followed | The test expects that finding when two replicas are out |
+| 2 | One replica was replaced while another was out, and `seal-overdue` followed | The test expects that finding if the amendment was forced, or if the other replica is one that the office reaches and its peers do not. The office's check cannot see that fault, so it lets the amendment through, and service stops until the fault is mended |
 | 1 | The status called a moved vault down, because the test's own client was still dialling its old address | The test makes a new client after each amendment, as a command does |
 
 ## Limits

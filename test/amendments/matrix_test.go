@@ -135,7 +135,8 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	// If the victim makes the amendment unsafe, that is refused. But it could as well have failed just after the check.
 	edits := k.changes(c)
 	from, err := c.TryAmend(edits...)
-	if err != nil && strings.Contains(err.Error(), "cannot spare") {
+	refusal := fmt.Sprint(err)
+	if strings.Contains(refusal, "cannot spare") {
 		from, err = c.ForceAmend(edits...)
 	}
 	if err != nil {
@@ -150,8 +151,13 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	undo()
 
 	wantRecovery(t, c, from, stop)
+	// Two replicas may be out at once only if the amendment was forced, or if the office could not see the fault. It still
+	// reaches a replica that the others cannot.
+	unseen := f.name == "unreachable" && strings.HasPrefix(victim, "replica-")
+	displaced := first.Displaced(c.Accord().Terms, audit.Replica)
+	noMajority := strings.Contains(refusal, "the ledger cannot spare") || unseen && len(displaced) > 0 && displaced[0] != victim
 	for _, found := range c.Findings() {
-		if !follows(found, victim, first, c.Accord()) {
+		if !(noMajority && found.Cause == audit.SealOverdue) && !follows(found, victim, first, c.Accord()) {
 			t.Errorf("%s: %s", found.Key(), found.Detail())
 		}
 	}
@@ -165,9 +171,6 @@ func follows(f *audit.Finding, victim string, before, after *audit.Accord) bool 
 	switch f.Cause {
 	case audit.TapSilent, audit.TapReturned, audit.TapRetired, audit.GapsOverBudget, audit.DrawOverdue:
 		return disturbed
-	case audit.SealOverdue: // two of the four replicas were out at once
-		displaced := before.Displaced(after.Terms, audit.Replica)
-		return len(displaced) > 0 && displaced[0] != victim && strings.HasPrefix(victim, "replica-")
 	case audit.RevealsOverdue:
 		return slices.Equal(after.Names(audit.Tap), []string{victim}) // no other tap was left to take the openings
 	case audit.CheckerAbsent:
