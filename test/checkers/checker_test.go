@@ -1,7 +1,9 @@
 package checkers
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,14 +16,26 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// throttle slows nodes down by pausing them for 99% of the time, until heal is called.
-func (c *testCluster) throttle(names ...string) (heal func()) {
-	return c.repeat(func() {
+// throttle slows a checker and its replayer down by pausing them for 99% of the time, until heal is called. Work takes no
+// time on the fake clock, so each replay is also made to take a second, or the pauses would hold back almost nothing.
+func (c *testCluster) throttle(n int) (heal func()) {
+	names := []string{fmt.Sprint("checker-", n), fmt.Sprint("replayer-", n)}
+	var slow atomic.Bool
+	c.replaceReplayer(n, func(*link.Exchange) bool {
+		if slow.Load() {
+			time.Sleep(time.Second)
+		}
+		return false
+	})
+	c.WaitReady(names...)
+	slow.Store(true)
+	stop := c.repeat(func() {
 		time.Sleep(2 * time.Millisecond)
 		c.Pause(names...)
 		time.Sleep(198 * time.Millisecond)
 		c.Resume(names...)
 	})
+	return func() { slow.Store(false); stop() }
 }
 
 // Two checkers are enough for a verdict, and no verdict is ever reversed (P4). The test measures the time from an
@@ -29,11 +43,11 @@ func (c *testCluster) throttle(names ...string) (heal func()) {
 // votes that it missed, and only a liar may be named for dissent.
 func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 	longtest.Only(t)
-	const victim, replayer = "checker-2", "replayer-2"
+	const victim = "checker-2"
 	for name, fault := range map[string]func(*testCluster) (heal func()){
 		"dead":        func(c *testCluster) func() { c.Kill(victim); return func() { c.Restart(victim) } },
 		"paused":      func(c *testCluster) func() { c.Pause(victim); return func() { c.Resume(victim) } },
-		"slow":        func(c *testCluster) func() { return c.throttle(victim, replayer) },
+		"slow":        func(c *testCluster) func() { return c.throttle(2) },
 		"partitioned": func(c *testCluster) func() { return c.Isolate(victim) },
 		"lying": func(c *testCluster) func() {
 			c.RestartWith(victim, "--cheat=lying-checker")
@@ -59,6 +73,9 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 				}
 				if name != "slow" && name != "lying" && during.votes[2] > 0 {
 					t.Errorf("the fault did not stop %s from voting", victim)
+				}
+				if name == "slow" && during.votes[2] > during.challenges/2 {
+					t.Errorf("the fault hardly slowed %s down", victim)
 				}
 				if sum := c.waitVotes(to, 0, 1, 2); sum.match == 0 || sum.match != sum.challenges {
 					t.Errorf("an honest operator got %+v", sum)
