@@ -232,6 +232,9 @@ func (c *Cluster) Monitor(name, path string) (string, error) {
 	page := httptest.NewRecorder()
 	r.monitor.ServeHTTP(page, httptest.NewRequest(http.MethodGet, path, nil))
 	if page.Code != http.StatusOK {
+		if path == "/readyz" && page.Code != http.StatusServiceUnavailable {
+			c.t.Errorf("the /readyz of %s has the status %d", name, page.Code)
+		}
 		return "", errors.New(strings.TrimSpace(page.Body.String()))
 	}
 	return page.Body.String(), nil

@@ -146,6 +146,16 @@ func (tr *traffic) wantOnlyLateCuts(t *testing.T, signalled, gone time.Time) (wh
 	return whole
 }
 
+// wantOnlyOutages fails the test if there is a finding of anything but the gap that a tap's restart leaves.
+func wantOnlyOutages(t *testing.T, c *bubble.Cluster) {
+	t.Helper()
+	for _, f := range c.Findings() {
+		if f.Kind() != "outage" && f.Kind() != "unexplained-gap" {
+			t.Errorf("%s: %s", f.Key(), f.Detail())
+		}
+	}
+}
+
 // restartInTurn restarts nodes one at a time, each as soon as the one before is ready and meanwhile has returned.
 func restartInTurn(c *bubble.Cluster, meanwhile func(), who ...string) {
 	for _, name := range c.Names(who...) {
@@ -173,6 +183,7 @@ func TestARollingRestartUnderLoadLosesNothing(t *testing.T) {
 		answers = append(answers, tr.wantAllWhole(t)...)
 		t.Logf("%d answers, %d challenges", len(answers), c.WantClean().Challenges)
 		wantSealed(c, answers)
+		wantOnlyOutages(t, c)
 	})
 }
 
@@ -217,6 +228,7 @@ func TestWithNoLoadBalancerARestartingTapCutsOnlyItsLastAnswers(t *testing.T) {
 		}
 		c.WantClean()
 		wantSealed(c, answers)
+		wantOnlyOutages(t, c)
 	})
 }
 

@@ -44,6 +44,9 @@ func TestANodeThatCannotBeSparedIsNotTakenOutOfService(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)
 	c.Kill("vault-0", "vault-1", "replica-0")
+	if status := c.Run("status"); status.Exit != 1 || !strings.Contains(status.Stdout, "replica-0") {
+		t.Errorf("with three nodes down, status gives %+v", status)
+	}
 	move := func(name string) []string {
 		file, _ := c.editTerms(func(t *audit.Terms) { nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr) })
 		return []string{"accord", "propose", file, "--from=1000", "--out", file + ".proposal", "--dir", string(c.desk)}

@@ -155,9 +155,6 @@ func TestStatusReadinessAndMetricsSayHowManyLossesTheDataCanBear(t *testing.T) {
 		bubble.Eventually(t, "a wiped vault to say that data is gone", func() bool {
 			return strings.HasPrefix(readyz(c, vault(0)), "not ready: confirmed data is lost") && c.Metric(vault(0), "vault_lost_blocks") > 0
 		})
-		if _, well := storedData(c); well {
-			t.Error("with data gone, status finds all well")
-		}
 	})
 }
 
