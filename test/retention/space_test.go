@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func wantRatio(t *testing.T, c metered, stored, most float64) {
@@ -91,27 +93,42 @@ func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
-		const epochs = 8
 		c := bubble.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
 		stop := c.StartReferenceLoad(reference(2000, 7))
 		awaitEpochs(t, c, 1)
-		written := total(c, "gateway", "retention_shard_bytes_total")
-		var peaks, troughs []float64
-		for range epochs {
-			var seen []float64
-			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-				seen = append(seen, disk(c))
-			}
-			peaks, troughs = append(peaks, slices.Max(seen)), append(troughs, slices.Min(seen))
-		}
-		epoch := (total(c, "gateway", "retention_shard_bytes_total") - written) / epochs
-		wantAllAnswered(t, stop())
-		for i := range peaks {
-			peaks[i], troughs[i] = peaks[i]/epoch, troughs[i]/epoch
-		}
-		t.Logf("in epochs' worth of %.0f MB: peaks %.2f, troughs %.2f", epoch/1e6, peaks, troughs)
-		if slices.Max(peaks) > 2 || slices.Max(troughs) > 1 {
-			t.Error("the disks should hold about one epoch, and fall after each")
-		}
+		wantFlatDiskUse(t, c, func() float64 { return disk(c) }, stop)
 	})
+}
+
+// Only real processes show that revealing and pruning keep up with the load. This test needs idle cores.
+func TestRealVaultsPruneAsFastAsTheyFill(t *testing.T) {
+	longtest.Only(t)
+	c := startProcesses(t, "--taps=4", "--epoch=5s", "--samples=50")
+	stop := c.StartLoad("--rate=2000", "--seed=7")
+	before := len(c.Epochs())
+	harness.Eventually(t, "an epoch", func() bool { return len(c.Epochs()) > before })
+	wantFlatDiskUse(t, c, c.disk, stop)
+}
+
+// wantFlatDiskUse watches the disks for eight epochs of five seconds, and then stops the load.
+func wantFlatDiskUse(t *testing.T, c metered, disk func() float64, stop func() *load.Result) {
+	const epochs = 8
+	written := total(c, "gateway", "retention_shard_bytes_total")
+	var peaks, troughs []float64
+	for range epochs {
+		var seen []float64
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			seen = append(seen, disk())
+		}
+		peaks, troughs = append(peaks, slices.Max(seen)), append(troughs, slices.Min(seen))
+	}
+	epoch := (total(c, "gateway", "retention_shard_bytes_total") - written) / epochs
+	wantAllAnswered(t, stop())
+	for i := range peaks {
+		peaks[i], troughs[i] = peaks[i]/epoch, troughs[i]/epoch
+	}
+	t.Logf("in epochs' worth of %.0f MB: peaks %.2f, troughs %.2f", epoch/1e6, peaks, troughs)
+	if slices.Max(peaks) > 2 || slices.Max(troughs) > 1 {
+		t.Error("the disks should hold about one epoch, and fall after each")
+	}
 }
