@@ -144,6 +144,9 @@ func (a *Accord) CheckChange(t Terms) error {
 	if vaults := a.Displaced(t, Vault); len(vaults) > 1 {
 		return fmt.Errorf("an amendment may retire, move or replace the key of only one vault, so that the others can reveal meanwhile: make one each for %s", listNames(vaults))
 	}
+	if err := checkShortened(&a.Policy, &t.Policy); err != nil {
+		return err
+	}
 	for _, n := range t.Nodes {
 		if err := a.checkHistory(n); err != nil {
 			return err
@@ -154,6 +157,27 @@ func (a *Accord) CheckChange(t Terms) error {
 		taken := func(n Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
 		if !kept && old.Role == Tap && slices.ContainsFunc(t.Nodes, taken) {
 			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
+		}
+	}
+	return nil
+}
+
+// checkShortened refuses to shorten a time below what the nodes' own timers allow, as a slip of "ms" for "m" would. Healthy
+// nodes would be reported as late, or would be too busy to take the amendment that mends it.
+func checkShortened(was, is *Policy) error {
+	for _, d := range []struct {
+		name    string
+		was, is Duration
+		least   time.Duration
+	}{
+		{"epoch", was.Epoch, is.Epoch, 200 * time.Millisecond},
+		{"deadline", was.Deadline, is.Deadline, StandbyWithin},
+		{"overdue", was.Overdue, is.Overdue, time.Second},
+		{"silence", was.Silence, is.Silence, time.Second},
+		{"probe", was.Probe, is.Probe, 100 * time.Millisecond},
+	} {
+		if d.is.Duration < min(d.was.Duration, d.least) {
+			return fmt.Errorf("an amendment may not shorten %s to less than %v, which even healthy nodes could not keep to: check the unit of %v", d.name, d.least, d.is.Duration)
 		}
 	}
 	return nil

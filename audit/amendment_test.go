@@ -151,6 +151,12 @@ func TestAnUnsafeAmendmentIsRefusedWithARemedy(t *testing.T) {
 		{"give a name another role", "a new name", add(audit.Node{Name: "spare", Role: audit.Vault, Key: audit.Key{7}, Addr: "spare:1"})},
 		{"rename the office", "not rename it", func(t *audit.Terms) { entryOf(t, "office-0").Name = "office-1" }},
 		{"change the nonce", "name or nonce", func(t *audit.Terms) { t.Nonce[0]++ }},
+		{"write 10ms for 10m", "deadline to less than", func(t *audit.Terms) { t.Policy.Deadline.Duration = 10 * time.Millisecond }},
+		{"seal without a pause", "epoch to less than", func(t *audit.Terms) { t.Policy.Epoch.Duration = time.Millisecond }},
+		{"fence a tap between heartbeats", "silence to less than", func(t *audit.Terms) { t.Policy.Silence.Duration = 200 * time.Millisecond }},
+		{"stop the service at any delay", "overdue to less than", func(t *audit.Terms) { t.Policy.Overdue.Duration = time.Millisecond }},
+		{"flood the links with probes", "probe to less than", func(t *audit.Terms) { t.Policy.Probe.Duration = time.Millisecond }},
+		{"shorten the deadline", "", func(t *audit.Terms) { t.Policy.Deadline.Duration = 2 * time.Second }},
 		{"take a retiring link's address", "keep its name", func(t *audit.Terms) {
 			remove(t, "tap-9")
 			entryOf(t, "tap-0").Public = second.Public

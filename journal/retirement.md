@@ -62,4 +62,7 @@ None lost an answer, or had a mismatch, a missed reveal or a finding of concealm
 - When the only tap is unreachable from the vaults, `reveals-overdue` names the vaults. In one run it named the replicas too, because a fraction of a second spent recording was enough to pass the deadline.
 - Epochs that end early, or that a later amendment shortens, shorten a retired vault's stay. Repair has normally rebuilt its shards long before.
 - With epochs shorter than `--drain`, a retired tap's last answers can be cut when the stated epoch is sealed.
-- Nothing checks that a policy is wise. Both parties can agree to a deadline that no vault can meet.
+- Only the shortest times are refused, and only in an amendment. Both parties can still agree to more samples than their vaults can open in time.
+  On the fake clock, a `silence` of 200 ms ended nine lanes of healthy taps in about 10 s, and an `overdue` of 1 ms gave five findings of `seal-overdue`.
+  On four busy cores, real processes with a deadline of 50 ms could not list their epochs within 30 s. The limits are judgements from the nodes' timers, and not measured thresholds.
+- A gateway or vault that restarts admits no retiring tap until some other tap answers. So if one amendment retires every tap, start a new one at once, or such a restart stops the old links.
