@@ -37,11 +37,14 @@ and `close-without-fencing` with seed 5. Those five seeds missed `no-start-up-gu
 
 ## What it found after the fixes
 
-In 319 runs, on several commits, it injected 32,686 faults among 3,040 of the administrator's actions, and checked 86,855 exchanges and 28,723 challenges. Two exchanges in five got a whole answer, so the storms are harsh.
+In 328 runs, on several commits, it injected 33,429 faults among 3,169 of the administrator's actions, and checked 89,499 exchanges and 29,529 challenges. Two exchanges in five got a whole answer, so the storms are harsh.
 
-One run failed. Checkers probed with a model that an amendment declared only from a later epoch. Taps rightly refused it, so a healthy link looked dark, and a bypass there might have gone unseen. Checkers now ask only for what taps serve.
+Two runs failed, and one was a bug. Checkers probed with a model that an amendment declared only from a later epoch. Taps rightly refused it, so a healthy link looked dark, and a bypass there might have gone unseen. Checkers now ask only for what taps serve.
 
-Its first failures were our own. A node must be started again when a swap of addresses is undone, or while its new address is still taken. And a retired tap's last lane is no outage.
+The other, seed 130, was a wrong check. It gave a retired vault a minute to exit, but a vault must stay while an exchange that it stored can still run: there until epoch 29, and the audit had reached 27.
+Its minute now starts after that time.
+
+The very first failures, which are not in those counts, were also our own. A node must be started again when a swap of addresses is undone, or while its new address is still taken. And a retired tap's last lane is no outage.
 
 ## Cost
 

@@ -296,19 +296,29 @@ func (r *run) retired() (names []string) {
 	return names
 }
 
+// checkRetired checks that every node whose retirement has begun exits. A vault first stays for as long as an exchange
+// that it stored can run, so its time to exit starts after that.
+func (r *run) checkRetired() {
+	a, epoch := r.Accord(), r.checker.Audited()
+	exited := func(vaults bool) error {
+		for _, name := range r.retired() {
+			if (roleOf(name) == "vault") == vaults && a.RetiredBy(name, epoch) && r.Self(name) != nil {
+				return fmt.Errorf("%s still runs", name)
+			}
+		}
+		return nil
+	}
+	r.await("every retired tap and gateway has exited", func() error { return exited(false) })
+	bubble.Within(a.Policy.MaxAge.Duration+audit.CancelTime+a.Policy.Silence.Duration, func() bool { return exited(true) == nil })
+	r.await("every retired vault has exited", func() error { return exited(true) })
+}
+
 // checkEnding checks what can be said only once the load and the watchers have stopped.
 func (r *run) checkEnding() {
 	stop := r.startWatching(rand.New(rand.NewPCG(0, 0)))
 	r.await("every receipt's record is in an epoch", r.checker.Unplaced)
 	r.await("every gap has its finding", func() error { return r.checker.Unexplained(r.retired()...) })
-	r.await("every retired node has exited", func() error {
-		for _, name := range r.retired() {
-			if r.Self(name) != nil && r.Accord().RetiredBy(name, r.checker.Audited()) {
-				return fmt.Errorf("%s still runs", name)
-			}
-		}
-		return nil
-	})
+	r.checkRetired()
 	stop()
 	for _, replica := range r.Names("replica") {
 		r.await(replica+" lists every epoch", func() error {
