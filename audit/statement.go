@@ -94,7 +94,7 @@ const anyEpoch = 0
 func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 	sig, message := s.signed(), a.message(s)
 	for _, key := range a.keysSince(sig.Signer, epoch, roles) {
-		if ed25519.Verify(key[:], message, sig.Signature[:]) {
+		if key.signs(message, sig.Signature) {
 			return nil
 		}
 	}
@@ -104,7 +104,7 @@ func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 // signedWithOneKey reports whether one node, in the given role, signed both statements with the same key.
 func (a *Accord) signedWithOneKey(s, t Statement, role Role) bool {
 	return s.signed().Signer == t.signed().Signer && slices.ContainsFunc(a.keysSince(s.signed().Signer, anyEpoch, []Role{role}), func(key Key) bool {
-		return ed25519.Verify(key[:], a.message(s), s.signed().Signature[:]) && ed25519.Verify(key[:], a.message(t), t.signed().Signature[:])
+		return key.signs(a.message(s), s.signed().Signature) && key.signs(a.message(t), t.signed().Signature)
 	})
 }
 
