@@ -36,6 +36,7 @@ type rig struct {
 	revealed  map[string]audit.ChallengeSet
 	settled   map[string]uint64
 	unfetched map[string]bool
+	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
 }
 
 func (r *rig) Write(p []byte) (int, error) { r.logs.Add(int64(len(p))); return len(p), nil }
@@ -51,7 +52,7 @@ func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply,
 	defer f.mu.Unlock()
 	f.calls++
 	_ = audit.Unmarshal(req.Data, &f.standby)
-	progress := &pb.Progress{Drawn: 1, Settled: f.settled[f.name]}
+	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name]}
 	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
 }
 
@@ -164,6 +165,20 @@ func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
 		defer r.mu.Unlock()
 		if blobs := len(slices.CompactFunc(r.submitted, bytes.Equal)); blobs != 1 {
 			t.Errorf("the tap posted %d different blobs", blobs)
+		}
+	})
+}
+
+// A replica counts an epoch's deadline only while a tap offers its draw (P7).
+func TestATapOffersNoDrawThatItCouldNotFetch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.withheld = 1 })
+		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !r.standby.Offers(1) || r.standby.Offers(2) {
+			t.Errorf("the tap holds only the first of two draws, and says %+v", r.standby)
 		}
 	})
 }
