@@ -54,15 +54,16 @@ func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 }
 
 // What the console's API reports must be true (P10). With a cheating operator and a lying checker, the test
-// compares an epoch and its challenges with the command line's view, verifies the downloaded bundle and checkpoint
-// offline, and checks every route and field against docs/api.md.
+// compares an epoch and its challenges with the command line's view, and the reports with the standing. It verifies the
+// downloaded bundle and checkpoint offline, and checks every route and field against docs/api.md.
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
 	c.Chat(40)
+	end := endPeriod(c)
 	var bad harness.Epoch
-	for _, e := range c.WaitClosed(c.Settle().Epoch) {
-		if e.Mismatch > 0 {
+	for _, e := range c.Epochs() {
+		if e.State == "closed" && e.Mismatch > 0 {
 			bad = e
 		}
 	}
@@ -85,6 +86,9 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	}
 	if verify(t, c, api("/epochs/%d/bundle", bad.Epoch)) != "1 VIOLATION" {
 		t.Error("the downloaded bundle does not verify")
+	}
+	if figures, _ := wantSameFigures(t, c, end); figures["standing"] != "not-compliant" {
+		t.Errorf("the reports show %v", figures)
 	}
 
 	a := must(accord.Load(site.Dir(c.Dir).Accord()))

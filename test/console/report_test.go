@@ -87,7 +87,7 @@ func wantSameFigures(t *testing.T, c *harness.Cluster, end string) (figures map[
 			return false
 		}
 		written := reportFigures(string(must(os.ReadFile(path))))
-		served := reportFigures(string(get(t, c.Console+"/report?to="+url.QueryEscape(end), "")))
+		served := reportFigures(string(get(t, c.Console+"/report?to="+url.QueryEscape(end), token)))
 		if !sameFigures(written, figures) || !sameFigures(served, figures) {
 			t.Logf("the standing has %v, the file %v, and the console %v", figures, written, served)
 			return false

@@ -26,10 +26,11 @@ func must[T any](v T, err error) T {
 
 // A third party can verify an epoch's verdicts from its bundle and the accord alone. The bundle holds no prompt
 // (P5), and fails to verify if a challenge is dropped (P3), a bit is flipped or the file is truncated.
-// The test also checks that "tapseal up" does not tell the inspection's nodes of the cheat.
+// The test also checks that "tapseal up" does not tell the inspection's nodes of the cheats, and that the commands show
+// the mismatches (P10).
 func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5")
+	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5", "--cheat=withhold=0")
 	for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {
 		if strings.Contains(strings.Join(node.Argv, " "), "cheat") {
 			t.Errorf("%s is told of the cheat: %v", node.Name, node.Argv)
@@ -38,6 +39,16 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	c.Chat(100)
 	epochs := c.WaitClosed(c.Settle().Epoch)
 	busiest := slices.MaxFunc(epochs, func(a, b harness.Epoch) int { return a.Exchanges - b.Exchanges })
+	type row struct {
+		Kind              string
+		Epoch, Challenges int
+	}
+	if findings := harness.Lines[row](t, c.Must("findings", "--json")); !slices.Contains(findings, row{"mismatch", busiest.Epoch, busiest.Mismatch}) {
+		t.Errorf("for %+v, the findings are %+v", busiest, findings)
+	}
+	if text := c.Must("standing"); !strings.Contains(text, "VIOLATED") || strings.Count(text, "NOT CHECKED") != 2 {
+		t.Errorf("the operator cheats and the accord leaves out two claims, and the standing says:\n%s", text)
+	}
 	file := func(name any) string { return filepath.Join(c.Dir, fmt.Sprint("evidence-", name)) }
 	for _, e := range epochs {
 		c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", file(e.Epoch))

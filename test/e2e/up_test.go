@@ -77,7 +77,6 @@ func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
 }
 
 func TestUpRestartsNodesThatDie(t *testing.T) {
-	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--restart")
 	for _, name := range []string{"tap-0", "gateway-0", "vault-0", "replica-0", "office-0", "checker-0", "replayer-0"} {
