@@ -87,12 +87,7 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 			return strings.Contains(page, "compute is unexplained") && c.Metric("office-0", "console_compute_budget_used") > 1
 		})
 		bubble.Eventually(t, "the gauge of the unproved share", func() bool { return c.Metric("office-0", "console_compute_unproved") > claim.Budget })
-		dir := t.TempDir()
-		terms, bundle := filepath.Join(dir, "accord.toml"), filepath.Join(dir, "bundle")
-		if err := errors.Join(accord.Save(terms, c.Accord().Terms), os.WriteFile(bundle, audit.Marshal(c.Bundle(over[0].LastEpoch)), 0o644)); err != nil {
-			t.Fatal(err)
-		}
-		ran := harness.Run(t, "verify", "--accord="+terms, bundle)
+		ran := verifyEpoch(t, c, over[0].LastEpoch)
 		if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerator-hours`).MatchString(ran.Stdout) {
 			t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
 		}
@@ -106,6 +101,37 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 			t.Errorf("one accelerator did %v hours of work in %v", used, had)
 		}
 	})
+}
+
+// verifyEpoch runs "tapseal verify" on an epoch's bundle.
+func verifyEpoch(t *testing.T, c *bubble.Cluster, epoch uint64) harness.Result {
+	dir := t.TempDir()
+	terms, bundle := filepath.Join(dir, "accord.toml"), filepath.Join(dir, "bundle")
+	if err := errors.Join(accord.Save(terms, c.Accord().Terms), os.WriteFile(bundle, audit.Marshal(c.Bundle(epoch)), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	return harness.Run(t, "verify", "--accord="+terms, bundle)
+}
+
+// Every challenge matches in both cases, and only the honest operator's epoch may read as a pass (P7, P10).
+func TestVerifySaysOverBudgetOnlyOfAnEpochThatIs(t *testing.T) {
+	t.Parallel()
+	harness.Binary(t) // built now, since the fake clock stands still while a command runs
+	for share, headline := range map[float64]string{0: "ALL MATCH", 0.5: "OVER BUDGET"} {
+		t.Run(headline, func(t *testing.T) {
+			if share == 0 {
+				longtest.Only(t)
+			}
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--accelerators=1", fmt.Sprint("--cheat=covert-training=", share), "--epoch=3s", "--samples=200")
+				c.WaitClosed(2)
+				ran := verifyEpoch(t, c, 2)
+				if ran.Exit != 0 || !strings.HasPrefix(ran.Stdout, headline) || share == 0 && strings.Contains(ran.Stdout, "OVER BUDGET") {
+					t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
+				}
+			})
+		})
+	}
 }
 
 func TestFalseCreditViolatesTheComputeClaim(t *testing.T) {
