@@ -119,11 +119,19 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
-// Between them, these two play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
+// Between them, the tests below play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
+const mostScenarios = "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority"
+
 func TestPromisesHoldInEveryScenario(t *testing.T) {
 	longtest.Only(t)
 	takeTurn(t)
-	wantPlayed(t, "--seed=11", "--replicas=4", "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
+	wantPlayed(t, "--seed=11", "--replicas=4", mostScenarios)
+}
+
+func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
+	longtest.Only(t)
+	takeTurn(t)
+	wantPlayed(t, "--seed=11", "--replicas=3", mostScenarios, "--cleartext")
 }
 
 // This one does not run beside the other soaks, because no request may fail in it.
@@ -132,8 +140,8 @@ func TestNoRequestFailsWhileReplicasRestartBesideADeadOne(t *testing.T) {
 	wantPlayed(t, "--seed=13", "--replicas=5", "--scenarios=dead-replica")
 }
 
-func wantPlayed(t *testing.T, seed, replicas, scenarios string) {
-	out := wantKept(t, seed, replicas, scenarios, "--duration=0s", "--storm=0s")
+func wantPlayed(t *testing.T, seed, replicas, scenarios string, flags ...string) {
+	out := wantKept(t, append(flags, seed, replicas, scenarios, "--duration=0s", "--storm=0s")...)
 	for name := range strings.SplitSeq(strings.TrimPrefix(scenarios, "--scenarios="), ",") {
 		if !strings.Contains(out, " 1 scenarios: "+name+"\n") {
 			t.Errorf("%s was not played", name)
