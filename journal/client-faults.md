@@ -70,6 +70,9 @@ A server's own rejection still gives no verdict: it may pass, and another server
 
 ## What is left
 
+- Under compute accounting, clients can make an honest operator's epochs `unexplained-compute`. On the fake clock, with one accelerator and 500 samples, 0.7% was unexplained with one short request a second.
+  Five requests a second for 2,000 tokens at a temperature of 0 made that 13.7%, five long prompts whose clients hung up 13.3%, and 25 ordinary requests for 2,000 tokens 20.8%. The figures are true, and the standing names this cause.
+  Crediting such work would hand a cheat the same share, so only an operator that limits such requests is safe, and the gateway has no such limit.
 - A client can keep a server from even reporting its status. If nobody restarts it, that becomes the operator's fault after the restart time.
 - A client that leaves a gateway or a vault with no processor time causes the same as their crash would.
 - Clients that keep an engine full or down also get the checkers' probes refused, which in time makes the coverage unconfirmed.

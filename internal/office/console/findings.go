@@ -64,7 +64,7 @@ var wordings = map[string]Wording{
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Ask the operator why they were not shown."},
 	audit.UnexplainedCompute: {Warning, "Too much of the %s's compute is unexplained",
-		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a crashed node or an outage of the inspection, so this is no verdict.",
+		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a crashed node, an outage of the inspection or clients whose requests earn no credit, so this is no verdict.",
 		"See whether the epoch had an outage. If not, ask the operator what its accelerators were doing, and for proof of any failure."},
 	"bypassed": {Violation, "Traffic went around %s",
 		"Two independent checkers each sent a request to this link, and got model output that the tap had not recorded. Other users' traffic may have gone unrecorded too.",
