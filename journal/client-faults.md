@@ -64,6 +64,11 @@ The guard on schemas looked up a reference at every visit, so that 471 KB took 2
 It now links the objects once, and visits one again only with more ways than before, so at most 256 times.
 The fuzzer's pumping did not find the old fault, which needs many different names for one object, so that shape has a test of its own.
 
+Linear time was not enough. For 20 s, 900 clients sent patterns of 250 KB, which cost a tap almost nothing and the guard tens of milliseconds. A gateway of one thread then missed its heartbeats, its tap dropped it,
+and the operator was charged with 727 requests and got a finding. Other clients got 152 answers of 680. With three threads there was no finding, but streams paused for 1.7 s.
+Now prompts of more than 4 KiB are checked one at a time for each server, as the stand-in already did with a few places. The same flood then charged nothing, and others got 698 answers of 719.
+Nor did 1,000 clients with prompts just under that size. Each figure is from one run, with the cluster and its clients on two cores, or four for three threads. Other clients' long prompts still wait behind the flood's.
+
 Because the guard is a pure function of the request, an answer to a request that it rejects is now a mismatch. That would accuse an honest operator whose gateway had older rules than the checkers' replayers.
 So the rules' version is part of every known answer, and a node with other rules abstains. Nothing but a comment makes whoever changes a rule raise that version.
 A server's own rejection still gives no verdict: it may pass, and another server might not repeat it.

@@ -79,6 +79,8 @@ A tap excused only what it could see on its own link. On the fake clock, with on
 | Have the gateway cut a stream that falls behind, as `overloaded` | One client could then end everybody's answers, where it could only slow them |
 | **The gateway marks a frame that is late for the pace, and the tap excuses its open streams** | It covers every cause up to the gateway's socket. A stall is charged only when the next piece comes, so the mark cannot be too late |
 
+Behind llama.cpp, with a pace of 200 and 12 clients that sent long prompts to the other link for 25 s, the operator was charged 474 bits before and none after, in one run each.
+
 Any cheat can set that mark, and the cheat `signal` gets its finding only because it does not. But it could already avoid one, by sending metadata early or crowding its own link. The budget never held a careful cheat: only the `limit` does.
 
 ## What it costs

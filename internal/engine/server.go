@@ -35,6 +35,8 @@ const (
 	statusTimeout = 5 * time.Second
 	// maxMessage is the most bytes in one event of a stream, or in any other response.
 	maxMessage = 16 << 20
+	// longPrompt is the size in bytes above which a prompt waits its turn to be checked. A shorter one takes under a millisecond.
+	longPrompt = 4 << 10
 )
 
 // Options say how to reach a server.
@@ -53,6 +55,7 @@ type Server struct {
 	authorization string // for our own requests
 	timeout       time.Duration
 	client        *http.Client
+	preparing     chan struct{} // a semaphore of one place; see prepare
 }
 
 // NewServer returns a client of the server at a URL such as http://127.0.0.1:8080. It does not connect yet.
@@ -61,7 +64,7 @@ func NewServer(address string, o Options) (*Server, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil {
 		return nil, fmt.Errorf("%q is not an engine's URL; write it like http://127.0.0.1:8080", address)
 	}
-	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout}
+	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout, preparing: make(chan struct{}, 1)}
 	s.local = u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 	if s.timeout <= 0 {
 		s.timeout = DefaultTimeout
@@ -231,11 +234,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 	if earns(x, &t.model.Profile) {
 		likeliest, a.state.withRunnerUp = 2, true
 	}
-	x, err := withNonce(x, &t.model.Profile)
-	if err != nil {
-		return err
-	}
-	body, err := d.request(x, t.modelID, likeliest)
+	body, err := t.prepare(ctx, d, x, likeliest)
 	if err != nil {
 		return err
 	}
@@ -254,6 +253,24 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 		return d.classify(response.StatusCode, message)
 	}
 	return readStream(response.Body, d, a, func() { watchdog.Reset(t.timeout) })
+}
+
+// prepare checks an exchange, and returns the body of its request. Long prompts take turns. Go's scheduler has no priorities,
+// so hundreds at once would delay a gateway's heartbeats and writes by seconds, and it would be taken for dead.
+func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, likeliest int) ([]byte, error) {
+	if len(x.Prompt) > longPrompt {
+		select {
+		case t.preparing <- struct{}{}:
+			defer func() { <-t.preparing }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	x, err := withNonce(x, &t.model.Profile)
+	if err != nil {
+		return nil, err
+	}
+	return d.request(x, t.modelID, likeliest)
 }
 
 // withoutResponse returns an error of the HTTP client in a form that may be logged. The client quotes whatever it
