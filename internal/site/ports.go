@@ -11,19 +11,26 @@ import (
 	"syscall"
 )
 
-// Nodes listen below the ports that the kernel gives to outgoing connections,
-// which start at 32768 on Linux. A port from net.Listen(":0") would not do: any
-// connection could take it while its node is down.
-const (
-	firstPort = 10000
-	lastPort  = 32767
-)
+// Nodes listen below the ports that the kernel gives to outgoing connections. A port from
+// net.Listen(":0") would not do: any connection could take it while its node is down.
+const firstPort = 10000
+
+// lastListeningPort returns the last port below those of outgoing connections. They usually start at 32768, which it
+// assumes if the kernel does not say, or leaves too few below them.
+func lastListeningPort() int {
+	var outgoing int
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &outgoing); err != nil || outgoing < firstPort+2000 {
+		outgoing = 32768
+	}
+	return outgoing - 1
+}
 
 // FreePorts returns n loopback ports on which nothing is listening.
 //
 // An idle port may still belong to a cluster that is starting or stopped. All of one user's clusters
 // therefore take their ports in sequence. A locked file in /tmp holds the last port that was tried, so a
-// port is offered again only after about 22,000 others.
+// port is offered again only after thousands of others.
 func FreePorts(n int) ([]int, error) {
 	cursor, err := os.OpenFile(fmt.Sprintf("/tmp/tapseal-ports-%d", os.Getuid()), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
@@ -37,6 +44,7 @@ func FreePorts(n int) ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
+	lastPort := lastListeningPort()
 	port, err := strconv.Atoi(string(last))
 	if err != nil || port < firstPort {
 		port = firstPort + rand.N(lastPort-firstPort)

@@ -15,7 +15,7 @@ func TestClustersStartingTogetherShareNoPort(t *testing.T) {
 				t.Error(err)
 			}
 			for _, port := range ports {
-				if _, twice := taken.LoadOrStore(port, true); twice || port < firstPort || port > lastPort {
+				if _, twice := taken.LoadOrStore(port, true); twice || port < firstPort || port > lastListeningPort() {
 					t.Errorf("port %d was given twice or is out of range", port)
 				}
 			}
