@@ -30,6 +30,7 @@ type Network struct {
 	lastPort  int
 	lastAddr  int // see FreeAddr
 	machines  int
+	perByte   time.Duration // see LimitRate
 	changed   chan struct{} // closed and replaced when a fault begins or ends
 }
 
@@ -79,6 +80,9 @@ func (n *Network) Redirect(from, to string) (undo func()) {
 	n.change(func() { n.redirects[from] = to })
 	return func() { n.change(func() { delete(n.redirects, from) }) }
 }
+
+// LimitRate makes each byte take some time to send, on every connection by itself. Without it, size costs nothing.
+func (n *Network) LimitRate(perByte time.Duration) { n.change(func() { n.perByte = perByte }) }
 
 // FreeAddr returns an address that nothing has had.
 func (n *Network) FreeAddr() string {
@@ -231,6 +235,7 @@ type conn struct {
 	local   net.Addr
 
 	incoming []segment
+	sent     time.Time // when the last byte that was written has left
 	closed   bool
 	lost     bool // its machine lost power, so the peer was told nothing
 	unheard  bool // it has written to a peer that was lost, whose machine will reset the connection when it is back
@@ -330,7 +335,11 @@ func (c *conn) TryWrite(b []byte) int {
 
 // send sends bytes, or with nil the end of the stream.
 func (c *conn) send(b []byte) {
-	to, arrives := c.peer, time.Now().Add(2*latency-1).Truncate(latency)
+	if now := time.Now(); c.sent.Before(now) {
+		c.sent = now
+	}
+	c.sent = c.sent.Add(time.Duration(len(b)) * c.process.net.perByte)
+	to, arrives := c.peer, c.sent.Add(2*latency-1).Truncate(latency)
 	switch last := len(to.incoming) - 1; {
 	case to.lost:
 		c.unheard = true

@@ -39,33 +39,31 @@ func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
 	}
 }
 
-// This runs in real time, since on the simulated network 8 MiB take no longer to arrive than one byte.
 func TestLargeRequestsOpenAndDoNotHoldUpOthers(t *testing.T) {
-	ring := vaulttest.Start(t, 9)
-	l := ring.Link(ring.Client(), 1)
-	done := func(c *retention.Confirmation) bool {
-		select {
-		case <-c.Done():
-			return true
-		default:
-			return false
-		}
-	}
-	// A slow sync may cover both, but a frame that waited for the request would never be first.
-	for overtaken, tries := false, 0; !overtaken; tries++ {
-		if tries == 20 {
-			t.Fatal("a small frame is confirmed only after 8 MiB that it does not need")
+	sim.Test(t, func(t *testing.T) {
+		sim.NetworkOf(t).LimitRate(8 * time.Nanosecond) // a gigabit a second
+		ring := vaulttest.Start(t, 9)
+		l := ring.Link(ring.Client(), 1)
+		done := func(c *retention.Confirmation) bool {
+			select {
+			case <-c.Done():
+				return true
+			default:
+				return false
+			}
 		}
 		large, ahead := l.Ask(noise(8 << 20))
 		small, _ := l.Ask([]byte("hello"))
 		confirm(t, l.Send(l.Piece(small, "hi", audit.Open)))
-		overtaken = !done(ahead)
+		if done(ahead) {
+			t.Error("a small frame is confirmed only after 8 MiB that it does not need")
+		}
 		confirm(t, l.Send(l.Piece(large, "that was long", audit.Stop), l.Piece(small, " there", audit.Stop)))
 		if !done(ahead) {
 			t.Error("a frame was confirmed before its request")
 		}
-	}
-	mustOpen(t, ring, l.Draws)
+		mustOpen(t, ring, l.Draws)
+	})
 }
 
 // stuck stands in for a paused vault: it greets, takes shards, and answers nothing.
