@@ -24,6 +24,7 @@ type Machine struct {
 	skew atomic.Int64 // of its wall clock, in nanoseconds
 
 	// The data folder is on Drive, except for a few caches that nodes write with package os. Those are in Dir, which is real.
+	// A dead process may still write there, so a new disk needs a new Dir, which only later processes use.
 	Drive *disktest.Disk
 	Dir   string
 
@@ -37,7 +38,8 @@ type Machine struct {
 // then told to stop, and whatever that does has no effect.
 type Process struct {
 	*Machine
-	paused, dead bool // guarded by net.mu
+	dir          string // the machine's Dir when the process began
+	paused, dead bool   // guarded by net.mu
 
 	writing sync.RWMutex // held for reading during each use of the drive, so that none ends after the process has died
 	spares  sync.Map     // the keys point to the io.Closers of the space that it has set aside
@@ -54,7 +56,7 @@ func (n *Network) Add(name, dir string) *Machine {
 }
 
 // NewProcess returns a new process on the machine.
-func (m *Machine) NewProcess() *Process { return &Process{Machine: m} }
+func (m *Machine) NewProcess() *Process { return &Process{Machine: m, dir: m.Dir} }
 
 // SetOff cuts or restores the machine's power, as its network sees it. See also [Process.Die] and [disktest.Disk.LosePower].
 func (m *Machine) SetOff(off bool) { m.net.change(func() { m.off = off }) }
@@ -106,7 +108,7 @@ func (p *Process) Now() time.Time { return time.Now().Add(time.Duration(p.skew.L
 
 // Folder implements nodedisk.Machine.
 func (p *Process) Folder(path string) disk.Disk {
-	prefix := strings.TrimPrefix(strings.TrimPrefix(filepath.Clean(path), p.Dir)+"/", "/")
+	prefix := strings.TrimPrefix(strings.TrimPrefix(filepath.Clean(path), p.dir)+"/", "/")
 	return folder{p, prefix}
 }
 
@@ -137,7 +139,7 @@ type folder struct {
 	prefix string
 }
 
-func (f folder) String() string { return filepath.Join(f.p.Dir, f.prefix) }
+func (f folder) String() string { return filepath.Join(f.p.dir, f.prefix) }
 
 func (f folder) Read(name string, offset int64, buf []byte) error {
 	return f.p.Use(func() error { return f.p.Drive.Read(f.prefix+name, offset, buf) })

@@ -1,12 +1,18 @@
 package bubble_test
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -101,6 +107,32 @@ func TestOldAndEmptyDisksCatchUp(t *testing.T) {
 		history := stop()
 		c.WantClean()
 		c.WantSealed(history...)
+	})
+}
+
+// A killed role's goroutines run on for a while, and can still write the caches that are real files.
+func TestADeadProcessCannotWriteToTheDiskThatReplacedItsOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3")
+		wrote := make(chan error, 1)
+		c.Wrap("gateway-0", func(daemon.Role) daemon.Role {
+			return func(ctx context.Context, self *node.Self) error {
+				<-ctx.Done()
+				time.Sleep(time.Second)
+				wrote <- errors.Join(os.MkdirAll(self.Dir, 0o700), os.WriteFile(filepath.Join(self.Dir, "late"), nil, 0o600))
+				return nil
+			}
+		})
+		c.Restart("gateway-0")
+		c.Wipe("gateway-0")
+		c.Wrap("gateway-0", nil)
+		c.Restart("gateway-0")
+		if err := <-wrote; err != nil {
+			t.Fatal(err)
+		}
+		if _, err := os.Stat(filepath.Join(c.Self("gateway-0").Dir, "late")); err == nil {
+			t.Error("the new disk has a file that the old process wrote")
+		}
 	})
 }
 

@@ -1,7 +1,6 @@
 package bubble
 
 import (
-	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -134,10 +133,13 @@ func (c *Cluster) Wipe(who ...string) {
 // down until Restart.
 func (c *Cluster) Backup(name string) (restore func()) {
 	c.t.Helper()
-	files, caches := c.Disk(name).Copy(), map[string][]byte{}
-	paths, _ := filepath.Glob(filepath.Join(c.host(name).Dir, "*"))
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	files, caches := h.Drive.Copy(), map[string][]byte{}
+	paths, _ := filepath.Glob(filepath.Join(h.Dir, "*"))
 	for _, path := range paths {
-		caches[path], _ = os.ReadFile(path) // they are only caches
+		caches[filepath.Base(path)], _ = os.ReadFile(path) // they are only caches
 	}
 	return func() {
 		c.each("restore the old disk of", []string{name}, func(h *host) { c.replaceDisk(h, files, caches) })
@@ -147,12 +149,16 @@ func (c *Cluster) Backup(name string) (restore func()) {
 func (c *Cluster) replaceDisk(h *host, files *disktest.Disk, caches map[string][]byte) {
 	c.kill(h, false)
 	h.Drive.Restore(files)
-	err := errors.Join(os.RemoveAll(h.Dir), os.MkdirAll(h.Dir, 0o700))
-	for path, content := range caches {
-		err = errors.Join(err, os.WriteFile(path, content, 0o600))
-	}
+	dir, err := os.MkdirTemp(c.dir, h.Name+".") // The dead process may still be writing to the old one.
 	if err != nil {
 		c.t.Error(err)
+		return
+	}
+	h.Dir = dir
+	for name, content := range caches {
+		if err := os.WriteFile(filepath.Join(dir, name), content, 0o600); err != nil {
+			c.t.Error(err)
+		}
 	}
 }
 
