@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -97,6 +98,35 @@ func TestVaultsThatCannotReadEachOtherCostServiceAndNoVerdict(t *testing.T) {
 				if c.Post("tap-0", hello).Whole() {
 					t.Error("the link serves, though nothing can be audited")
 				}
+				c.Heal()
+				c.WaitAnswer("tap-0", hello)
+				answers := stop().Whole()
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
+// The one vault that reaches a tap is retired at some point in its work on a draw. It must open the samples, or stop asking.
+func TestAVaultThatIsRetiredDuringADrawRunsNoDeadline(t *testing.T) {
+	for name, afterDraw := range map[string]time.Duration{"before it has read the draw": 0, "after it has read the draw": 20 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--vaults=5", "--epoch=2s", "--samples=12", "--deadline=4s")
+				stop := c.StartLoad(bubble.Load{Rate: 4})
+				vault := c.Self("vault-0")
+				if _, err := ledger.New(vault).Await(t.Context(), func(s ledger.Status) bool { return s.Drawn >= 2 }); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(afterDraw)
+				letBack := c.CutPort(c.Node("tap-0").Addr, "vault-0")
+				cutFromTaps(c, c.Names("vault")[1:]...)
+				c.Amend(c.Retire("vault-0"), c.Add("vault-5"))
+				cutFromTaps(c, "vault-5")
+				bubble.Eventually(t, "the vault to hear that it is retired", func() bool { return len(vault.Accord().Retirements()) > 0 })
+				letBack()
+				time.Sleep(12 * time.Second)
 				c.Heal()
 				c.WaitAnswer("tap-0", hello)
 				answers := stop().Whole()

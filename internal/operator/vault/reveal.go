@@ -106,9 +106,6 @@ func (r *revealer) run(ctx context.Context) {
 // revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until
 // ctx ends. status must be the ledger's current status.
 func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.Status) {
-	if _, retired := r.self.Accord().Retirement(r.self.Name); retired {
-		return // It gets no shares, so it must not run the deadline by asking about the draw.
-	}
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
@@ -118,13 +115,19 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)
 		drawn, err = r.ledger.Challenges(ctx, epoch)
 	}
+	// A vault that gets no shares must not run the deadline by asking about the draw. It may have been retired while it
+	// waited for the draw, so this check and the schedule use the same list.
+	vaults := r.self.Accord().Names(audit.Vault)
+	if !slices.Contains(vaults, r.self.Name) {
+		return
+	}
 	tasks := make([]*task, len(drawn.Samples))
 	for i := range tasks {
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
 	// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
 	window, age := r.self.Accord().At(epoch).Policy.Window(len(tasks)), max(0, status.Time-drawn.Draw.At)
-	schedule := revealSchedule{vaults: r.self.Accord().Names(audit.Vault), self: r.self.Name, window: window}
+	schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: window}
 	untaken := divide(tasks, len(schedule.vaults))
 
 	// The openings should be in before they are due, and before the next draw. Spreading them may use a third of

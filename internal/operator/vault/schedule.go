@@ -20,7 +20,7 @@ import (
 //     window, the third after half of it, the fourth after three fifths, and so on.
 type revealSchedule struct {
 	vaults []string
-	self   string
+	self   string        // one of vaults
 	window time.Duration // from the draw to the deadline
 }
 
@@ -37,9 +37,6 @@ func (r revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(
 	for _, s := range shares {
 		order := r.order(s)
 		rank := slices.Index(order, r.self)
-		if rank < 0 {
-			return nil // An amendment has retired this vault.
-		}
 		allQuiet := !slices.ContainsFunc(order[:rank], func(vault string) bool { return !quiet(vault) })
 		n := time.Duration(rank)
 		othersStopped := allQuiet && elapsed >= n*r.step()
