@@ -1,6 +1,7 @@
 package amendments
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -135,6 +136,26 @@ func TestAVaultThatIsRetiredDuringADrawRunsNoDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Repair asks the retired vaults too if its first source fails, and goes on without their answers. The test fails if a
+// goroutine is left waiting to pass one on.
+func TestRepairLeavesNothingBehindWhenRetiredVaultsAreSilent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--samples=2")
+		for i := 2; i < 5; i++ {
+			c.WaitSealed(c.Amend(c.Retire(fmt.Sprint("vault-", i)), c.Add(fmt.Sprint("vault-", i+1))))
+			c.WaitReady("vault")
+			time.Sleep(2 * time.Second) // until each vault has heard that the others are ready
+		}
+		c.Pause("vault-2", "vault-3", "vault-4")
+		c.Kill("office") // so that nothing is drawn, and then pruned
+		c.Chat(4)
+		c.Disk("vault-0").FailReads("shards/", errors.New("a bad sector"))
+		c.Wipe("vault-5")
+		c.Restart("vault-5")
+		c.WaitReady("vault-5")
+	})
 }
 
 func TestATapThatTheVaultsDoNotUseGoesOnServing(t *testing.T) {

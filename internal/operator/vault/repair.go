@@ -183,13 +183,14 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		shards [][]byte
 		err    error
 	}
-	answers, request := make(chan answer, len(b.Sources)), b.Request()
 	sources := slices.Clone(b.Sources)
 	for _, name := range r.self.Admitted(audit.Vault) {
 		if _, retired := r.self.Accord().Retirement(name); retired && !slices.Contains(sources, name) {
 			sources = append(sources, name)
 		}
 	}
+	answers := make(chan answer, len(sources)) // with room for all, since the late ones are never read
+	request := b.Request()
 	var asked int
 	askUpTo := func(n int) {
 		for ; asked < min(n, len(sources)); asked++ {
