@@ -52,3 +52,23 @@ epoch never closed. The demo now moves on from an epoch that ten later ones have
 ## What it costs
 
 A new cluster serves nothing until all three checkers and a replayer for each have run once. One checker can keep a new model from ever being served.
+
+## A backlog that looked like a stall
+
+**The problem.** On an overloaded machine, the demo on llama-server seemed to stop. One replay had failed with status 500. After that 24 epochs in a row stayed open, and all but the first had no mismatch, although the operator cheated.
+We suspected the failed replay, or the rule that [keeps a job with its replayer](client-faults.md#one-request-one-engine). Both guesses were wrong.
+
+That run's logs were lost, so we made the same picture again. We ran `lab/engine/demo.sh` on two cores of an AMD EPYC machine, and for its second act moved the three replay engines to a third core, beside eight busy loops.
+After 100 s, epochs 10 to 39 had no mismatch, and only the two with nothing but matches had closed. But one checker's metrics showed steady work: all 8 slots for the model busy, 31 to 49 replays begun in every 10 s, and
+a queue that fell from 160 replays to 109 in 100 s. Its replayer had not abstained. The demo then passed, three minutes after the act began.
+
+A cheat makes the queue slow. Each difference goes to the back of it for a second replay, with the known answers before and after. Meanwhile the stand-in's samples, which have their own queue, go on matching.
+We left that as it is. `tapseal_checker_replays_total` tells a backlog from a stall.
+
+**The status 500** is llama-server's `unparsed peg-native output`: it cannot parse what its own model wrote. The text in one such log had a broken UTF-8 character. The quantised model had answered the same request
+without trouble, so only the replay fails, on all three engines and every time. Such a sample gets no verdict, and counts as bad.
+
+**One real fault.** On the fake clock, an engine that fails once, dies once or always fails on one request delayed no later verdict, whether one checker had it or all three. An engine that *hangs* on some inputs did.
+All retries shared eight places, and each hanging one kept its place until the engine's timeout, every time. A failure that would have passed waited behind them, and on two cores those eight are all of a replayer's slots.
+Now a replay whose retry has failed too moves to a second queue, with two places. More places for all would have given the hanging replays more slots. The cost is that many such replays are retried less often than once a minute.
+A hanging input still holds a slot for its first two attempts.

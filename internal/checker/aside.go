@@ -19,10 +19,15 @@ import (
 // input. If it were retried in place, it would hold its part of the checker's window and memory for ever, and a few dozen
 // such would stop all verdicts. So its challenges are set aside, with nothing kept but their reveals.
 //
+// Each retry takes a slot, perhaps until an engine times out. So a replay that has failed twice waits in a queue of its
+// own, with few retriers. It then delays neither new replays nor those whose failure will pass.
+//
 // Setting a challenge aside does not help the operator. It has no verdict meanwhile, so it counts as bad in the bound.
 
 const (
-	retriers    = 8 // replays that are being retried at once
+	firstRetriers = 8                // replays that are being retried at once, of those that have failed at most once
+	laterRetriers = slotsPerCore / 2 // the same for the others, which so leave half of even the smallest replayer free
+
 	firstRetry  = 100 * time.Millisecond
 	latestRetry = time.Minute // the wait doubles with each failure, up to this
 )
@@ -41,11 +46,12 @@ type blobID struct {
 
 // A failedBlob is an opening whose replay failed, with the challenges that wait for it.
 type failedBlob struct {
-	reveals  []audit.Reveal
-	profile  audit.Hash
-	wait     time.Duration // before the attempt that is due next
-	due      time.Time
-	retrying bool
+	reveals     []audit.Reveal
+	profile     audit.Hash
+	wait        time.Duration // before the attempt that is due next
+	due         time.Time
+	retrying    bool
+	failedAgain bool // a retry was run, and failed
 }
 
 // asideList holds the challenges that have been set aside. It is safe for concurrent use.
@@ -65,26 +71,29 @@ func (l *asideList) add(reveal audit.Reveal, profile audit.Hash) {
 	l.blobs[id].reveals = append(l.blobs[id].reveals, reveal)
 }
 
-// takeDue returns one reveal for each blob that should be retried now. The caller must pass each to failed or remove. While no
-// replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is how the
-// checker finds that the other two have decided the epoch, and forgets the blob.
-func (l *asideList) takeDue(offered func(profile audit.Hash) bool) (due []audit.Reveal) {
+// takeDue returns one reveal for each blob that should be retried now, among those that have or have not failed again. The
+// caller must pass each to failed or remove.
+//
+// While no replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is
+// how the checker finds that the other two have decided the epoch, and forgets the blob.
+func (l *asideList) takeDue(failedAgain bool, offered func(profile audit.Hash) bool) (due []audit.Reveal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, b := range l.blobs {
-		if !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
+		if b.failedAgain == failedAgain && !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
 			b.retrying, due = true, append(due, b.reveals[0])
 		}
 	}
 	return due
 }
 
-// failed puts the next retry of a reveal's blob off for longer.
-func (l *asideList) failed(reveal audit.Reveal) {
+// failed puts the next retry of a reveal's blob off for longer. ran says that a slot took the job.
+func (l *asideList) failed(reveal audit.Reveal, ran bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
+	b.failedAgain = b.failedAgain || ran
 	b.wait = min(2*b.wait, latestRetry)
 	b.due, b.retrying = time.Now().Add(b.wait), false
 }
@@ -111,10 +120,18 @@ func (l *asideList) challenges() (n int) {
 // retryAside judges the challenges that were set aside, as they come due, until ctx ends.
 func (c *checker) retryAside(ctx context.Context) {
 	var wg sync.WaitGroup
+	wg.Go(func() { c.retryQueue(ctx, false, firstRetriers) })
+	wg.Go(func() { c.retryQueue(ctx, true, laterRetriers) })
+	wg.Wait()
+}
+
+// retryQueue does that for the blobs that have or have not failed again, with at most so many replays at once.
+func (c *checker) retryQueue(ctx context.Context, failedAgain bool, retriers int64) {
+	var wg sync.WaitGroup
 	defer wg.Wait()
 	room, epochs := semaphore.NewWeighted(retriers), new(epochCache)
 	for sleep.For(ctx, firstRetry) {
-		due := c.aside.takeDue(c.pool.offers)
+		due := c.aside.takeDue(failedAgain, c.pool.offers)
 		slices.SortFunc(due, func(a, b audit.Reveal) int { return cmp.Compare(a.Epoch, b.Epoch) }) // so that each draw is fetched once
 		for _, reveal := range due {
 			ch, err := c.challenge(ctx, epochs, &reveal)
@@ -145,6 +162,7 @@ func (c *checker) endRetry(ctx context.Context, ch challenge, rs rulings, err er
 		c.aside.remove(ch.reveal)
 	case ctx.Err() == nil:
 		c.fault(err)
-		c.aside.failed(ch.reveal)
+		failure, ok := errors.AsType[*replayError](err)
+		c.aside.failed(ch.reveal, ok && failure.error != errLacking)
 	}
 }

@@ -322,7 +322,7 @@ func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 		l.add(audit.Reveal{}, huge.Digest())
 		for _, want := range []int{0, 1} {
 			time.Sleep(latestRetry)
-			if due := l.takeDue(never); len(due) != want {
+			if due := l.takeDue(false, never); len(due) != want {
 				t.Fatalf("%d are due, want %d", len(due), want)
 			}
 		}

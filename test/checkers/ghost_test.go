@@ -27,11 +27,11 @@ import (
 // A faultyEngine replays a stand-in, but fails on the exchanges that a test chooses.
 type faultyEngine struct {
 	link.Replayer
-	fails func(*link.Exchange) bool
+	fails engineFault
 }
 
 func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
-	if e.fails(x) {
+	if e.fails(ctx, x) {
 		return audit.Hash{}, errors.New("the engine crashed")
 	}
 	return e.Replayer.Replay(ctx, x, metadata, emit)
@@ -39,6 +39,11 @@ func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []b
 
 // replaceReplayer restarts a replayer with a faulty engine.
 func (c *testCluster) replaceReplayer(n int, fails func(*link.Exchange) bool) {
+	c.replaceEngine(n, func(_ context.Context, x *link.Exchange) bool { return fails(x) })
+}
+
+// replaceEngine is replaceReplayer for a fault that takes time.
+func (c *testCluster) replaceEngine(n int, fails engineFault) {
 	name := fmt.Sprint("replayer-", n)
 	c.Wrap(name, func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
