@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"sync/atomic"
+	"sync"
 )
 
 // validSignatures remembers recent signatures that were valid, because a node meets each one many times: a seal comes
@@ -12,8 +12,11 @@ import (
 //
 // An entry is the hash of a key, a signature and a message, which are all that validity depends on. So it is true under
 // any accord and for ever, and the whole process can share it. Whether the key may sign is decided anew each time.
-// A hash has one slot, and replaces whatever was there, so the table never takes more than 640 KiB.
-var validSignatures [1 << 14]atomic.Pointer[Hash]
+// A hash has one slot, and replaces whatever was there, so the table always takes 640 KiB.
+var validSignatures [1 << 14]struct {
+	mu    sync.Mutex
+	entry Hash
+}
 
 // signs is [ed25519.Verify], but does not repeat the work for a signature that it recently found valid.
 func (k Key) signs(message []byte, signature [ed25519.SignatureSize]byte) bool {
@@ -23,12 +26,17 @@ func (k Key) signs(message []byte, signature [ed25519.SignatureSize]byte) bool {
 	h.Write(message) // last, since only its length varies
 	entry := Hash(h.Sum(nil))
 	slot := &validSignatures[binary.BigEndian.Uint16(entry[:])%uint16(len(validSignatures))]
-	if known := slot.Load(); known != nil && *known == entry {
+	slot.mu.Lock()
+	known := slot.entry == entry
+	slot.mu.Unlock()
+	if known {
 		return true
 	}
 	if !ed25519.Verify(k[:], message, signature[:]) {
 		return false
 	}
-	slot.Store(&entry)
+	slot.mu.Lock()
+	slot.entry = entry
+	slot.mu.Unlock()
 	return true
 }

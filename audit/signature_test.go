@@ -15,7 +15,7 @@ func TestARememberedSignatureVouchesForNothingElse(t *testing.T) {
 
 	// Every slot starts with another signature's entry, as in a node that has run for long.
 	for i := range validSignatures {
-		validSignatures[i].Store(new(Hash))
+		validSignatures[i].entry = Hash{1}
 	}
 	for range 2 { // the second time, anything that was remembered is used
 		if !signs(valid) {
@@ -33,7 +33,7 @@ func TestARememberedSignatureVouchesForNothingElse(t *testing.T) {
 		}
 	}
 	for i := range validSignatures {
-		if *validSignatures[i].Load() == sha256.Sum256(valid) {
+		if validSignatures[i].entry == sha256.Sum256(valid) {
 			return
 		}
 	}

@@ -299,7 +299,7 @@ func TestTheFullestBundleIsExported(t *testing.T) {
 func BenchmarkAnEpoch(b *testing.B) {
 	c := nodetest.New(b, nil, func(terms *audit.Terms) { terms.Policy.Samples = 3000 })
 	summary := *serve(b, c, nil)[0].summary
-	b.Run("verified", func(b *testing.B) {
+	b.Run("verified", func(b *testing.B) { // use -benchtime 1x, since package audit remembers valid signatures
 		for b.Loop() {
 			wantMismatches(b, c, filepath.Join(b.TempDir(), "cache"))
 		}
