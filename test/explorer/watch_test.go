@@ -296,21 +296,32 @@ func (r *run) retired() (names []string) {
 	return names
 }
 
-// checkRetired checks that every node whose retirement has begun exits. A vault first stays for as long as an exchange
-// that it stored can run, so its time to exit starts after that.
+// checkRetired checks that every node whose retirement has begun exits. A vault first stays until the last epoch in which
+// an exchange that it stored can end, so its time to exit starts when that epoch is closed, or should have been.
 func (r *run) checkRetired() {
 	a, epoch := r.Accord(), r.checker.Audited()
-	exited := func(vaults bool) error {
-		for _, name := range r.retired() {
-			if (roleOf(name) == "vault") == vaults && a.RetiredBy(name, epoch) && r.Self(name) != nil {
-				return fmt.Errorf("%s still runs", name)
+	begun := slices.DeleteFunc(slices.Clone(a.Retirements()), func(n audit.Retirement) bool { return n.From > epoch })
+	r.await("every retired tap and gateway has exited", func() error {
+		for _, n := range begun {
+			if n.Role != audit.Vault && r.Self(n.Name) != nil {
+				return fmt.Errorf("%s still runs", n.Name)
 			}
 		}
 		return nil
+	})
+	for _, n := range begun {
+		// The stay is counted in epochs when the vault retires, so later amendments can stretch or shrink it.
+		then := a.At(n.From).Policy
+		last := n.From + uint64((then.MaxAge.Duration+audit.CancelTime+then.Silence.Duration)/then.Epoch.Duration)
+		left := time.Duration(last-min(last, r.checker.Audited())) * a.Policy.Epoch.Duration
+		bubble.Within(left, func() bool { return r.Self(n.Name) == nil || r.checker.Audited() >= last })
+		r.await(n.Name+" has exited", func() error {
+			if r.Self(n.Name) != nil {
+				return fmt.Errorf("it must stay until epoch %d, and the audit has reached %d", last, r.checker.Audited())
+			}
+			return nil
+		})
 	}
-	r.await("every retired tap and gateway has exited", func() error { return exited(false) })
-	bubble.Within(a.Policy.MaxAge.Duration+audit.CancelTime+a.Policy.Silence.Duration, func() bool { return exited(true) == nil })
-	r.await("every retired vault has exited", func() error { return exited(true) })
 }
 
 // checkEnding checks what can be said only once the load and the watchers have stopped.
