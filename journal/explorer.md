@@ -42,9 +42,27 @@ In 328 runs, on several commits, it injected 33,429 faults among 3,169 of the ad
 Two runs failed, and one was a bug. Checkers probed with a model that an amendment declared only from a later epoch. Taps rightly refused it, so a healthy link looked dark, and a bypass there might have gone unseen. Checkers now ask only for what taps serve.
 
 The other, seed 130, was a wrong check. It gave a retired vault a minute to exit, but a vault must stay while an exchange that it stored can still run: there until epoch 29, and the audit had reached 27.
-Its minute now starts after that time.
+Our first correction added the policy's longest exchange, about 55 s, to that minute. A review found that too lenient where the stay was already over, and too short where a later amendment had lengthened the epochs, in which the stay is counted.
+The minute now starts when the stay's last epoch is closed, or should have been.
 
 The very first failures, which are not in those counts, were also our own. A node must be started again when a swap of addresses is undone, or while its new address is still taken. And a retired tap's last lane is no outage.
+
+## Seeds 1000 to 1399
+
+We ran these on 3e0305f, on other machines. Four failed, for three reasons. Each reason now has an aimed test, which we saw fail first.
+
+**Seed 1030: an honest operator missed a reveal.** All ten vaults were cut off from the tap, but four retired ones were not. They had no shares of the draw, and their questions about it ran the deadline.
+An independent check had just found the same, and [its fix](old-terms.md#when-a-deadline-runs) was that a retired vault asks about no new draw. With that taken out the seed failed four times of four, and with it in, none of four.
+But the fix looked before the vault read the draw, and took the list of vaults afterwards. A vault that was retired in between still cost an honest operator 48 reveals of 144, in `TestAVaultThatIsRetiredDuringADrawRunsNoDeadline`. Both now use one list.
+
+We suspected one more way, and could not show it. A tap's word that a vault is asking can be 2 s old, which is the whole of the shortest deadline.
+With that deadline we cut the vaults off at about 70 moments just after a draw, and no reveal was missed. On paper the margin there is nil.
+
+**Seed 1137: repair leaked goroutines,** each with the shards that it had read. It had begun to ask retired vaults too, but its channel had room only for the others' answers.
+The fake clock fails a test that leaves a goroutine behind, and that ends the process, so only 44 of that machine's 100 seeds gave a result.
+
+**Seeds 1140 and 1250 were the simulation's fault.** A killed role's goroutines run on, and a gateway saved its accord while its real folder was being removed. It could as well have written to the empty disk afterwards.
+A new disk now gets a new folder. After a plain restart, the dead process and the live one still share one.
 
 ## Cost
 
