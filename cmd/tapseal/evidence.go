@@ -175,7 +175,7 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 			len(bundle.Challenges), seal.Epoch, a.Name)
 	}
 	if overBudget {
-		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage.\n",
+		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
 			percentAtMost(account.Unexplained), seal.Epoch, a.Name)
 	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
