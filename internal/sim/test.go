@@ -33,6 +33,10 @@ func Test(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
 	tuneRuntime()
+	if longtest.Race() {
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
+	}
 	var beats atomic.Int64
 	watch, done := time.NewTicker(stuckAfter), make(chan struct{})
 	defer watch.Stop()
@@ -74,6 +78,10 @@ func Test(t *testing.T, test func(t *testing.T)) {
 		test(t)
 	})
 }
+
+// oneAtATime is held by the running test under the race detector. Tests then share one thread (see tuneRuntime),
+// so running them side by side gains nothing, and it makes the detector slower.
+var oneAtATime sync.Mutex
 
 // networks has the *Network of each running [Test], by its *testing.T.
 var networks sync.Map
