@@ -40,8 +40,30 @@ One core of a shared AMD EPYC; four replicas, nine vaults, one tap. These are si
 | A minute at 10 requests a second, epochs of 1 s, 20 samples | 22.7 s | 22.3 s |
 
 The gains came from the journal's zeros, and from collecting garbage a third as often. We had hoped to find one poll to blame, but the profile is flat. At rest it is gRPC's own work for Raft, the lanes' surveys and the vaults' inventories,
-none of which takes more than 5%. With short epochs, 31% is checking signatures. A cache of signatures shared by all nodes would save most of that, but it would be a global in the product for the tests' sake, so we left it.
+none of which takes more than 5%. With short epochs, 31% was checking signatures, which the next section deals with.
 To make a test cheaper, give it longer epochs, fewer samples or fewer vaults. One bubble on four threads took half as much processor time again as on one, so tests run side by side.
+
+## Doing less work
+
+Ed25519 took 18 to 27% of three profiles, because a node verifies a seal again with each challenge, and a vote again in each bundle. So `audit/signature.go` remembers valid signatures, in a table of a fixed size.
+We had first refused this, as a global for the tests' sake. But an entry is true under any accord, and a real node repeats itself too. In a bubble the nodes also share the table, so **a real cluster gains less, and we have not measured how much.**
+In `test/standing` signatures are now 4% of the profile. `Observer.verifiedSeal` stays: a liar can push entries out of the table, and that cache is there to bound what a liar costs.
+
+These are seconds of processor time, for test binaries run with `-test.short` on one core of a busy AMD EPYC. The same binary varied by a third between runs, so only the first row, a median of five alternating runs, is firm.
+
+| Change | Tests | Before | After |
+|---|---|---|---|
+| The table | `test/standing -run 'Miscounts\|Slanders'` | 6.2 | 4.3 |
+| | `test/standing`, two runs | 48, 36 | 31, 33 |
+| | `test/cheats`; `internal/replica` | 16; 10 | 14; 10 |
+| | With `-race`: `test/standing`; `internal/replica` | 360; 120 | 235; 95 |
+| One bubble at a time under the detector | With `-race -parallel 32`: `internal/replica`; `test/cheats`; `internal/operator/vault` | 129; 140; 125 | 99; 118; 113 |
+
+What did not help, or was not worth its risk:
+
+- **`GOGC` of 50, 100 or 800** in place of 300. No difference stood out from the noise, with the detector or without.
+- **Compiling `crypto/...` with `-race=false`.** It saved about a fifth, and reported twelve races, nearly all on a value that a `sync.Map` protects. We suppose that the linker kept an uninstrumented copy of generic code. Exempting only the curve and ML-KEM saved 5%, which is noise.
+- **TLS handshakes** are 5 to 15%, and growing the stacks of new goroutines is 6%. The rest is flat, and mostly gRPC. Polling less often would change the timing that the fault tests check, so we did not try it.
 
 ## What it cannot show
 
