@@ -61,7 +61,7 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
 		{"believe any reveal", "lapse.go", "r.Verify(s.Accord) == nil {\n\t\t\t\tvalid", "true {\nvalid"},
 		{"forget reveals in a restart", "lapse.go", "w.settled, w.recalled = r.Settled, r", ""},
-		{"count time while an opening waits", "lapse.go", " && !silence.waiting {", " {"},
+		{"count time while an opening waits", "lapse.go", "\tcase s.waiting:\n", ""},
 		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
 		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
