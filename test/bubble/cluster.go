@@ -291,7 +291,8 @@ func (c *Cluster) start(h *host) {
 			err = daemon.Following(work)(ctx, r.self)
 			r.self.Close()
 		}
-		byItself := ctx.Err() == nil
+		_, killed := r.State() // which happens before ctx ends
+		byItself := ctx.Err() == nil && !killed
 		log.Info("ended", "error", err)
 		stop()
 		r.Die(false)
