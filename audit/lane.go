@@ -296,7 +296,7 @@ type Counters struct {
 	//   - ByOperator: no gateway was offering to take requests;
 	//   - ByInput: the gateway had as many open as it said that it could take, or a queue stood on the link;
 	//   - ByClient: the link was over its quota or its rate limit;
-	//   - ByTap: the tap could not commit, or the audit had stopped the link or the model.
+	//   - ByTap: the tap could not commit or had only just opened its lane, or the audit had stopped the link or the model.
 	TurnedAway [Parties]uint64
 	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
 	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.

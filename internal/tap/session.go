@@ -51,14 +51,15 @@ type session struct {
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
-	mu       sync.Mutex
-	counters audit.Counters
-	open     list.List         // of *exchange, oldest first
-	gateways []string          // every gateway that the session has dialled, preferred first
-	conns    []*conn           // in the order of gateways
-	lastConn uint32            // the number of the newest connection
-	closed   []link.ClosedConn // recently closed connections; see announce
-	appended bool              // whether any record was appended since the last heartbeat
+	mu        sync.Mutex
+	counters  audit.Counters
+	open      list.List         // of *exchange, oldest first
+	gateways  []string          // every gateway that the session has dialled, preferred first
+	conns     []*conn           // in the order of gateways
+	connected bool              // whether any gateway has answered yet
+	lastConn  uint32            // the number of the newest connection
+	closed    []link.ClosedConn // recently closed connections; see announce
+	appended  bool              // whether any record was appended since the last heartbeat
 
 	ticker *ticker // nil unless the accord sets a release schedule
 }
@@ -150,6 +151,9 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Prof
 	}
 	c := s.pick()
 	if c == nil {
+		if !s.connected && time.Since(s.started) < deadAfter { // The tap is still dialling.
+			return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+		}
 		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
 	}
 	if len(c.open) >= min(c.capacity+len(c.seeds), maxOpen) || c.queued > maxQueued {
@@ -332,7 +336,7 @@ func (s *session) dropOverdue(c *conn) {
 func (s *session) add(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conns = append(s.conns, c)
+	s.conns, s.connected = append(s.conns, c), true
 	s.sortConns()
 	c.tell(s.closed...)
 }

@@ -182,3 +182,29 @@ func TestAStreamOutlastsAPauseOfTooManyVaults(t *testing.T) {
 		}
 	})
 }
+
+// A tap that has just opened its lane needs a moment to reach its gateways. That moment is not the operator's, but a longer
+// wait for them is.
+func TestATapChargesTheOperatorOnlyOnceItHasHadTimeToReachAGateway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3")
+		chargedAfter := func(wait time.Duration) uint64 {
+			heal := c.Partition([]string{"tap-0"}, []string{"gateway"})
+			c.Restart("tap-0")
+			stop := c.StartLoad(bubble.Load{Rate: 20})
+			time.Sleep(wait)
+			heal()
+			c.WaitReady("tap-0")
+			stop()
+			c.Chat(4)
+			c.WantClean()
+			return c.Standing().Claims.Answers.TurnedAway.Operator
+		}
+		if n := chargedAfter(500 * time.Millisecond); n != 0 {
+			t.Errorf("the operator was charged for %d requests while its tap was connecting", n)
+		}
+		if n := chargedAfter(4 * time.Second); n < 20 {
+			t.Errorf("the operator was charged for only %d requests in four seconds without a gateway", n)
+		}
+	})
+}
