@@ -443,7 +443,10 @@ func FuzzComplaint(f *testing.F) {
 	unsigned, _ := json.Marshal(complaint{audit.Marshal(&audit.Release{Lane: audit.LaneID{Tap: "secret"}, Signed: audit.Signed{Signer: "secret"}})})
 	f.Add(unsigned)
 	f.Add([]byte(`{"receipt": "ts1.secret"}`))
+	now := time.Now()
+	c.public.now = func() time.Time { return now }
 	f.Fuzz(func(t *testing.T, body []byte) {
+		now = now.Add(time.Second) // or the rate limit would turn most inputs away unread
 		if w := c.do("POST", apiPrefix+"/complaints", string(body)); w.Code != http.StatusBadRequest || bytes.Contains(w.Body.Bytes(), []byte("secret")) {
 			t.Fatalf("status %d, %s", w.Code, w.Body)
 		}
