@@ -70,4 +70,4 @@ That gives a cheat nothing, since it could always stay away. We did not make it 
 
 - A gateway that nobody can tell still believes a quorum made up wholly of retired vaults that nobody could tell either. With nine vaults, that takes seven replacements within the 15 s, at most, for which a tap's silent stream stays open. With three vaults it takes two.
 - A vault counts a peer as reached if it answers at all. So peers that answer, but cannot read their disks or have the wrong retention key, leave the deadline running. That is P7's exception.
-- A replica that restarts counts its day from zero.
+- A replica saves its count of the day, to the minute, only for the oldest draw. At first it saved none, so replicas that restarted daily would never have ended a challenge. One that loses its disk still counts from zero.

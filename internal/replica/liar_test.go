@@ -90,7 +90,7 @@ func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
 func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
 	t.Parallel()
 	a := nodetest.New(t, nil).Accord
-	saved := audit.Revealed{Archived: 5, Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}, Missed: map[uint64][]byte{6: {2}}}
+	saved := audit.Revealed{Archived: 5, Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}, Missed: map[uint64][]byte{6: {2}}, Unfetched: time.Hour}
 	data := encodeRevealed(a, saved)
 	if got, ok := decodeRevealed(a, data); !ok || !reflect.DeepEqual(got, saved) {
 		t.Fatalf("saved %v, and read %v", saved, got)

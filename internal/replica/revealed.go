@@ -18,7 +18,7 @@ const revealedName = "revealed"
 // A revealedFile keeps an [audit.Revealed] across restarts. It has a header that names the format's version and the accord,
 // then the value, and then the SHA-256 of both. One goroutine owns it.
 //
-// The file matters only if another replica erases or replaces reveals in the ledger. So a failure to read or write it stops nothing.
+// Its reveals matter only if another replica erases or replaces those in the ledger. So a failure to read or write it stops nothing.
 // It counts as a lost disk, which is safe unless another replica lies at the same time.
 type revealedFile struct {
 	self    *node.Self
@@ -61,6 +61,9 @@ func codeRevealed(r *audit.Revealed) func(*canon.Coder) {
 		c.U64(&r.Settled)
 		codeSets(r.Later, c)
 		codeSets(r.Missed, c)
+		if r.Unfetched > 0 || c.More() {
+			canon.I64(c, &r.Unfetched)
+		}
 	}
 }
 

@@ -39,7 +39,8 @@ import (
 // opening until a majority has seen that, and the two majorities share an honest replica. So every honest lapse stands
 // for a whole deadline of real silence, and lapses need not expire.
 //
-// Time counts once, however many taps stand by. No time is stored, so a replica that restarts counts from zero.
+// Time counts once, however many taps stand by. A replica that restarts counts the silence from zero. It remembers only
+// for how long the oldest draw has gone unfetched, since it may well restart within every day.
 
 // longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
 // still count as prompt. This limit keeps most of such a pause from being held against the vaults.
@@ -92,6 +93,11 @@ func (w *Stopwatch) Revealed() audit.Revealed {
 	r := audit.Revealed{Archived: w.archived, Settled: w.settled, Later: map[uint64][]byte{}, Missed: map[uint64][]byte{}}
 	for epoch, set := range w.missed {
 		r.Missed[epoch] = slices.Clone(set)
+	}
+	if oldest := w.epochs[w.settled+1]; oldest != nil {
+		r.Unfetched = oldest.unfetched.Truncate(time.Minute)
+	} else if w.settled == w.recalled.Settled {
+		r.Unfetched = w.recalled.Unfetched
 	}
 	maps.Copy(r.Later, w.recalled.Later)
 	for epoch, silence := range w.epochs {
@@ -154,6 +160,9 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 		}
 		n := seal.SampleCount(s.Accord)
 		drawn[epoch] = newSilence(n, w.recalled.Later[epoch])
+		if epoch == w.recalled.Settled+1 {
+			drawn[epoch].unfetched = w.recalled.Unfetched
+		}
 	}
 	var valid []*audit.Reveal
 	for e := range s.View.Since(w.revision) {

@@ -180,6 +180,28 @@ func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 	}
 }
 
+// Otherwise replicas that restart daily would never end the challenges (P3).
+func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
+	w := newTimed(t)
+	stayAway := func(d time.Duration) { w.pass(d, 2*audit.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
+	restart := func() {
+		saved := w.watch.Revealed()
+		w.watch = new(rules.Stopwatch)
+		w.watch.Recall(saved)
+	}
+	stayAway(audit.LongestUnfetched - 10*time.Minute)
+	restart()
+	restart() // before it has read the ledger
+	stayAway(9 * time.Minute)
+	if w.lapses() > 0 {
+		t.Fatal("it signed early")
+	}
+	stayAway(3*time.Minute + window)
+	if w.lapses() == 0 {
+		t.Error("it counted the day from zero")
+	}
+}
+
 // Otherwise one restart in each window would put off a miss until service stopped.
 func TestATapsRestartPutsOffALapseByOnlyAFewSeconds(t *testing.T) {
 	w := newTimed(t)

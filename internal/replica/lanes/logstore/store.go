@@ -31,7 +31,7 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// Metadata is what a store remembers apart from the lanes. While the store is open, each field only ever rises.
+// Metadata is what a store remembers apart from the lanes. While the store is open, Genesis and Dropped only ever rise.
 type Metadata struct {
 	// Genesis means that the store can vouch for what the replica has acknowledged: it was
 	// made by Create or has caught up from other replicas, and no Open since then has found a loss.
