@@ -62,6 +62,12 @@ func TestLargeRequestsOpenAndDoNotHoldUpOthers(t *testing.T) {
 		if !done(ahead) {
 			t.Error("a frame was confirmed before its request")
 		}
+		// That frame was queued behind the whole request. This one is sent while the request is still being compressed.
+		large, ahead = l.Ask(noise(8 << 20))
+		confirm(t, l.Send(l.Piece(large, "so was that", audit.Stop)))
+		if !done(ahead) {
+			t.Error("a frame that overtook its request was confirmed before it")
+		}
 		mustOpen(t, ring, l.Draws)
 	})
 }
