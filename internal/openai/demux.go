@@ -11,7 +11,7 @@ import (
 
 // A demuxListener divides connections between the short path, which is this package's own minimal
 // HTTP/1.1 server (conn.go), and net/http. It is the listener that net/http accepts from. It starts every
-// new connection on the short path. Its Accept returns only those connections that choose HTTP/2, or go on to
+// TCP connection on the short path. Of those, its Accept returns only the ones that choose HTTP/2, or go on to
 // send a request which the short path does not handle.
 type demuxListener struct {
 	net.Listener
@@ -44,14 +44,15 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 
 // route serves a connection on the short path for as long as it can, and then hands it to net/http.
 func (d *demuxListener) route(accepted net.Conn) {
-	if _, ok := accepted.(*net.TCPConn); !ok { // the short path makes its own system calls
+	tcp, ok := accepted.(*net.TCPConn)
+	if !ok { // the short path makes its own system calls
 		if d.server.TLS != nil {
 			accepted = tls.Server(accepted, d.server.TLS)
 		}
 		d.handOver(accepted)
 		return
 	}
-	socket, err := newSocket(accepted, d.server)
+	socket, err := newSocket(tcp, d.server)
 	if err != nil {
 		accepted.Close()
 		return

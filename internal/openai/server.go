@@ -141,8 +141,8 @@ func maxConns() int {
 	return int(min(files.Cur-min(files.Cur/2, spare), most))
 }
 
-// Serve answers clients on l, a TCP listener, until ctx ends. It then drains, closes l and every connection,
-// and returns nil.
+// Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.
+// Only TCP connections take the short path, and count against [Options.MaxConns].
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
 	var protocols http.Protocols

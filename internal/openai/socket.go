@@ -52,11 +52,7 @@ const (
 var errWouldBlock = os.ErrDeadlineExceeded
 
 // newSocket returns a socket that starts out ordinary. It fails if the server already has [Options.MaxConns].
-func newSocket(conn net.Conn, server *server) (*socket, error) {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return nil, errors.ErrUnsupported
-	}
+func newSocket(tcp *net.TCPConn, server *server) (*socket, error) {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil, err
