@@ -66,7 +66,7 @@ type Endpoint struct {
 	accounts  sync.Map     // from a caller's name to its *account
 	throttled atomic.Int64 // how often a caller has been held to its quota
 	versions  versionChecks
-	ahead     sync.Map // from a peer's name to an accordVersion that it stated, and this node lacked; see Behind
+	ahead     sync.Map // from a peer's name to the last accordVersion that it stated and that was not the older of the two; see Behind
 
 	vaultThrottled atomic.Bool // see VaultThrottled
 
