@@ -66,7 +66,7 @@ type host struct {
 	flags  []string      // from RestartWith
 	wrap   func(daemon.Role) daemon.Role
 	run    *run
-	failed error // why it ended by itself, until the test has asked
+	failed error // why it ended by itself, which fails the test
 }
 
 // A run is one process of a node.
@@ -320,7 +320,7 @@ func (c *Cluster) supervise(h *host, r *run, err error) {
 	switch now, _ := lastEntry(c.latest(), h.Name); {
 	case errors.Is(err, node.ErrRetired):
 	case samePlace(r.entry, now) && (r.self == nil || r.self.Current().Err() == nil) && !errors.Is(err, syscall.EADDRINUSE):
-		h.failed = fmt.Errorf("%s ended by itself: %w", h.Name, err)
+		h.failed = fmt.Errorf("%s ended by itself: %v", h.Name, err)
 	case h.run == r:
 		c.start(h)
 	}
@@ -343,15 +343,6 @@ func (c *Cluster) replaceStale() {
 		c.kill(h, false)
 		c.start(h)
 	}
-}
-
-// Failure returns why a node ended by itself, or nil. Such an end fails the test, unless the test has asked about it here.
-func (c *Cluster) Failure(name string) (err error) {
-	h := c.hostsOf([]string{name})[0]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	err, h.failed = h.failed, nil
-	return err
 }
 
 // Wrap replaces a node's role from its next start, for a test that needs hooks which no cheat has. The function is
