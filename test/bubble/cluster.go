@@ -259,7 +259,7 @@ func (c *Cluster) start(h *host) {
 		return
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
-	if was, _ := lastEntry(h.accord, h.Name); !samePlace(was, entry) {
+	if displacedSince(h.accord, c.latest(), h.Name) {
 		h.accord = c.latest()
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -304,6 +304,15 @@ func (c *Cluster) start(h *host) {
 			time.Sleep(sim.LastTimeout)
 			r.self.Close()
 		}
+	})
+}
+
+// displacedSince reports whether an amendment after old has changed a node's key or address, even if another undid that.
+func displacedSince(old, now *audit.Accord, name string) bool {
+	was, _ := lastEntry(old, name)
+	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m audit.Amendment) bool {
+		is, _ := lastEntry(now.At(m.From), name)
+		return !samePlace(was, is)
 	})
 }
 
