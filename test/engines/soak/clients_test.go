@@ -120,6 +120,8 @@ func (s *soak) checkRefusal(r *request, body []byte, status int, text []byte) {
 	case outcome == "400 invalid_value" && r.kind == "odd tool":
 	case outcome == "429 overloaded" && s.faults: // No engine is away for longer than its restart time, so none is the operator's fault.
 		time.Sleep(200 * time.Millisecond)
+	case outcome == "503 model_not_attested" && s.longUnreplayable.Load(): // Taps must not serve what nobody can replay.
+		time.Sleep(200 * time.Millisecond)
 	default:
 		s.t.Errorf("%s: status %d, %s\n%.1000s", r.kind, status, text, body)
 		time.Sleep(time.Second)
