@@ -253,13 +253,13 @@ type nodeFlags struct {
 // start runs a new process on a host whose last one is dead. The caller holds mu.
 //
 // A host keeps its first accord.toml, so that it must learn of amendments by itself. Only if an amendment has changed
-// its own key or address is it given the new file and key, as docs/deployment.md tells its administrator to.
+// its own key or address, or has stranded it, is it given the new file and key, as docs/deployment.md tells its administrator to.
 func (c *Cluster) start(h *host) {
 	if c.stopping {
 		return
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
-	if displacedSince(h.accord, c.latest(), h.Name) {
+	if displacedSince(h.accord, c.latest(), h.Name) || stranded(ledger.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
 		h.accord = c.latest()
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -340,18 +340,36 @@ func (c *Cluster) supervise(h *host, r *run, err error) {
 func (c *Cluster) replaceStale() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	again := false
 	for _, h := range c.hosts {
-		if now, _ := lastEntry(c.latest(), h.Name); h.run == nil || samePlace(h.run.entry, now) || c.stopping {
+		if h.run == nil || c.stopping {
+			continue
+		}
+		now, _ := lastEntry(c.latest(), h.Name)
+		if samePlace(h.run.entry, now) && (h.run.self == nil || !stranded(h.run.self.Accord(), c.latest(), h.Name)) {
 			continue
 		}
 		if paused, _ := h.run.State(); paused {
-			time.AfterFunc(administratorDelay, c.replaceStale)
+			again = true
 			continue
 		}
 		c.Note("restart %s with the amended accord", h.Name)
 		c.kill(h, false)
 		c.start(h)
 	}
+	if again {
+		time.AfterFunc(administratorDelay, c.replaceStale)
+	}
+}
+
+// stranded reports whether the named node is the office, and every node that it could ask has left the address that it
+// knows. Nobody calls the office, so only its administrator can then tell it of amendments.
+func stranded(known, now *audit.Accord, name string) bool {
+	self, _ := lastEntry(known, name)
+	return self.Role == audit.Office && !slices.ContainsFunc(known.Nodes, func(was audit.Node) bool {
+		is, _ := now.Node(was.Name)
+		return was.Addr != "" && was.Addr == is.Addr && rpc.MayTalk(audit.Office, was.Role)
+	})
 }
 
 // Wrap replaces a node's role from its next start, for a test that needs hooks which no cheat has. The function is
