@@ -260,6 +260,7 @@ func (c *Cluster) start(h *host) {
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
 	if displacedSince(h.accord, c.latest(), h.Name) || stranded(ledger.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
+		c.Note("give %s the amended accord", h.Name)
 		h.accord = c.latest()
 	}
 	ctx, stop := context.WithCancel(context.Background())

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/openai"
@@ -120,10 +123,46 @@ func (s *soak) checkRefusal(r *request, body []byte, status int, text []byte) {
 	case outcome == "400 invalid_value" && r.kind == "odd tool":
 	case outcome == "429 overloaded" && s.faults: // No engine is away for longer than its restart time, so none is the operator's fault.
 		time.Sleep(200 * time.Millisecond)
-	case outcome == "503 model_not_attested" && s.longUnreplayable.Load(): // Taps must not serve what nobody can replay.
+	case outcome == "503 model_not_attested" && s.faults && s.unreplayable():
 		time.Sleep(200 * time.Millisecond)
 	default:
 		s.t.Errorf("%s: status %d, %s\n%.1000s", r.kind, status, text, body)
 		time.Sleep(time.Second)
 	}
+}
+
+// unreplayable reports whether taps are right to refuse the model now, because two replayers have been without an engine for
+// the policy's Overdue. The faults are far shorter than that, but on a starved machine they can run into each other.
+func (s *soak) unreplayable() bool {
+	abstaining := 0
+	for i := range 3 {
+		log, _ := os.ReadFile(s.cluster.Node(fmt.Sprint("replayer-", i)).Log)
+		if abstainedFor(log, s.checker.Accord().Policy.Overdue.Duration, time.Now()) {
+			abstaining++
+		}
+	}
+	return abstaining >= 2
+}
+
+// abstainedFor reports whether a replayer's log shows it abstaining for so long, up to now or until a moment ago.
+func abstainedFor(log []byte, length time.Duration, now time.Time) bool {
+	const toReachTheTaps = 5 * time.Second
+	var since time.Time
+	for line := range bytes.Lines(log) {
+		var entry struct {
+			Time       time.Time
+			Msg, Model string
+		}
+		switch {
+		case json.Unmarshal(line, &entry) != nil || entry.Model != model:
+		case strings.HasPrefix(entry.Msg, "abstaining") && since.IsZero():
+			since = entry.Time
+		case entry.Msg == "replaying" && !since.IsZero():
+			if entry.Time.Sub(since) >= length && now.Sub(entry.Time) < toReachTheTaps {
+				return true
+			}
+			since = time.Time{}
+		}
+	}
+	return !since.IsZero() && now.Sub(since) >= length
 }

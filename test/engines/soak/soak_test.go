@@ -61,8 +61,6 @@ type soak struct {
 	ledger   *ledger.Client
 	verifier *openai.Verifier
 	evidence
-
-	longUnreplayable atomic.Bool // the only replay engine has been away for over five seconds at a time
 }
 
 type engine struct {
@@ -114,11 +112,6 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		round++
 		time.Sleep(time.Second)
 		s.restartDead()
-		if e.role == "replay" && len(replay) == 1 {
-			// That takes a second or so, but a starved machine can make it last until the checkers withdraw the model.
-			slow := time.AfterFunc(5*time.Second, func() { s.longUnreplayable.Store(true) })
-			defer slow.Stop()
-		}
 		fault.do(e)
 		s.restartDead()
 		done[e.role+" engines "+fault.name]++
