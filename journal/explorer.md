@@ -64,7 +64,20 @@ The fake clock fails a test that leaves a goroutine behind, and that ends the pr
 **Seeds 1140 and 1250 were the simulation's fault.** A killed role's goroutines run on, and a gateway saved its accord while its real folder was being removed. It could as well have written to the empty disk afterwards.
 A new disk now gets a new folder. After a plain restart, the dead process and the live one still share one.
 
+## A hundred thousand faults
+
+We ran seeds 1 to 1,120 on 4de5ba4, on eight AMD EPYC VMs of eight cores, in ten minutes. Seven machines finished, with 92,892 faults, 9,300 of the administrator's actions, 267,088 exchanges and 92,837 challenges.
+No run lost data or accused anybody. Three did not recover, and the eighth machine hung. All four were the simulated administrator's doing, and a second person checked the first two corrections.
+
+| Seeds | What happened | Correction |
+|---|---|---|
+| 580, 649 | Two taps swapped addresses and swapped back. One had saved the first swap, could not bind, and so never heard of the second | The guide says to give a moved node the amended accord. The bubble compared only the first address with the last |
+| 587, and 2185 of an earlier batch | The office came back with its first accord, after every node that it may call had moved | Nobody calls the office, so only a person can help, as the runbook says. The bubble now does that |
+| 719 | The clock stopped | Each paused node with an old address set a timer that set one for each again, so they doubled every two seconds |
+
+The first two are still limits of the product: such a node waits for a person. On 27a6e02 those five seeds passed, and so did 561 to 660 and 701 to 840, with 24,314 faults.
+
 ## Cost
 
-A seed has about 100 faults, and takes 20 to 25 s of one core of an AMD EPYC. So 100,000 faults are about seven hours of one core, which `-seeds` divides among machines. We have not yet run that many.
+A seed has about 100 faults, and takes 20 to 25 s of one core of an AMD EPYC. So 100,000 faults are about seven hours of one core, which `-seeds` divides among machines.
 Our first version had 26 faults in a run that cost no less, because the cluster's own work is most of the cost. Faults are nearly free, so we made them denser and many of them shorter.

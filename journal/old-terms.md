@@ -71,3 +71,14 @@ That gives a cheat nothing, since it could always stay away. We did not make it 
 - A gateway that nobody can tell still believes a quorum made up wholly of retired vaults that nobody could tell either. With nine vaults, that takes seven replacements within the 15 s, at most, for which a tap's silent stream stays open. With three vaults it takes two.
 - A vault counts a peer as reached if it answers at all. So peers that answer, but cannot read their disks or have the wrong retention key, leave the deadline running. That is P7's exception.
 - A replica saves its count of the day, to the minute, only for the oldest draw. At first it saved none, so replicas that restarted daily would never have ended a challenge. One that loses its disk still counts from zero.
+
+## What all the fixes cost
+
+We timed ef129ae and c8ac379 in turn on a 32-core AMD EPYC VM that ran nothing else, with `tapseal bench --pace=0 --rate=15000 --duration=15s -- --https --replicas=4`. The second has the fences, and also the fixes for floods, clocks and restarts.
+
+| Three runs each | Added to the first token at p99, ms | Processor time for a request, µs | Stolen, s |
+|---|---|---|---|
+| ef129ae | 36.4, 21.6, 54.6 | 1,310, 1,250, 1,267 | 33.5, 2.1, 8.5 |
+| c8ac379 | 25.1, 17.9, 24.9 | 1,266, 1,209, 1,288 | 6.2, 1.7, 7.4 |
+
+So they cost nothing that we can see. The tail follows the stolen time, and we claim no gain.

@@ -62,3 +62,32 @@ year of epochs is Ed25519 verification by the real rules, so we hid its time ins
 
 **A test that was wrong.** The search for the marker read the console's first hundred pages, and required a challenge among them. Once, on a starved machine, it found none.
 We think that the epochs and findings of so slow a run filled the hundred. It now reads at least as many, and goes on until it reaches a challenge.
+
+## On a fake clock
+
+"Only doing less would help" was wrong: we had never asked why the tests must wait for real time. Most now run [on a fake clock](fake-clock.md), and the slots, the variants and the rest of the scheduling above are gone.
+`.ci/run` became a gate, and `.ci/long` has everything else. These are single runs on AMD EPYC VMs.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| `go test ./...` on two cores, with an empty build cache | 16:20 | 8:42 | 5:00 |
+| The same, with the build cache warm | 10:37 | 6:57 | |
+| The same on 32 cores, with the engine, clients and a browser | | 1:19 | |
+| `.ci/run` on 32 cores | 49 min | 7 min 39 s | 15 min |
+
+**We missed five minutes on two cores.** The cold run takes 970 s of processor time, and the warm one 770, where five minutes allow 600. The short soak is about 100 of those, and the rest is spread thin.
+A fake clock removes waiting, but two cores were never waiting: a cluster's own work costs the same, and we added tests. What did help was to put the one heavy dependency of the tests behind a build tag (100 s),
+to run the short soak without a second build, and to move the costliest cases to the long tier. That last is a real loss for the gate. It has no floods of a real tap and no limits on memory, and its soak has no faults of clocks or system calls.
+
+The gate's time is that of one package under the race detector, which gives a bubble one thread.
+
+**What moving cost in strictness.** Two people who had moved nothing compared 1,156 tests with their originals, and restored nine things. A "slow" checker still cast 86% of its votes, since work takes no time.
+A test of disk use could no longer see slow pruning, for the same reason, and went back to real processes. Both passed after their move, which is why a second reader is needed.
+A third reader found that our rewrite of the test of a large request no longer caught a frame that is confirmed before its request.
+
+**What running it again and again found.** We ran up to four gates at once, at a load average of 200.
+
+- A killed node could be taken for one that had ended by itself, since it died a moment before its context ended. That was the bubble's fault.
+- On a kernel whose outgoing ports start at 16384, `tapseal up` chose ports that connections then took. It now asks the kernel.
+- In the soak of failing engines, restarts took so long that the checkers rightly withdrew the model, which the test did not expect. Our first correction timed single restarts, and a reviewer showed that it would have failed the same run:
+  short outages had run into each other. The test now reads from the replayers' logs for how long they had no engine.
