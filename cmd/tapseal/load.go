@@ -39,6 +39,9 @@ type loadCmd struct {
 	Long         float64 `help:"Share of prompts with 100,000 tokens, which are reported separately." group:"Traffic"`
 	Unruly       float64 `help:"Share of slow, cancelling and hostile clients, which are reported separately." group:"Traffic"`
 
+	HTTP2   bool `name:"http2" help:"Speak only HTTP/2. Unruly clients keep to HTTP/1.1." group:"Protocol"`
+	Streams int  `default:"100" help:"With --http2, the most requests at once on a connection. A few stand for many browsers, and a hundred for a few proxies." group:"Protocol"`
+
 	Connections int           `help:"The most connections to open. The default follows the limit on open files."`
 	Timeout     time.Duration `default:"30s" help:"How long a server may be silent."`
 	History     string        `help:"Write each request, response and receipt to this file, for \"tapseal receipt verify\"." type:"path"`
@@ -74,6 +77,9 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		Links: c.Links, Rate: c.Rate, Start: c.Start, Warmup: c.Warmup, Duration: c.Duration, Seed: rand.Uint64(),
 		Model: c.Model, Unstreamed: c.Unstreamed, Features: c.Features, PromptScale: c.PromptScale, EveryRelease: c.EveryRelease, Pace: c.Pace,
 		Apart: c.Apart, Hot: c.Hot, Long: c.Long, Unruly: c.Unruly, Connections: c.Connections, Timeout: c.Timeout,
+	}
+	if c.HTTP2 {
+		config.Streams = max(c.Streams, 1)
 	}
 	if c.Seed != nil {
 		config.Seed = *c.Seed

@@ -23,12 +23,13 @@ import (
 // keptBuffer is the largest buffer that a client keeps for its next request.
 const keptBuffer = 32 << 10
 
-// A client is a goroutine that sends one request at a time on one connection. It reconnects when it needs
-// to.
+// A client is a goroutine that sends one request at a time on one connection, which under HTTP/2 it shares.
+// It reconnects when it needs to.
 type client struct {
 	*pool
 	work chan arrival
-	conn *conn
+	conn *conn // for HTTP/1.1
+	mux  *mux  // for HTTP/2
 
 	// The request under way.
 	request    link.Request
@@ -58,13 +59,7 @@ func (c *client) run() {
 	for a := range c.work {
 		c.due = c.Start.Add(a.at)
 		c.sample = sample{tokens: a.answer, stream: a.stream}
-		var err error
-		if a.group == Unruly {
-			err = c.misbehave(&a)
-		} else if err = c.send(&a); err == nil {
-			err = c.receive()
-		}
-		if err != nil {
+		if err := c.exchange(&a); err != nil {
 			c.disconnect()
 			c.sample.outcome, c.sample.reason = classify(err)
 		}
@@ -98,8 +93,8 @@ func classify(err error) (outcome, string) {
 	switch {
 	case errors.Is(err, errHTTP):
 		return wrong, errHTTP.Error()
-	case errors.Is(err, errLate):
-		return failed, errLate.Error()
+	case err == errLate, err == errNoHTTP2, err == errReset:
+		return failed, err.Error()
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return failed, "timed out"
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
@@ -112,7 +107,7 @@ func classify(err error) (outcome, string) {
 }
 
 // ready makes sure that there is a connection.
-func (c *client) ready() (err error) {
+func (c *client) ready() error {
 	now := time.Now()
 	if now.Sub(c.due) > c.Timeout {
 		return errLate
@@ -120,25 +115,51 @@ func (c *client) ready() (err error) {
 	if c.conn != nil && c.conn.stale(now) {
 		c.disconnect()
 	}
-	if c.conn == nil {
-		c.conn, err = c.connect()
+	if c.conn != nil || c.mux != nil && c.mux.failure() == nil {
+		return nil
 	}
+	return c.attach()
+}
+
+// attach gives the client a connection of its own, or a share of one.
+func (c *client) attach() (err error) {
+	if c.multiplexed {
+		return c.join()
+	}
+	c.conn, err = c.connect()
 	return err
 }
 
-func (c *client) send(a *arrival) error {
+// exchange sends an arrival, and checks its response.
+func (c *client) exchange(a *arrival) error {
 	if err := c.ready(); err != nil {
 		return err
 	}
+	switch {
+	case a.group == Unruly:
+		return c.misbehave(a)
+	case c.multiplexed:
+		return c.mux.exchange(c, a)
+	}
 	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
 	_, err := c.conn.Write(c.compose(a, s))
-	return err
+	scratches.Put(s)
+	if err != nil {
+		return err
+	}
+	return c.receive()
 }
 
-// compose returns the arrival's HTTP request. It sets c.request to the request as a tap will parse it, for
-// checking the receipt.
+// compose returns the arrival's request in HTTP/1.1.
 func (c *client) compose(a *arrival, s *scratch) []byte {
+	body := c.composeBody(a, s)
+	s.wire = append(c.appendHead(s.wire[:0], a.tenant, len(body)), body...)
+	return s.wire
+}
+
+// composeBody returns the body of the arrival's request. It sets c.request to the request as a tap will parse it, for
+// checking the receipt.
+func (c *client) composeBody(a *arrival, s *scratch) []byte {
 	var prefix int
 	s.text, prefix = a.appendPrompt(s.text[:0], c.Seed)
 	system, user := s.text[:prefix], s.text[prefix:]
@@ -159,8 +180,7 @@ func (c *client) compose(a *arrival, s *scratch) []byte {
 	if c.history != nil {
 		c.entry.Request = bytes.Clone(s.body)
 	}
-	s.wire = append(c.appendHead(s.wire[:0], a.tenant, len(s.body)), s.body...)
-	return s.wire
+	return s.body
 }
 
 // appendSystem appends a system message and a comma, unless the text is empty.
@@ -189,27 +209,37 @@ func (c *client) appendHead(b []byte, tenant, length int) []byte {
 	return append(b, "\r\n\r\n"...)
 }
 
-// receive reads and checks the response. It records a refusal or an error event in c.sample. It returns an
+// receive reads and checks a response in HTTP/1.1. It records a refusal or an error event in c.sample. It returns an
 // error if the answer is wrong or the connection failed, and the caller then closes the connection.
 func (c *client) receive() error {
 	h, err := readHead(c.conn.in)
 	if err != nil {
 		return err
 	}
-	c.answer.Reset()
-	c.covered, c.coveredAll = 0, false
+	c.expect()
 	var each func([]byte) (int, error)
 	if h.status == 200 && h.events {
-		each = c.readEvents
+		each = func(data []byte) (int, error) { return c.readEvents(data, c.conn.heard) }
 	}
-	if c.buf, err = readBody(c.conn.in, h, c.buf[:0], each); err != nil {
+	if c.buf, err = readBody(c.conn.in, h, c.buf, each); err != nil {
 		return err
 	}
-	s := &c.sample
-	s.total = c.conn.heard.Sub(c.due)
+	c.sample.total = c.conn.heard.Sub(c.due)
 	if h.closing {
 		c.disconnect()
 	}
+	return c.judge(h)
+}
+
+// expect forgets the previous response.
+func (c *client) expect() {
+	c.answer.Reset()
+	c.covered, c.coveredAll, c.buf = 0, false, c.buf[:0]
+}
+
+// judge checks a response that has ended. c.buf has its body, less any events that have been parsed.
+func (c *client) judge(h head) error {
+	s := &c.sample
 	switch {
 	case h.status != 200 && h.status < 400:
 		return fault("neither an answer nor a refusal")
@@ -254,8 +284,9 @@ func (c *client) unreceipted() bool {
 	return c.EveryRelease && c.verifier != nil && c.covered != len(c.answer.Text)
 }
 
-// readEvents parses the complete lines at the start of data, and returns how many bytes it consumed.
-func (c *client) readEvents(data []byte) (used int, err error) {
+// readEvents parses the complete lines at the start of data, which was read at the time heard. It returns how many
+// bytes it consumed.
+func (c *client) readEvents(data []byte, heard time.Time) (used int, err error) {
 	had := len(c.answer.Text)
 	used = bytes.LastIndexByte(data, '\n') + 1
 	for line := range bytes.Lines(data[:used]) {
@@ -278,7 +309,7 @@ func (c *client) readEvents(data []byte) (used int, err error) {
 			c.events = append(append(c.events, line...), '\n')
 		}
 	}
-	if s, now := &c.sample, c.conn.heard.Sub(c.due); len(c.answer.Text) > had {
+	if s, now := &c.sample, heard.Sub(c.due); len(c.answer.Text) > had {
 		if had == 0 {
 			s.first = now
 		} else {

@@ -19,7 +19,7 @@ import (
 // maxResponse bounds what a faulty server can make the generator hold.
 const maxResponse = 16 << 20
 
-var errHTTP = errors.New("the response is not well-formed HTTP/1.1")
+var errHTTP = errors.New("the response is not well-formed HTTP")
 
 // A conn is a kept-alive HTTP/1.1 connection. It does what the generator needs
 // in one goroutine, where net/http's client uses three.
@@ -94,7 +94,7 @@ func (c *conn) stale(now time.Time) bool {
 // A head holds the parts of a response's status line and headers that the generator uses.
 type head struct {
 	status  int
-	length  int  // or -1 if the body is chunked
+	length  int  // or -1 if it is not declared
 	events  bool // the body is a stream of server-sent events
 	closing bool // the server will close the connection after this response
 	receipt string

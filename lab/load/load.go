@@ -62,6 +62,10 @@ type Config struct {
 	Long   float64 // share of requests with a prompt of 100,000 tokens
 	Unruly float64 // share of requests from slow, cancelling and hostile clients
 
+	// Streams, if it is set, makes clients speak HTTP/2, with up to this many requests at once on each connection. A few
+	// stand for many browsers and programs, and a hundred for a few proxies. Unruly clients keep to HTTP/1.1.
+	Streams int
+
 	Connections int           // the most to open; the default follows the limit on open files
 	Timeout     time.Duration // how long a server may be silent; default 30 s
 
@@ -121,6 +125,8 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		return nil, errors.New("the rate and the duration must be positive")
 	case min(c.Unstreamed, c.Features, c.Long, c.Unruly) < 0 || max(c.Unstreamed, c.Features, c.Long+c.Unruly) > 1:
 		return nil, errors.New("shares must be from 0 to 1")
+	case c.Streams < 0:
+		return nil, errors.New("the number of streams must be positive")
 	case !(c.PromptScale >= 0 && c.PromptScale <= maxPromptScale):
 		return nil, fmt.Errorf("the prompts' scale must be from 0 to %d", maxPromptScale)
 	}

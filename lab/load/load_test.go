@@ -86,9 +86,10 @@ func run(t *testing.T, c Config) *Result {
 func honest(*release) {}
 
 func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
-	for _, every := range []bool{false, true} {
+	for i := range 4 {
 		var history bytes.Buffer
-		c := serve(t, honest)
+		c, every := serve(t, honest), i%2 == 1
+		c.Streams = i / 2 * 3
 		c.History, c.EveryRelease, c.Long, c.Features = &history, every, 0.05, 0.5
 		r := run(t, c)
 		if n := r.Counts(); n.Answered != n.Sent || r.Group(Long).Answered == 0 || int64(bytes.Count(history.Bytes(), []byte("\n"))) != n.Sent {
@@ -148,6 +149,16 @@ func (e *watchedEngine) Start(x *link.Exchange, emit func(*link.Piece)) func() {
 }
 
 func TestNoSpoiledAnswerCounts(t *testing.T) {
+	t.Run("http1", func(t *testing.T) { noSpoiledAnswerCounts(t, 0) })
+	t.Run("http2", func(t *testing.T) { noSpoiledAnswerCounts(t, 4) })
+}
+
+func noSpoiledAnswerCounts(t *testing.T, streams int) {
+	serve := func(t *testing.T, spoil func(*release)) Config {
+		c := serve(t, spoil)
+		c.Streams = streams
+		return c
+	}
 	last := func(spoil func(*release)) func(*release) {
 		return func(r *release) {
 			if r.Finish != audit.Open {
@@ -189,12 +200,10 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		t.Errorf("with such a release, and then an abort: %+v", n)
 	}
 
-	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c.Links = []string{standardServer(t, func(w http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
 		http.Error(w, "An answer.", http.StatusCreated)
-	}))
-	defer elsewhere.Close()
-	c.Links = []string{elsewhere.URL}
+	})}
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
 		t.Errorf("with a status that is no error: %+v", n)
 	}

@@ -26,7 +26,7 @@ const portsPerSource = 14_000
 // overload.
 const maxJoining = 16
 
-// A pool holds the clients of one link, each of which has one connection. It grows as requests overlap, up to
+// A pool holds the clients of one link, each of which has one connection or a share of one. It grows as requests overlap, up to
 // its limit. Beyond the limit, arrivals (scheduled requests) wait in the backlog, and their wait counts as
 // latency.
 type pool struct {
@@ -37,12 +37,15 @@ type pool struct {
 	limit   int
 	dials   atomic.Uint32
 
+	multiplexed bool // its clients speak HTTP/2
+
 	mu      sync.Mutex
 	size    int
 	joining int       // how many of the size clients are still connecting
 	idle    []*client // a stack, so that the next client used has its memory in the cache
 	backlog []arrival
 	closed  bool
+	newest  *mux // the connection that the next client joins, if they speak HTTP/2
 }
 
 // defaultConnections is what the limit on open files allows, within reason.
@@ -70,6 +73,10 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 			}
 		}
 		orderly, unruly = append(orderly, newPool(1-g.Unruly)), append(unruly, newPool(g.Unruly))
+		if g.Streams > 0 {
+			orderly[i].multiplexed = true
+			orderly[i].limit *= g.Streams
+		}
 	}
 	return orderly, unruly, nil
 }
@@ -91,8 +98,7 @@ func (g *generator) tapAt(link string) string {
 func (p *pool) open(n int) {
 	for range min(n, p.limit) {
 		c := p.newClient()
-		var err error
-		if c.conn, err = p.connect(); err != nil {
+		if c.attach() != nil {
 			return
 		}
 		p.size++
@@ -129,7 +135,7 @@ func (p *pool) grow() {
 	p.joining++
 	p.clients.Go(func() {
 		c := p.newClient()
-		c.conn, _ = p.connect() // if this fails, its first request tries again and reports why
+		_ = c.attach() // if this fails, its first request tries again and reports why
 		p.free(c)
 		p.mu.Lock()
 		p.joining--
@@ -201,6 +207,9 @@ func (p *pool) dial() (outer, tcp net.Conn, err error) {
 		config = p.TLS.Clone()
 	}
 	config.ServerName = p.url.Hostname()
+	if p.multiplexed {
+		config.NextProtos = []string{"h2"}
+	}
 	secure := tls.Client(tcp, config)
 	if err := secure.HandshakeContext(p.ctx); err != nil {
 		tcp.Close()
@@ -213,10 +222,14 @@ func (p *pool) dial() (outer, tcp net.Conn, err error) {
 // ports than one address has, it cycles through 127.0.0.1, 127.0.0.2 and so on. Otherwise it returns the zero
 // Addr, which leaves the choice to the kernel.
 func (p *pool) source() netip.Addr {
+	conns := p.limit
+	if p.multiplexed {
+		conns /= p.Streams
+	}
 	to, err := netip.ParseAddr(p.url.Hostname())
-	if p.limit <= portsPerSource || err != nil || !to.Is4() || !to.IsLoopback() || runtime.GOOS != "linux" {
+	if conns <= portsPerSource || err != nil || !to.Is4() || !to.IsLoopback() || runtime.GOOS != "linux" {
 		return netip.Addr{}
 	}
-	sources := uint32(min(p.limit/portsPerSource+1, 254))
+	sources := uint32(min(conns/portsPerSource+1, 254))
 	return netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + p.dials.Add(1)%sources)})
 }

@@ -13,9 +13,6 @@ const slowClientDelay = time.Second
 // misbehave sends an arrival as a slow, a cancelling or a hostile client would, each a third of the time. A
 // client that disconnects on purpose counts as failed, with a reason that says what it did.
 func (c *client) misbehave(a *arrival) error {
-	if err := c.ready(); err != nil {
-		return err
-	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	a.stream, c.sample.stream = true, true
