@@ -301,7 +301,8 @@ func (m *mux) read(in *http2.Framer) error {
 				m.send(func() { _ = m.framer.WritePing(true, f.Data) })
 			}
 		case *http2.DataFrame:
-			if used += f.Length; used >= receiveWindow/2 {
+			used += f.Length
+			if used >= receiveWindow/2 {
 				m.send(func() { _ = m.framer.WriteWindowUpdate(0, used) })
 				used = 0
 			}
