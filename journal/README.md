@@ -9,6 +9,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | **Aim** | | |
 | [main-job](main-job.md) | What is the number that matters? | Audited requests a second, with at most 25 ms added at p99 |
 | [load](load.md) | How is it measured without flattery? | An open loop that checks every answer |
+| [measuring](measuring.md) | How is a gain told from a quiet host? | Stolen time and the floor beside every trial, and noise on demand |
 | **Serving** | | |
 | [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame |
 | [format](format.md) | What must change so that any engine can be audited? | Typed events in one string of bytes, opaque metadata, padding, and a nonce from the tap |

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/bench/llama"
+	"github.com/tapseal/tapseal/lab/noise"
 )
 
 // benchCmd measures what the audit costs. It sends the same load to an audited cluster and to bare servers,
@@ -18,11 +19,15 @@ import (
 type benchCmd struct {
 	Pace      []float64     `help:"Measure with each stream held to this many tokens a second. 0 is flat out. The default is 0,50."`
 	Rate      []float64     `help:"Compare audited and bare servers at this many requests a second, and report CPU. Give one rate for each pace. The default is to find the highest rate."`
-	Duration  time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
+	Duration  time.Duration `default:"20s" help:"Length of the reported trial. By default it spans two draws. The trials that search for the highest rate are a third as long."`
 	Interrupt bool          `help:"End a paced trial without waiting for the streams that are still open, which can take over a minute."`
 	Taps      int           `default:"8" help:"Number of links."`
 	Load      []string      `sep:"none" placeholder:"FLAG" help:"Give a flag to \"tapseal load\", as in --load=--prompt-scale=2."`
-	Binary    string        `help:"Measure this build of tapseal. The default is this one." type:"existingfile"`
+	Binary    []string      `help:"Measure this build of tapseal. Repeat it to measure several in turn. The default is this one." type:"existingfile"`
+	Generator string        `help:"Send all load with this build, which must be able to read every build's accord and receipts. By default each build sends its own." type:"existingfile"`
+	Runs      int           `default:"1" help:"Measure each build this many times, with new clusters each time."`
+	Noise     float64       `placeholder:"SHARE" help:"Take this share of every core's time away in slices of about 3 ms, as a busy hypervisor does. Needs root."`
+	NoiseSeed uint64        `default:"1" help:"Fixes when those slices come."`
 	Dir       string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
 	Up        []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 }
@@ -30,7 +35,10 @@ type benchCmd struct {
 // defaultPaces are flat out, and the tokens a second of a real model.
 var defaultPaces = []float64{0, 50}
 
-func (c *benchCmd) Run(ctx context.Context) (err error) {
+func (c *benchCmd) Run(ctx context.Context) error {
+	if c.Runs < 1 {
+		return errors.New("--runs must be at least 1")
+	}
 	if c.Pace == nil {
 		c.Pace = defaultPaces
 		if len(c.Rate) == 1 { // no one rate suits both paces
@@ -43,33 +51,54 @@ func (c *benchCmd) Run(ctx context.Context) (err error) {
 	if len(c.Rate) != len(c.Pace) {
 		return errors.New("give one rate for each pace, as in --pace 0,50 --rate 20000,2000")
 	}
-	if c.Binary == "" {
-		if c.Binary, err = os.Executable(); err != nil {
+	if c.Binary == nil {
+		self, err := os.Executable()
+		if err != nil {
 			return err
 		}
+		c.Binary = []string{self}
 	}
 	for i, pace := range c.Pace {
-		if err := c.measure(ctx, pace, c.Rate[i]); err != nil {
-			return benchError(err)
+		summaries := make([]string, len(c.Binary))
+		for range c.Runs {
+			for j, binary := range c.Binary {
+				comparison, err := c.measure(ctx, binary, pace, c.Rate[i])
+				if err != nil {
+					return benchError(err)
+				}
+				summaries[j] += fmt.Sprintln(" ", comparison)
+			}
+		}
+		if c.Runs*len(c.Binary) > 1 {
+			for j, binary := range c.Binary {
+				fmt.Printf("== every run of %s\n%s", binary, summaries[j])
+			}
 		}
 	}
 	return nil
 }
 
-// measure reports on one pace. With a rate of 0, it searches for the highest.
-func (c *benchCmd) measure(ctx context.Context, pace, rate float64) error {
+// measure reports on one build at one pace. With a rate of 0, it searches for the highest.
+func (c *benchCmd) measure(ctx context.Context, binary string, pace, rate float64) (*bench.Comparison, error) {
 	speed := "flat out"
 	if pace > 0 {
 		speed = fmt.Sprintf("at %v tokens a second", pace)
 	}
-	fmt.Printf("== %d HTTPS links, %s\n", c.Taps, speed)
-	setup := bench.Setup{Binary: c.Binary, Dir: c.Dir, Flags: append([]string{"--https", fmt.Sprint("--taps=", c.Taps)}, c.Up...)}
-	b, err := bench.New(ctx, setup, pace, c.Duration, os.Stdout)
+	fmt.Printf("== %s: %d HTTPS links, %s\n", binary, c.Taps, speed)
+	// These are spelled out because older builds have other defaults.
+	flags := append([]string{"--https", "--replicas=4", "--epoch=10s", "--samples=200", fmt.Sprint("--taps=", c.Taps)}, c.Up...)
+	b, err := bench.New(ctx, bench.Setup{Binary: binary, Generator: c.Generator, Dir: c.Dir, Flags: flags}, pace, c.Duration, os.Stdout)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer b.Close()
 	b.Interrupt, b.LoadFlags = c.Interrupt, c.Load
+	if c.Noise != 0 {
+		if b.Host.Noise, err = noise.Start(c.Noise, c.NoiseSeed); err != nil {
+			return nil, err
+		}
+		defer b.Host.Noise.Stop()
+	}
 	return b.Report(ctx, rate)
 }
 

@@ -41,7 +41,7 @@ func (t *table) peak(ctx context.Context) error {
 
 	rate := full.Audited.Rate()
 	t.row("Audited requests/s, unpaced, 99.99% answered", "40,000", full.Sustained() && rate >= 40_000,
-		"%.0f, %.3f%% answered; %v; %s", rate, 100*full.Audited.Answered(), full.Audit, full.Audited.Costs())
+		"%.0f, %.3f%% answered; %v; cores: %s", rate, 100*full.Audited.Answered(), full.Audit, full.Audited.Costs())
 	t.row("The same, over the highest bare rate", "at least 0.7", full.Sustained() && rate >= 0.7*bare.Rate(),
 		"%.2f of %.0f", rate/bare.Rate(), bare.Rate())
 	t.row("Added at p99, at the full rate", "25 ms", full.Sustained(), "%v", full.Added())

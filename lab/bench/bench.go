@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/lab/load"
@@ -37,9 +39,12 @@ type Bench struct {
 	Duration      time.Duration // the length of a reported trial; a search's trials are a third as long
 	Interrupt     bool          // see [Plan.Interrupt]; a search's paced trials are always interrupted
 	LoadFlags     []string      // see [Plan.Flags]
+	Host          Host          // New fills in its FloorServers
 	Log           io.Writer
 
-	seed uint64
+	seed         uint64
+	stopFloor    context.CancelFunc
+	floorServers sync.WaitGroup
 }
 
 // New starts both clusters. With a pace of 0 the model runs as fast as it can.
@@ -52,11 +57,24 @@ func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log
 		b.Audited.Close()
 		return nil, err
 	}
+	var replicas int
+	for _, n := range b.Audited.Nodes {
+		if n.Role == "replica" {
+			replicas++
+		}
+	}
+	ctx, b.stopFloor = context.WithCancel(ctx)
+	if b.Host.FloorServers, err = b.serveFloor(ctx, filepath.Dir(string(b.Audited.Dir)), replicas); err != nil {
+		b.Close()
+		return nil, err
+	}
 	return b, nil
 }
 
 // Close stops both clusters.
 func (b *Bench) Close() {
+	b.stopFloor()
+	b.floorServers.Wait()
 	b.Audited.Close()
 	b.Bare.Close()
 }
@@ -64,7 +82,7 @@ func (b *Bench) Close() {
 // Plan returns a plan for a reported trial, with requests that no earlier plan had.
 func (b *Bench) Plan(rate float64) Plan {
 	b.seed++
-	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace, Flags: b.LoadFlags}
+	p := Plan{Rate: rate, Warmup: 2 * time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace, Flags: b.LoadFlags, Host: b.Host}
 	if b.Pace > 0 { // warm up until the number of open streams has nearly stopped growing
 		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
 		p.Interrupt = b.Interrupt
@@ -93,6 +111,20 @@ type Comparison struct {
 
 // Added returns the latency that the audit adds.
 func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
+
+// OwnCores returns the cores that the audit itself kept busy: the cluster's, less the bare server's.
+func (c *Comparison) OwnCores() float64 { return c.Audited.Cores() - c.Bare.Cores() }
+
+// String sums up the comparison in one line. The floor is that of the audited trial.
+func (c *Comparison) String() string {
+	median := c.Audited.Median() - c.Bare.Median()
+	text := fmt.Sprintf("%.0f/s adds p50 %.1f (%.1f floors); p99 %v; %.1f cores; stolen %.2f", c.Audited.Plan.Rate,
+		ms(median), ms(median)/ms(c.Audited.Host.Floor.At(50)), c.Added(), c.OwnCores(), c.Audited.Host.Stolen)
+	if !c.Sustained() {
+		text += "; NOT sustained"
+	}
+	return text
+}
 
 // Sustained reports whether the audited cluster met the targets.
 func (c *Comparison) Sustained() bool { return c.Audit.KeptUp && c.Audited.near(c.Bare) }
@@ -132,7 +164,8 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 // first get a short trial at half the rate.
 func (b *Bench) compareWarm(ctx context.Context, rate float64) (*Comparison, error) {
 	if b.Pace == 0 {
-		warmup := b.short(rate / 2)
+		warmup := b.Plan(rate / 2)
+		warmup.Duration = time.Second
 		for _, c := range []*Cluster{b.Bare, b.Audited} {
 			if _, err := c.Run(ctx, warmup); err != nil {
 				return nil, err
@@ -230,8 +263,7 @@ func search(rate float64, sustained func(float64) (bool, error)) (float64, error
 
 // Report measures at the given rate, or else finds the highest, and writes what it found. Its last
 // line is the headline: CPU for each request at a given rate, or else the highest audited rate.
-func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
-	var c *Comparison
+func (b *Bench) Report(ctx context.Context, rate float64) (c *Comparison, err error) {
 	var bare *Trial
 	if rate > 0 {
 		c, err = b.compareWarm(ctx, rate)
@@ -239,19 +271,14 @@ func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
 		c, err = b.HighestAudited(ctx)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	fmt.Fprintf(b.Log, "\nadded at p99: %v\n%v\n", c.Added(), c.Audit)
-	fmt.Fprintf(b.Log, "bare: %s\naudited: %s\n", c.Bare.Costs(), c.Audited.Costs())
-	fmt.Fprintf(b.Log, "the cluster's CPU over the bare server's: %.2f\n", c.Audited.ServerCost()/c.Bare.ServerCost())
+	fmt.Fprintf(b.Log, "cores: %.1f audited (%s), %.1f bare\n%v\n%v\n", c.Audited.Cores(), c.Audited.Costs(), c.Bare.Cores(), c.Audit, c)
 	if bare != nil {
 		fmt.Fprintf(b.Log, "highest bare rate: %.0f; audited over bare: %.2f\n", bare.Rate(), c.Audited.Rate()/bare.Rate())
 		fmt.Fprintf(b.Log, "%.0f audited requests/s\n", c.Audited.Rate())
-		return nil
+	} else {
+		fmt.Fprintf(b.Log, "%.1f µs of CPU per audited request\n", c.Audited.Cost())
 	}
-	if !c.Sustained() {
-		fmt.Fprintln(b.Log, "this rate was NOT sustained")
-	}
-	fmt.Fprintf(b.Log, "%.1f µs of CPU per audited request\n", c.Audited.Cost())
-	return nil
+	return c, nil
 }

@@ -40,15 +40,18 @@ func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = b.Report(t.Context(), 20)
+		c, err := b.Report(t.Context(), 20)
 		honest := cheats == nil
 		if errors.Is(err, ErrUnsound) == honest || strings.HasSuffix(report.String(), "of CPU per audited request\n") != honest {
 			t.Errorf("with %v: %v\n%s", cheats, err, &report)
 		}
+		if err == nil && (len(c.Audited.Host.Floor) == 0 || len(c.Bare.Host.Floor) == 0) {
+			t.Errorf("a trial has no floor:\n%s", &report)
+		}
 		if honest { // and then only while all of it runs
 			vault := b.Audited.Nodes[slices.IndexFunc(b.Audited.Nodes, func(n cluster.Node) bool { return n.Role == "vault" })]
 			syscall.Kill(vault.PID, syscall.SIGKILL)
-			if err := b.Report(t.Context(), 20); !errors.Is(err, ErrUnsound) || !strings.Contains(err.Error(), vault.Name) {
+			if _, err := b.Report(t.Context(), 20); !errors.Is(err, ErrUnsound) || !strings.Contains(err.Error(), vault.Name) {
 				t.Errorf("without %s: %v", vault.Name, err)
 			}
 		}
@@ -112,6 +115,17 @@ func TestABadBaselineExcusesNothing(t *testing.T) {
 		if got := (&Comparison{c.audited, c.bare, Audit{KeptUp: true}}).Sustained(); got != c.sustained {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+func TestTheAuditsOwnCoresLeaveOutTheBareServerAndTheGenerators(t *testing.T) {
+	plan := Plan{Duration: 10 * time.Second}
+	c := Comparison{
+		Audited: &Trial{Plan: plan, CPU: map[string]time.Duration{"tap": 30 * time.Second, "vault": 20 * time.Second, "load": time.Minute}},
+		Bare:    &Trial{Plan: plan, CPU: map[string]time.Duration{"tap": 10 * time.Second, "load": time.Second}},
+	}
+	if got := c.OwnCores(); got != 4 {
+		t.Errorf("%v cores", got)
 	}
 }
 

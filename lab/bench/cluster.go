@@ -5,12 +5,13 @@
 // it can measure any version of that command. A rate counts only if every answer was right and the audit
 // kept up. It needs Linux's /proc.
 //
-// Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial, and
-// cluster.go starts a cluster and checks its audit.
+// Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial,
+// host.go says how good the machine was meanwhile, and cluster.go starts a cluster and checks its audit.
 package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,9 +32,10 @@ const waitTimeout = 2 * time.Minute
 
 // A Setup says which cluster to measure.
 type Setup struct {
-	Binary string   // the tapseal command
-	Dir    string   // under which the cluster's folder is made; default the temporary directory
-	Flags  []string // for "tapseal up"
+	Binary    string   // the tapseal command
+	Generator string   // the tapseal command that sends the load; default Binary
+	Dir       string   // under which the cluster's folder is made; default the temporary directory
+	Flags     []string // for "tapseal up"
 }
 
 // A Cluster is a running "tapseal up".
@@ -41,9 +43,9 @@ type Cluster struct {
 	cluster.Manifest // as it was at the start
 	Dir              site.Dir
 
-	binary   string
-	up       *cluster.Process
-	answered int64 // over all trials
+	binary, generator string
+	up                *cluster.Process
+	answered          int64 // over all trials
 }
 
 // Start starts a cluster, with any further flags for "tapseal up", and waits until it serves.
@@ -52,7 +54,7 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: site.Dir(filepath.Join(dir, "cluster")), binary: s.Binary}
+	c := &Cluster{Dir: site.Dir(filepath.Join(dir, "cluster")), binary: s.Binary, generator: cmp.Or(s.Generator, s.Binary)}
 	log := filepath.Join(dir, "up.log")
 	argv := append([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags...)
 	if c.up, err = cluster.StartProcess(append(argv, flags...), log); err != nil {

@@ -32,6 +32,7 @@ type Plan struct {
 	Flags            []string       // further flags for "tapseal load"
 	Interrupt        bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
 	Watch            map[int]string // further processes whose CPU to measure: a role for each pid
+	Host             Host           // measures the conditions
 	During           func()         // called when the warm-up ends, in its own goroutine
 }
 
@@ -41,6 +42,7 @@ type Trial struct {
 	Plan     Plan                     `json:"-"`
 	Ordinary *load.GroupResult        `json:"-"` // the requests to which the targets apply: see [load.Ordinary]
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
+	Host     Conditions               // over the same period
 }
 
 // Run sends a plan's load. A wrong answer is an error.
@@ -60,7 +62,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
 	for i := range generators {
-		cmd := exec.CommandContext(ctx, c.binary, append([]string{
+		cmd := exec.CommandContext(ctx, c.generator, append([]string{
 			"load", "--json", "--quiet", "--dir", string(c.Dir), "--start", start.Format(time.RFC3339Nano),
 			fmt.Sprint("--rate=", p.Rate/float64(generators)), fmt.Sprint("--seed=", p.Seed<<8+uint64(i)),
 			fmt.Sprint("--warmup=", p.Warmup), fmt.Sprint("--duration=", p.Duration),
@@ -78,8 +80,8 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 	if p.During != nil {
 		go p.During()
 	}
-	sleep.For(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
-	t := &Trial{Plan: p, CPU: map[string]time.Duration{}}
+	conditions, hostErr := p.Host.Watch(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
+	t := &Trial{Plan: p, CPU: map[string]time.Duration{}, Host: conditions}
 	for pid, used := range cpuTimes(roles) {
 		t.CPU[roles[pid]] += used - before[pid]
 	}
@@ -109,7 +111,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		_ = t.Print(&report)
 		return nil, fmt.Errorf("%w: answers were wrong\n%s", ErrUnsound, &report)
 	}
-	return t, nil
+	return t, hostErr
 }
 
 // timeToConnect returns how long the generators get to start, and to open their first connections. Those grow with the
@@ -173,11 +175,25 @@ func (p P99) Over(base P99) P99 {
 func (p P99) Worst() time.Duration { return max(p.FirstToken, p.Gap, p.Total) }
 
 func (p P99) String() string {
-	return fmt.Sprintf("first token %.1f, gap %.1f, total %.1f ms", 1e3*p.FirstToken.Seconds(), 1e3*p.Gap.Seconds(), 1e3*p.Total.Seconds())
+	return fmt.Sprintf("first token %.1f, gap %.1f, total %.1f ms", ms(p.FirstToken), ms(p.Gap), ms(p.Total))
 }
 
 func (t *Trial) String() string {
-	return fmt.Sprintf("%6.0f/s offered, %7.3f%% answered, p99 %v", t.Plan.Rate, 100*t.Answered(), t.P99())
+	return fmt.Sprintf("%.0f/s, %d refused, %d failed; p50 %.1f; p99 %v; %v",
+		t.Plan.Rate, t.Ordinary.Refused, t.Ordinary.Failed, ms(t.Median()), t.P99(), t.Host)
+}
+
+// Median returns the median time to an ordinary request's first token.
+func (t *Trial) Median() time.Duration { return t.Ordinary.FirstToken.At(50) }
+
+// Cores returns how many cores the servers kept busy. It leaves out the load generators.
+func (t *Trial) Cores() (cores float64) {
+	for role, used := range t.CPU {
+		if role != "load" {
+			cores += used.Seconds() / t.Plan.Duration.Seconds()
+		}
+	}
+	return cores
 }
 
 // Cost returns the microseconds of CPU that the given roles, or all of them, used for each answer.
@@ -198,11 +214,13 @@ func (t *Trial) Cost(roles ...string) (us float64) {
 // ServerCost is the Cost of every role but the load generators.
 func (t *Trial) ServerCost() float64 { return t.Cost() - t.Cost("load") }
 
-// Costs describes the cost of each role.
+// Costs describes how many cores each role kept busy. It leaves out roles that were all but idle.
 func (t *Trial) Costs() string {
 	var parts []string
 	for _, role := range slices.Sorted(maps.Keys(t.CPU)) {
-		parts = append(parts, fmt.Sprintf("%s %.0f", role, t.Cost(role)))
+		if cores := t.CPU[role].Seconds() / t.Plan.Duration.Seconds(); cores >= 0.05 {
+			parts = append(parts, fmt.Sprintf("%s %.1f", role, cores))
+		}
 	}
-	return fmt.Sprintf("%.0f µs of CPU a request (%s)", t.Cost(), strings.Join(parts, ", "))
+	return strings.Join(parts, ", ")
 }
