@@ -113,14 +113,17 @@ type Policy struct {
 
 // Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
 type Terms struct {
-	Name       string  `toml:"name"`
-	Nonce      Hash    `toml:"nonce"`       // random, so that no two accords share an identity
-	Operator   Key     `toml:"operator"`    // Ed25519, with which the operator agrees to amendments
-	OpeningKey Key     `toml:"opening_key"` // X25519, to which samples are encrypted; only the checkers hold the secret half
-	DrawKey    Key     `toml:"draw_key"`    // the office's public key for the verifiable random function; see Draw
-	Policy     Policy  `toml:"policy"`
-	Models     []Model `toml:"model"`
-	Nodes      []Node  `toml:"node"`
+	Name       string `toml:"name"`
+	Nonce      Hash   `toml:"nonce"`       // random, so that no two accords share an identity
+	Operator   Key    `toml:"operator"`    // Ed25519, with which the operator agrees to amendments
+	OpeningKey Key    `toml:"opening_key"` // X25519, to which samples are encrypted; only the checkers hold the secret half
+	DrawKey    Key    `toml:"draw_key"`    // the office's public key for the verifiable random function; see Draw
+	// CheckersDrawKey is the checkers' public key for that function. Its secret half is derived from the opening key's.
+	CheckersDrawKey Key `toml:"checkers_draw_key"`
+
+	Policy Policy  `toml:"policy"`
+	Models []Model `toml:"model"`
+	Nodes  []Node  `toml:"node"`
 }
 
 func (t *Terms) code(c *canon.Coder) {
@@ -129,6 +132,7 @@ func (t *Terms) code(c *canon.Coder) {
 	c.Fixed(t.Operator[:])
 	c.Fixed(t.OpeningKey[:])
 	c.Fixed(t.DrawKey[:])
+	c.Fixed(t.CheckersDrawKey[:])
 	t.Policy.code(c)
 	canon.List(c, &t.Models, func(m *Model, c *canon.Coder) {
 		c.Name(&m.Name)
@@ -188,7 +192,8 @@ func (t *Terms) check() error {
 	}
 	p := &t.Policy
 	want(t.Name != "" && validText.MatchString(t.Name), "the accord needs a name of printable ASCII")
-	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{}, "the accord needs the operator, opening and draw keys")
+	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{} && t.CheckersDrawKey != Key{}, "the accord needs the operator's key, the opening key and both draw keys")
+	want(t.DrawKey != t.CheckersDrawKey || t.DrawKey == Key{}, "the office and the checkers must have different draw keys")
 	want(!slices.ContainsFunc(p.durations(), func(d *Duration) bool { return d.Duration <= 0 }), "every duration in the policy must be positive")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
 	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")

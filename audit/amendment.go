@@ -141,6 +141,9 @@ func (a *Accord) CheckChange(t Terms) error {
 	if !slices.Equal(a.Names(Office), next.Names(Office)) {
 		return errors.New("an amendment may replace the office's key or host, but not rename it")
 	}
+	if (t.OpeningKey == a.OpeningKey) != (t.CheckersDrawKey == a.CheckersDrawKey) {
+		return errors.New("opening_key and checkers_draw_key come from one secret, so change both or neither: they are key and draw in opening.pub")
+	}
 	if vaults := a.Displaced(t, Vault); len(vaults) > 1 {
 		return fmt.Errorf("an amendment may retire, move or replace the key of only one vault, so that the others can reveal meanwhile: make one each for %s", listNames(vaults))
 	}

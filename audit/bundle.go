@@ -24,13 +24,12 @@ type Bundle struct {
 func (*Bundle) kind() string { return "bundle" }
 
 // bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
-const bundleVersion = 2
+const bundleVersion = 3
 
 func (b *Bundle) body(c *canon.Coder) {
 	version := uint8(bundleVersion)
 	c.U8(&version)
-	c.Require(version != 1, "a bundle of format version 1, which only a release of that version can verify")
-	c.Require(version == bundleVersion, "a bundle of an unknown version")
+	c.Require(version == bundleVersion, fmt.Sprintf("a bundle of format version %d, which only a release of that version can verify", version))
 	canon.List(c, &b.Amendments, codeSigned)
 	canon.Optional(c, &b.Previous, (*Published).code)
 	b.Published.code(c)

@@ -15,20 +15,26 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Draw fixes an epoch's samples. It holds the office's proof of a verifiable random function (VRF) of
-// the epoch's root. Nobody else can predict the function's output, and there is only one valid output,
-// so the office cannot choose it either. The replica that accepts the draw adds the times and signs it.
+// A Draw fixes an epoch's samples. It holds two proofs of a verifiable random function (VRF) of the epoch's root: one
+// under the office's key, and one under the key that the checkers share. Each has only one valid output, so nobody can
+// choose it, and the samples depend on both. The replica that accepts the draw adds the times and signs it.
+//
+// One key would not do. A replica can choose among many valid seals, so together with the key's holder it could try them
+// until the samples suited. The checkers use their key only on a seal that a majority has cosigned.
 type Draw struct {
-	Epoch uint64
-	Root  Hash
-	Proof [80]byte      // the office's VRF proof
-	At    time.Duration // the ledger time at which the draw was accepted
+	Epoch            uint64
+	Root             Hash
+	Office, Checkers VRFProof      // each is zero until its party has added it
+	At               time.Duration // the ledger time at which the draw was accepted
 	// Due is the ledger time by which the operator should have posted the openings, which are the
 	// encrypted texts of the sampled exchanges. An operator that is still delivering gets longer: the
 	// remaining openings count as missed only once none has arrived for a time of Due - At.
 	Due time.Duration
 	Signed
 }
+
+// A VRFProof is one party's half of a [Draw].
+type VRFProof [80]byte
 
 func (*Draw) kind() string  { return "draw" }
 func (d *Draw) Key() string { return EpochPrefix(d.Epoch) + "draw" }
@@ -41,37 +47,69 @@ func (d *Draw) input(c *canon.Coder) {
 
 func (d *Draw) body(c *canon.Coder) {
 	d.input(c)
-	c.Fixed(d.Proof[:])
+	c.Fixed(d.Office[:])
+	c.Fixed(d.Checkers[:])
 	codeDuration(c, &d.At)
 	codeDuration(c, &d.Due)
 }
 
-// NewDraw evaluates the office's VRF on a sealed epoch. The result has no times or signature yet.
-func NewDraw(a *Accord, s *Seal, secret Key) (*Draw, error) {
-	key, err := vrf.NewPrivateKey(secret[:])
-	if err != nil {
-		return nil, err
+// NewDraw evaluates the VRF on a sealed epoch, under the office's secret key, the checkers' or both. The result has no
+// times or signature yet.
+func NewDraw(a *Accord, s *Seal, secrets ...Key) (*Draw, error) {
+	d, terms := &Draw{Epoch: s.Epoch, Root: s.Root()}, a.At(s.Epoch)
+	for _, secret := range secrets {
+		key, err := vrf.NewPrivateKey(secret[:])
+		if err != nil {
+			return nil, err
+		}
+		proof := VRFProof(key.Prove(canon.Append(a.Domain("vrf"), d.input)).Bytes())
+		switch Key(key.PublicKey().Bytes()) {
+		case terms.DrawKey:
+			d.Office = proof
+		case terms.CheckersDrawKey:
+			d.Checkers = proof
+		default:
+			return nil, fmt.Errorf("this node's key file lacks the draw key of epoch %d", s.Epoch)
+		}
 	}
-	d := &Draw{Epoch: s.Epoch, Root: s.Root()}
-	copy(d.Proof[:], key.Prove(canon.Append(a.Domain("vrf"), d.input)).Bytes())
 	return d, nil
 }
 
-// Seed checks the office's proof and returns the VRF's output, from which the samples are derived.
-func (d *Draw) Seed(a *Accord) ([]byte, error) {
-	key, err := vrf.NewPublicKey(a.At(d.Epoch).DrawKey[:])
+// output checks one party's proof under its public key, and returns the VRF's output.
+func (d *Draw) output(a *Accord, party string, public Key, proof VRFProof) ([]byte, error) {
+	key, err := vrf.NewPublicKey(public[:])
 	if err != nil {
-		return nil, fmt.Errorf("the accord's draw key: %w", err)
+		return nil, fmt.Errorf("the accord's draw key for %s: %w", party, err)
 	}
-	if proof, err := vrf.NewProof(d.Proof[:]); err == nil {
-		if seed, err := key.Verify(proof, canon.Append(a.Domain("vrf"), d.input)); err == nil {
-			return seed, nil
+	if proof, err := vrf.NewProof(proof[:]); err == nil {
+		if output, err := key.Verify(proof, canon.Append(a.Domain("vrf"), d.input)); err == nil {
+			return output, nil
 		}
 	}
-	return nil, fmt.Errorf("the draw of epoch %d has no valid proof by the office", d.Epoch)
+	return nil, fmt.Errorf("the draw of epoch %d has no valid proof by %s", d.Epoch, party)
 }
 
-// Verify checks the office's proof and the replica's signature.
+// VerifyCheckers checks the checkers' proof alone.
+func (d *Draw) VerifyCheckers(a *Accord) error {
+	_, err := d.output(a, "the checkers", a.At(d.Epoch).CheckersDrawKey, d.Checkers)
+	return err
+}
+
+// Seed checks both proofs and returns their outputs, one after the other. The samples are derived from that.
+func (d *Draw) Seed(a *Accord) ([]byte, error) {
+	terms := a.At(d.Epoch)
+	first, err := d.output(a, "the office", terms.DrawKey, d.Office)
+	if err != nil {
+		return nil, err
+	}
+	second, err := d.output(a, "the checkers", terms.CheckersDrawKey, d.Checkers)
+	if err != nil {
+		return nil, err
+	}
+	return append(first, second...), nil
+}
+
+// Verify checks both proofs and the replica's signature.
 func (d *Draw) Verify(a *Accord) error {
 	if _, err := d.Seed(a); err != nil {
 		return err
@@ -103,7 +141,7 @@ type Sample struct {
 	Position uint64 // which one, counted from 0 at the start of the lane
 }
 
-// Samples checks that d is the office's draw for the sealed epoch s, and returns its samples.
+// Samples checks that d is the draw for the sealed epoch s, and returns its samples.
 func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	if d.Epoch != s.Epoch || d.Root != s.Root() {
 		return nil, fmt.Errorf("the draw is not for the root of epoch %d", s.Epoch)

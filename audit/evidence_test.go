@@ -77,7 +77,7 @@ func (p *parties) closeEpoch() *audit.Bundle {
 	b := &audit.Bundle{Amendments: p.Accord.Amendments(), Previous: p.previous, Published: p.publish()}
 	p.previous = &b.Published
 	seal := &b.Published.Seal
-	draw, err := audit.NewDraw(p.Accord, seal, p.Secrets["office-0"].Draw)
+	draw, err := audit.NewDraw(p.Accord, seal, p.Secrets["office-0"].Draw, p.Secrets["checker-0"].CheckersDraw())
 	if err != nil {
 		p.t.Fatal(err)
 	}
@@ -144,11 +144,13 @@ func TestATamperedBundleSaysWhatIsWrong(t *testing.T) {
 			b.Previous = new(p.publish())
 		}, "does not name the root of epoch 1"},
 		"a draw by another key": {func(p *parties, b *audit.Bundle) {
-			other, _ := accord.NewDrawKey()
-			draw, _ := audit.NewDraw(p.Accord, &b.Published.Seal, other)
-			p.Sign(draw, "replica-0")
-			b.Draw = *draw
+			b.Draw.Office = b.Draw.Checkers
+			p.Sign(&b.Draw, "replica-0")
 		}, "no valid proof by the office"},
+		"a draw by the office alone": {func(p *parties, b *audit.Bundle) {
+			b.Draw.Checkers = audit.VRFProof{}
+			p.Sign(&b.Draw, "replica-0")
+		}, "no valid proof by the checkers"},
 		"another epoch's draw": {func(p *parties, b *audit.Bundle) { b.Draw = p.closeEpoch().Draw }, "the draw is not for the root of epoch 2"},
 		"a dropped challenge":  {func(_ *parties, b *audit.Bundle) { b.Challenges = b.Challenges[:3] }, "4 samples, but the bundle has 3"},
 		"a repeated challenge": {func(_ *parties, b *audit.Bundle) { b.Challenges[3] = b.Challenges[0] }, "challenge 3: the record is not the one that was drawn"},

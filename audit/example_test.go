@@ -57,7 +57,7 @@ func ExampleBundle_Verify() {
 	// without the mismatch: the draw has 4 samples, but the bundle has 3 challenges
 }
 
-// The samples follow from the root and the office's proof, so nobody chose them.
+// The samples follow from the root and the office's and the checkers' proofs, so nobody chose them.
 func ExampleDraw_Samples() {
 	accord, bundle := exampleAccord(), readExampleBundle()
 	seal := &bundle.Published.Seal

@@ -67,6 +67,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
+| [two-draw-keys](two-draw-keys.md) | How are the office and a replica kept from trying seals? | A second VRF key, which the checkers share and use only on a cosigned seal |
 | [dilution](dilution.md) | What if the operator floods the draw, or keeps answers out of it? | Samples grow with the traffic, taps share a ceiling by the last seal, and what cannot be drawn counts as bad |
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer's committed tokens earn if the tap's nonce entered their arithmetic, and only up to a cap |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |

@@ -7,7 +7,7 @@ function readTerms(r) {
   const name = r.name();
   r.take(32); // nonce
   const operator = r.take(32);
-  r.take(2 * 32); // opening_key and draw_key
+  r.take(3 * 32); // opening_key, draw_key and checkers_draw_key
   r.take(9 * 8 + 2 * 4); // the policy's durations, samples and max_body
   const maxTokens = r.u32();
   r.take(4 + 5 * 8 + 4); // its budgets and volume

@@ -24,7 +24,7 @@ func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256
 // newAccord makes the same accord on every host. Only its replicas and taps ever run.
 func newAccord(s Settings) (*audit.Accord, error) {
 	t := audit.Terms{
-		Name: "commit path", Operator: audit.Key{1}, OpeningKey: audit.Key{2}, DrawKey: audit.Key{3},
+		Name: "commit path", Operator: audit.Key{1}, OpeningKey: audit.Key{2}, DrawKey: audit.Key{3}, CheckersDrawKey: audit.Key{4},
 		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []audit.Model{{Name: "none"}},
 	}
 	counts := map[audit.Role]int{audit.Tap: s.Writers, audit.Replica: len(s.Replicas), audit.Checker: audit.Checkers, audit.Gateway: 1, audit.Vault: 1, audit.Office: 1}

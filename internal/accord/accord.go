@@ -171,7 +171,7 @@ func LoadModel(path string) (m audit.Model, err error) {
 func SaveModel(path string, m audit.Model) error { return create(path, m, 0o644) }
 
 // versionLine starts every file that this package writes. One written by hand may leave it out.
-const versionLine = "version = 2"
+const versionLine = "version = 3"
 
 // versionPattern finds the version line anywhere in a file, since a tool that edits TOML may have moved
 // it.
@@ -184,7 +184,7 @@ func read(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "2" {
+	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "3" {
 		return versionError(path, string(stated[1]))
 	}
 	data = versionPattern.ReplaceAll(data, nil)
@@ -202,7 +202,7 @@ func read(path string, v any) error {
 }
 
 func versionError(path, version string) error {
-	return fmt.Errorf("%s is of format version %s, and this release reads only version 2: use the release that wrote it, or make a new accord with new keys", path, version)
+	return fmt.Errorf("%s is of format version %s, and this release reads only version 3: use the release that wrote it, or make a new accord with new keys", path, version)
 }
 
 // create writes v to a new TOML file and fsyncs it. It fails if the file exists.

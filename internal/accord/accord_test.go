@@ -13,7 +13,7 @@ import (
 
 func TestTheVersionNeedNotBeTheFirstLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "terms.toml")
-	for version, readable := range map[string]bool{"version = 2": true, "version=2 # the second": true, "version = 1": false, "version = 20": false} {
+	for version, readable := range map[string]bool{"version = 3": true, "version=3 # the third": true, "version = 2": false, "version = 30": false} {
 		if err := os.WriteFile(path, []byte("# Agreed.\nname = 'sorted'\n"+version+"\n"), 0o644); err != nil {
 			t.Fatal(err)
 		}

@@ -32,7 +32,7 @@ import (
 // accord.
 type Public struct {
 	Key  audit.Key `toml:"key"`
-	Draw audit.Key `toml:"draw,omitzero"` // only the office has one
+	Draw audit.Key `toml:"draw,omitzero"` // only in the office's file and in opening.pub
 }
 
 // openingName names the files of the checkers' opening key: opening.pub and opening.age.
@@ -97,7 +97,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 		}
 		recipients = append(recipients, recipient)
 	}
-	secret, public := NewOpeningKey()
+	secret, opening, draw := NewOpeningKey()
 	var encrypted bytes.Buffer
 	w, err := age.Encrypt(&encrypted, recipients...)
 	if err != nil {
@@ -106,7 +106,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	if _, err := w.Write(secret[:]); err != nil {
 		return err
 	}
-	if err := errors.Join(w.Close(), create(filepath.Join(dir, openingName+".pub"), Public{Key: public}, 0o644)); err != nil {
+	if err := errors.Join(w.Close(), create(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, openingName+".age"), encrypted.Bytes(), 0o644)
@@ -147,7 +147,9 @@ func Assemble(t *audit.Terms, dir string) error {
 		errs = append(errs, read(filepath.Join(dir, name+".pub"), &public))
 		return public
 	}
-	t.Nonce, t.Operator, t.OpeningKey = audit.Hash(NewSecret()), load(OperatorName).Key, load(openingName).Key
+	t.Nonce, t.Operator = audit.Hash(NewSecret()), load(OperatorName).Key
+	checkers := load(openingName)
+	t.OpeningKey, t.CheckersDrawKey = checkers.Key, checkers.Draw
 	for i, n := range t.Nodes {
 		public := load(n.Name)
 		t.Nodes[i].Key, t.DrawKey = public.Key, cmp.Or(t.DrawKey, public.Draw)
@@ -177,6 +179,9 @@ func (s Secrets) Identify(a *audit.Accord) (audit.Node, error) {
 	case audit.Checker:
 		if publicOpeningKey(s.For(a).Opening) != a.OpeningKey {
 			return n, fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept"`, n.Name)
+		}
+		if publicDrawKey(s.For(a).CheckersDraw()) != a.CheckersDrawKey {
+			return n, errors.New("the accord's checkers_draw_key does not belong to its opening_key: take both from one opening.pub")
 		}
 	}
 	return n, nil

@@ -3,7 +3,9 @@ package accord
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -14,7 +16,7 @@ import (
 type Secrets struct {
 	Signing   audit.Key `toml:"signing"`             // Ed25519 seed
 	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key, with which it draws samples
-	Opening   audit.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers
+	Opening   audit.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers; see also CheckersDraw
 	Retention audit.Key `toml:"retention,omitempty"` // encrypts what the vaults store; shared by gateways and vaults
 
 	// While the retention key is being rotated (retention.go), vaults also decrypt with these.
@@ -85,10 +87,21 @@ func publicDrawKey(secret audit.Key) audit.Key {
 	return audit.Key(k.PublicKey().Bytes())
 }
 
-// NewOpeningKey makes the checkers' key, to which the operator encrypts the samples that it reveals.
-func NewOpeningKey() (secret, public audit.Key) {
+// NewOpeningKey makes the secret that the checkers share, and its two public keys. The operator encrypts the samples that it
+// reveals to the first, and the second verifies the checkers' half of a draw.
+func NewOpeningKey() (secret, opening, draw audit.Key) {
 	secret = NewSecret()
-	return secret, publicOpeningKey(secret)
+	return secret, publicOpeningKey(secret), publicDrawKey(Secrets{Opening: secret}.CheckersDraw())
+}
+
+// CheckersDraw returns the checkers' VRF key. It is derived from the opening key, so that they have only one secret to share
+// and to replace.
+func (s Secrets) CheckersDraw() audit.Key {
+	mac := hmac.New(sha256.New, s.Opening[:])
+	mac.Write([]byte("tapseal/v2/checkers-draw-key\n"))
+	key := audit.Key(mac.Sum(nil))
+	key[31] &= 0x0f // A VRF key is a little-endian number below the group's order, which is just over 2²⁵².
+	return key
 }
 
 func publicOpeningKey(secret audit.Key) audit.Key {
@@ -109,7 +122,7 @@ const OperatorName = "operator"
 func GenerateAllKeys(t *audit.Terms) map[string]Secrets {
 	var draw, opening audit.Key
 	draw, t.DrawKey = NewDrawKey()
-	opening, t.OpeningKey = NewOpeningKey()
+	opening, t.OpeningKey, t.CheckersDrawKey = NewOpeningKey()
 	operator := Secrets{Signing: NewSecret(), Retention: NewSecret()}
 	t.Nonce, t.Operator = audit.Hash(NewSecret()), operator.Public()
 

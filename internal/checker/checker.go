@@ -18,6 +18,7 @@
 //     two checkers have given every challenge a verdict.
 //   - When a step fails through the checker's own fault, the checker retries and does not vote. When
 //     the operator could have caused the failure, the checker votes and does not retry.
+//   - It uses the checkers' draw key only on a seal that a majority of the replicas has cosigned.
 //   - A replay that keeps failing holds up no other.
 //   - It votes that a replay differs only if a second replay gives the same, on an engine that gives the
 //     known answers just before and just after.
@@ -31,7 +32,8 @@
 //
 // Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
 // replayer.go are the two ends of a replay, and aside.go retries those that fail. attest.go tells the
-// taps which models can be replayed. probe.go sends the probes, and report.go counts them.
+// taps which models can be replayed. probe.go sends the probes, and report.go counts them. draw.go
+// makes the checkers' half of each draw.
 package checker
 
 import (
@@ -129,7 +131,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
-	for _, stage := range []func(context.Context){c.take, c.retryAside, c.submit, c.save, c.followAttestations, c.attest, probes.run} {
+	for _, stage := range []func(context.Context){c.draw, c.take, c.retryAside, c.submit, c.save, c.followAttestations, c.attest, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()

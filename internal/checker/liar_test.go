@@ -5,7 +5,9 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -13,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -66,6 +69,71 @@ func TestAVoteLeavesOnlyIfAMajoritySawItsRevealFirst(t *testing.T) {
 				t.Errorf("the checker voted %s on challenge %d of epoch %d", vote.Reason, vote.Index, vote.Epoch)
 			}
 		}
+	})
+}
+
+// A temptingReplica says that epoch 1 waits for its draw, and counts the halves that it gets.
+type temptingReplica struct {
+	pb.UnimplementedReplicaServer
+	seal   *atomic.Pointer[pb.Facts]
+	halves *atomic.Int64
+}
+
+func (r temptingReplica) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	if req.Known != nil {
+		sleep.For(ctx, ledger.PollHold)
+	}
+	return &pb.Progress{Sealed: 1, Published: 1}, nil
+}
+
+func (r temptingReplica) Seal(context.Context, *pb.Epoch) (*pb.Facts, error) {
+	return r.seal.Load(), nil
+}
+
+func (r temptingReplica) Draw(context.Context, *pb.Data) (*pb.Facts, error) {
+	r.halves.Add(1)
+	return new(pb.Facts), nil
+}
+
+// Until a majority has cosigned a seal, another could take its place. So a half for it would let a liar try seals.
+func TestACheckerGivesNoHalfOfADrawBeforeAMajorityHasCosigned(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		seal := &audit.Seal{Epoch: 1, Previous: nodes.Accord.ID(), Length: time.Second}
+		nodes.Justify(seal, nil)
+		nodes.Sign(seal, "replica-0")
+		replica := temptingReplica{seal: new(atomic.Pointer[pb.Facts]), halves: new(atomic.Int64)}
+		cosignedBy := func(names ...string) {
+			reply := &pb.Facts{Facts: [][]byte{audit.Marshal(seal)}}
+			for _, name := range names {
+				cosignature := seal.Cosignature()
+				nodes.Sign(cosignature, name)
+				reply.Facts = append(reply.Facts, audit.Marshal(cosignature))
+			}
+			replica.seal.Store(reply)
+		}
+		cosignedBy("replica-0", "replica-1", "replica-0")
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for _, name := range nodes.Accord.Names(audit.Replica) {
+			self := nodes.Self(name)
+			srv := self.RPC.Server(rpc.Access{
+				pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Draw_FullMethodName: audit.Roles,
+			})
+			pb.RegisterReplicaServer(srv, replica)
+			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
+		}
+		self := nodes.Self("checker-0")
+		c := &checker{self: self, pool: newPool(self)}
+		c.registerMetrics()
+		running.Go(func() { c.draw(t.Context()) })
+
+		time.Sleep(3 * time.Second)
+		if n := replica.halves.Load(); n > 0 {
+			t.Errorf("the checker gave out %d halves for a seal that two replicas of four had cosigned", n)
+		}
+		cosignedBy("replica-0", "replica-1", "replica-2")
+		nodetest.Eventually(t, "a half for each replica", func() bool { return replica.halves.Load() >= 4 })
 	})
 }
 

@@ -124,7 +124,7 @@ func TestOneReplicaWithABadBundleCannotBlockAnExport(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw)
+		draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
 		if err != nil {
 			t.Fatal(err)
 		}

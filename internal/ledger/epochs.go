@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -133,9 +134,10 @@ func (c *Client) parseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch
 	return p, d, p.Verify(a)
 }
 
-// Draw submits the result of [audit.NewDraw], and returns the draw as the ledger holds it, with its times and a
+// Draw submits the office's half of a draw, and returns the draw as the ledger holds it, with its times and a
 // replica's signature. It returns ErrNotYet if the epoch is not published, if the epoch before it is not drawn, if the
-// vaults are still busy with earlier epochs, or if the replicas have no room.
+// vaults are still busy with earlier epochs, or if the replicas have no room. It returns ErrUnavailable if no checker has
+// sent the other half.
 func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	request := &replicapb.Data{Data: audit.Marshal(d)}
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
@@ -154,6 +156,20 @@ func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	})
 }
 
+// OfferDraw sends the checkers' half of a draw to every replica, since the office may ask any. It returns once all have
+// answered, or after PollHold. A replica may forget it, so call it again until the epoch is drawn.
+func (c *Client) OfferDraw(ctx context.Context, d *audit.Draw) {
+	ctx, cancel := context.WithTimeout(ctx, PollHold)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, replica := range c.replicas {
+		wg.Go(func() {
+			replicapb.NewReplicaClient(c.self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: audit.Marshal(d)})
+		})
+	}
+	wg.Wait()
+}
+
 // Challenges is what was drawn in an epoch. Samples and Proofs are indexed by the challenge's index.
 type Challenges struct {
 	// Accord has the terms that the seal names. Open and judge the challenges under these, and not under the node's latest,
@@ -169,7 +185,7 @@ type Challenges struct {
 }
 
 // Challenges returns an epoch's draw, with its samples and the record that each falls in. It has verified the seal,
-// the office's proof that the draw follows from the seal's root, and that each record is the one that was drawn. It
+// the proofs that the draw follows from the seal's root, and that each record is the one that was drawn. It
 // returns ErrNotYet before the draw, and ErrFrozen once the epoch is frozen.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {

@@ -1,6 +1,6 @@
 // Package office is the inspectors' node. When the replicas publish an epoch's root, which is the hash
 // that fixes all of the epoch's traffic, the office checks and saves it. That is called accepting the
-// root. The office then draws that epoch's samples. It also serves the console.
+// root. The office then makes its half of that epoch's draw. It also serves the console.
 //
 // The office draws only for a root that a majority of replicas has cosigned and that extends the last
 // root it accepted. An epoch has only one possible draw, so neither a crash nor a lost disk can change
@@ -195,7 +195,7 @@ func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *a
 	return nil
 }
 
-// draw submits the draw of a sealed epoch, and waits until the ledger accepts it. It is safe to repeat,
+// draw submits the office's half of a sealed epoch's draw, and waits until the ledger accepts it. It is safe to repeat,
 // because the proof is deterministic.
 func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 	a := o.self.Accord()

@@ -229,7 +229,7 @@ func (c *cluster) drawThrough(last uint64) {
 			if err != nil {
 				return false
 			}
-			d, err := audit.NewDraw(c.Accord, &p.Seal, c.Secrets["office-0"].Draw)
+			d, err := audit.NewDraw(c.Accord, &p.Seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
 			must(c.t, err)
 			_, err = c.office.Draw(c.ctx, d)
 			return err == nil || err == ledger.ErrFrozen

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -14,15 +16,48 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// This file handles the office's draw of an epoch's samples. For each sample the replica finds the lane's record that
+// This file handles the draw of an epoch's samples, of which the office sends one half and any checker the other. For each sample the replica finds the lane's record that
 // it falls in, with a Merkle proof that the seal includes that record. These proofs tell the vaults what to open. They
 // are too large for the ledger, so they are stored as blobs. rules/draw.go decides when a draw is allowed.
+
+// errNoCheckersProof is of no known kind, so the office goes on to ask the other replicas.
+var errNoCheckersProof = errors.New("no checker has sent its half of the draw: at least one must be running, and reach the replicas")
+
+// holdCheckersProof keeps the checkers' half of the next draw until the office sends its own. It is only in memory, because
+// the checkers send it again until the epoch is drawn.
+func (r *replica) holdCheckersProof(state rules.State, d *audit.Draw) error {
+	if d.Epoch != state.LastDrawn()+1 || d.Epoch > state.LastPublished() {
+		return fmt.Errorf("%w: epoch %d is not the next to be drawn", rules.ErrNotYet, d.Epoch)
+	}
+	if d.Root != state.Seal(d.Epoch).Root() {
+		return rejected(fmt.Errorf("the draw is not for the root of epoch %d", d.Epoch))
+	}
+	if err := d.VerifyCheckers(state.Accord); err != nil {
+		return rejected(err)
+	}
+	r.checkersDraw.Store(d)
+	return nil
+}
+
+// addCheckersProof completes the office's half of a draw. It leaves an epoch that cannot be drawn for the rules to refuse.
+func (r *replica) addCheckersProof(state rules.State, d *audit.Draw) error {
+	half := cmp.Or(state.Draw(d.Epoch), r.checkersDraw.Load())
+	if half != nil && half.Epoch == d.Epoch {
+		d.Checkers = half.Checkers
+	} else if d.Epoch == state.LastDrawn()+1 && d.Epoch <= state.LastPublished() && d.Checkers == (audit.VRFProof{}) {
+		return errNoCheckersProof
+	}
+	return nil
+}
 
 // draw writes the office's draw unless the epoch has one already, and returns the draw that the ledger holds.
 //
 // The proofs are stored first, so that no deadline runs while a vault cannot learn what to open. Writing the
 // draw is the commit point. A crash before it leaves only the proofs' blobs, which the retry stores again.
 func (r *replica) draw(ctx context.Context, state rules.State, d *audit.Draw) (*audit.Draw, error) {
+	if err := r.addCheckersProof(state, d); err != nil {
+		return nil, err
+	}
 	picked, err := state.AdmitDraw(d)
 	if err != nil {
 		return nil, err

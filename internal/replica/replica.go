@@ -82,6 +82,8 @@ type replica struct {
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
 
+	checkersDraw atomic.Pointer[audit.Draw] // the checkers' half of the next draw, or of an earlier one, or nil
+
 	queue   fairQueue
 	uploads uploads
 }

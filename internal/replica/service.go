@@ -42,7 +42,7 @@ var access = rpc.Access{
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Saved_FullMethodName:      {audit.Replica},
 	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
-	pb.Replica_Draw_FullMethodName:       {audit.Office},
+	pb.Replica_Draw_FullMethodName:       {audit.Office, audit.Checker},
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
 	pb.Replica_Reveals_FullMethodName:    {audit.Checker, audit.Replica},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
@@ -176,6 +176,9 @@ func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 		d := new(audit.Draw)
 		if err := audit.Unmarshal(req.Data, d); err != nil {
 			return nil, rejected(err)
+		}
+		if rpc.Caller(ctx).Role == audit.Checker {
+			return new(pb.Facts), s.holdCheckersProof(state, d)
 		}
 		d, err := s.draw(ctx, state, d)
 		if err != nil {

@@ -65,7 +65,7 @@ type ReplicaClient interface {
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
 	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
-	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
+	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
 	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
 	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
@@ -409,7 +409,7 @@ type ReplicaServer interface {
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
 	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
 	Submit(context.Context, *Submission) (*Results, error)
-	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
+	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(context.Context, *Data) (*Facts, error)
 	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
 	Remind(context.Context, *Data) (*Empty, error)

@@ -141,7 +141,7 @@ func (c *Cluster) NewKey(who ...string) Change {
 func (c *Cluster) NewOpeningKey() Change {
 	return func(t *audit.Terms) {
 		var secret audit.Key
-		secret, t.OpeningKey = accord.NewOpeningKey()
+		secret, t.OpeningKey, t.CheckersDrawKey = accord.NewOpeningKey()
 		for _, name := range c.Names("checker") {
 			s := c.Secrets(name)
 			s.Opening, s.Retired = secret, append(slices.Clip(s.Retired), s.Opening)

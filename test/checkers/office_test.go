@@ -1,6 +1,7 @@
 package checkers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
@@ -55,11 +55,51 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 		for epoch := uint64(1); epoch <= last; epoch++ {
 			b := c.bundle(epoch)
 			only := must(audit.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
-			if before, ok := seen[epoch]; b.Draw.Proof != only.Proof || ok && before != b.Draw {
+			if before, ok := seen[epoch]; b.Draw.Office != only.Office || ok && before != b.Draw {
 				t.Errorf("epoch %d has had another draw", epoch)
 			}
 		}
 		c.WaitReady("office-0")
+	})
+}
+
+// Any one checker is enough for a draw, and none can change it. Without any, the draws wait, and nobody is accused.
+func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t)
+		c.Chat(8)
+		c.Kill("checker")
+		last := c.status().Published
+		waiting := c.await("three more epochs", func(s ledger.Status) bool { return s.Published >= last+3 })
+		if waiting.Drawn > last {
+			t.Fatalf("epoch %d was drawn with no checker", waiting.Drawn)
+		}
+
+		// A lying checker offers its half of another root, first as it is and then under the true root.
+		liar, seal := c.As("checker-1"), must(c.ledger.Seal(t.Context(), waiting.Drawn+1)).Seal
+		root := seal.Root()
+		seal.Length++
+		half := must(audit.NewDraw(liar.Accord(), &seal, liar.Secrets.CheckersDraw()))
+		lie := func() {
+			ledger.New(liar).OfferDraw(t.Context(), half)
+			ledger.New(liar).OfferDraw(t.Context(), &audit.Draw{Epoch: half.Epoch, Root: root, Checkers: half.Checkers})
+		}
+		lie()
+		time.Sleep(time.Second)
+		if drawn := c.status().Drawn; drawn != waiting.Drawn {
+			t.Fatalf("epoch %d was drawn with a false half", drawn)
+		}
+
+		// A false half does not displace the true one either, and replicas that restart are given that again.
+		c.Kill("office-0")
+		c.Restart("checker-0")
+		time.Sleep(time.Second)
+		c.Restart("replica")
+		c.WaitReady("replica")
+		c.Restart("office-0")
+		c.await("the draws", func(s ledger.Status) bool { lie(); return s.Drawn >= waiting.Published })
+		c.Restart("checker-1", "checker-2")
+		c.WantClean()
 	})
 }
 
@@ -142,13 +182,15 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 			}
 		}
 		draw := func(as string, seal *audit.Seal, secret audit.Key) error {
-			d, err := ledger.New(c.As(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
+			half := must(audit.NewDraw(office.Accord(), seal, secret))
+			half.Office = cmp.Or(half.Office, half.Checkers)
+			d, err := ledger.New(c.As(as)).Draw(ctx, half)
 			if err == nil && *d != b.Draw {
 				t.Errorf("epoch %d got a second draw", epoch)
 			}
 			return err
 		}
-		otherKey, _ := accord.NewDrawKey()
+		otherKey := c.Secrets("checker-0").CheckersDraw()
 		otherRoot := *seal
 		otherRoot.Length++
 		want("a draw for an unsealed epoch", draw("office-0", &audit.Seal{Epoch: last + 1000}, office.Secrets.Draw), ledger.ErrNotYet)

@@ -233,7 +233,7 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		for name, public := range publics {
 			nodeNamed(t, name).Key = public.Key
 		}
-		t.DrawKey, t.OpeningKey = publics["office-0"].Draw, openingKey.Key
+		t.DrawKey, t.OpeningKey, t.CheckersDrawKey = publics["office-0"].Draw, openingKey.Key, openingKey.Draw
 	})
 	// The old processes are left alone until their keys are no longer good for the open epoch.
 	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })

@@ -43,7 +43,7 @@ func render(t *testing.T, accord, values string) map[string]object {
 
 func TestTheChartAllowsOnlySafeDisruptions(t *testing.T) {
 	t.Parallel()
-	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 2")
+	accordFile := write(filepath.Join(t.TempDir(), "accord.toml"), "version = 3")
 	const everyRole = "podMonitor=true,roles.replica.count=1,roles.tap.count=2,roles.vault.count=9,roles.gateway.count=2," +
 		"roles.office.count=1,roles.checker.count=1,roles.replayer.count=2"
 	output(t, helm(t, "lint", accordFile, everyRole, "--strict"))

@@ -151,7 +151,7 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 		"gateway-0 is named twice":                  {"name = 'gateway-1'", "name = 'gateway-0'"},
 		`lists "gateway-1", which is not a gateway`: {"name = 'gateway-1'", "name = 'gateway-9'"},
 		"accord.toml:":           {"epoch = '10s'", "epoch = 'soon'"},
-		"is of format version 1": {"version = 2", "version = 1"},
+		"is of format version 1": {"version = 3", "version = 1"},
 		"smaples":                {"samples =", "smaples ="},
 		"replica-1 has the same address as replica-0": {"h:7002", "h:7000"},
 		"should be like host:port":                    {"h:7002", "h"},

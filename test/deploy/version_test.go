@@ -12,7 +12,7 @@ import (
 
 // Whatever a release of format version 1 wrote must be refused as such, and not as damaged or false. That
 // release wrote the files in testdata/version1. Its accord has no line with the version, which was optional.
-func TestFilesOfVersion1GetAClearError(t *testing.T) {
+func TestFilesOfEarlierVersionsGetAClearError(t *testing.T) {
 	t.Parallel()
 	const want, oldAccord, oldBundle = "format version 1", "testdata/version1/accord.toml", "testdata/version1/epoch-2.bundle"
 	dir := t.TempDir()
@@ -27,8 +27,12 @@ func TestFilesOfVersion1GetAClearError(t *testing.T) {
 		t.Errorf("an old bundle gave %+v", got)
 	}
 
+	// The draw had only the office's key in version 2.
+	wantFailure(t, 1, "format version 2", "accord", "check", "testdata/version2/accord.toml")
+	wantFailure(t, 2, "format version 2", "verify", "testdata/version2/epoch-2.bundle", "--accord", folder.Accord())
+
 	key := folder.Key("tap-0")
-	write(key, strings.Replace(string(must(os.ReadFile(key))), "version = 2", "version = 1", 1))
+	write(key, strings.Replace(string(must(os.ReadFile(key))), "version = 3", "version = 1", 1))
 	wantFailure(t, 2, want, "accord", "check", folder.Accord(), "--key", key)
 	wantFailure(t, 2, want, "node", "--accord", folder.Accord(), "--key", key, "--data", t.TempDir())
 

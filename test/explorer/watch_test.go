@@ -172,7 +172,7 @@ var causes = map[audit.Cause][]string{
 	audit.TapReturned:    {"tap", "replica"},
 	audit.TapSilent:      {"tap", "replica"},
 	audit.SealOverdue:    {"replica"},
-	audit.DrawOverdue:    {"office", "replica"},
+	audit.DrawOverdue:    {"office", "replica", "checker"},
 	audit.CheckerAbsent:  {"checker", "replayer", "replica"},
 	audit.VerdictOverdue: {"checker", "replayer", "replica", "vault", "tap"},
 	audit.RevealsOverdue: {"vault", "tap", "replica"},

@@ -73,7 +73,7 @@ func computeExample(t *testing.T) object {
 	}
 	opening := link.Join(map[uint32]*link.Opening{drawn[0]["index"].(uint32): seed})
 	return object{
-		"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "bundle": e.vectors["bundle"],
+		"accord_toml": "version = 3\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "bundle": e.vectors["bundle"],
 		"samples": e.vectors["samples"], "seed_opening": hex.EncodeToString(canon.Encode(opening.Code)), "drawn_units": drawn,
 	}
 }

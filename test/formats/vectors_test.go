@@ -46,20 +46,21 @@ func fixed(name string) [32]byte { return sha256.Sum256([]byte(name)) }
 
 func secrets(name string) accord.Secrets { return accord.Secrets{Signing: fixed(name)} }
 
-func drawSecret() audit.Key {
-	k := fixed("draw")
+func drawSecret(name string) audit.Key {
+	k := fixed(name)
 	k[31] &= 0x0f // a scalar
 	return k
 }
 
 func fixedAccord() *audit.Accord {
-	draw, opening := drawSecret(), fixed("opening")
+	draw, checkersDraw, opening := drawSecret("draw"), drawSecret("checkers-draw"), fixed("opening")
 	t := audit.Terms{
 		Name: "Vectors", Nonce: fixed("nonce"), Operator: secrets("operator").Public(),
-		OpeningKey: audit.Key(must(ecdh.X25519().NewPrivateKey(opening[:])).PublicKey().Bytes()),
-		DrawKey:    audit.Key(must(vrf.NewPrivateKey(draw[:])).PublicKey().Bytes()),
-		Policy:     accord.DefaultPolicy(time.Hour, exampleSamples, 10*time.Minute),
-		Models:     []audit.Model{{Name: "nano", Profile: fixedProfile()}},
+		OpeningKey:      audit.Key(must(ecdh.X25519().NewPrivateKey(opening[:])).PublicKey().Bytes()),
+		DrawKey:         audit.Key(must(vrf.NewPrivateKey(draw[:])).PublicKey().Bytes()),
+		CheckersDrawKey: audit.Key(must(vrf.NewPrivateKey(checkersDraw[:])).PublicKey().Bytes()),
+		Policy:          accord.DefaultPolicy(time.Hour, exampleSamples, 10*time.Minute),
+		Models:          []audit.Model{{Name: "nano", Profile: fixedProfile()}},
 	}
 	t.Policy.VolumeRequests, t.Policy.VolumeBytes = 144e6, 150e9
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
@@ -92,7 +93,7 @@ func (e *epoch) sign(s audit.Statement, name string) {
 // workedExample builds the worked example, and its vectors, step by step.
 func workedExample() *epoch {
 	a := fixedAccord()
-	e := &epoch{accord: a, vectors: object{"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
+	e := &epoch{accord: a, vectors: object{"accord_toml": "version = 3\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
 	e.vectors["profile"] = a.Models[0].Digest()
 	records := e.serve()
 	e.records = records
@@ -150,7 +151,7 @@ func (e *epoch) seal(records []audit.Record) {
 // judge draws the samples, gives each a proof, a reveal and two votes, and signs the bundle.
 func (e *epoch) judge(records []audit.Record) {
 	b := &e.bundle
-	b.Draw = *must(audit.NewDraw(e.accord, &b.Published.Seal, drawSecret()))
+	b.Draw = *must(audit.NewDraw(e.accord, &b.Published.Seal, drawSecret("draw"), drawSecret("checkers-draw")))
 	b.Draw.At, b.Draw.Due = time.Hour, 70*time.Minute
 	e.sign(&b.Draw, "replica-0")
 	var samples []object
@@ -224,7 +225,8 @@ var forgeries = []struct {
 	forge       func(*epoch, *audit.Bundle)
 }{
 	{"one cosignature twice", "cosigned by 1", func(_ *epoch, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }},
-	{"a changed VRF proof", "no valid proof", func(e *epoch, b *audit.Bundle) { b.Draw.Proof[40] ^= 1; e.sign(&b.Draw, "replica-0") }},
+	{"a changed VRF proof", "no valid proof", func(e *epoch, b *audit.Bundle) { b.Draw.Office[40] ^= 1; e.sign(&b.Draw, "replica-0") }},
+	{"the office's proof in place of the checkers'", "no valid proof by the checkers", func(e *epoch, b *audit.Bundle) { b.Draw.Checkers = b.Draw.Office; e.sign(&b.Draw, "replica-0") }},
 	{"a dropped challenge", "has 5 challenges", func(_ *epoch, b *audit.Bundle) { b.Challenges = b.Challenges[:exampleSamples-1] }},
 	{"another record", "not the one that was drawn", func(_ *epoch, b *audit.Bundle) { b.Challenges[0].Proof = b.Challenges[1].Proof }},
 	{"one vote", "no two votes agree", func(_ *epoch, b *audit.Bundle) { b.Challenges[2].Votes = b.Challenges[2].Votes[:1] }},

@@ -206,7 +206,7 @@ func (r *rig) drawFirstCredit() *ledger.Challenges {
 		if err != nil {
 			return nil, err
 		}
-		d, _ := audit.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw)
+		d, _ := audit.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw, r.Secrets["checker-0"].CheckersDraw())
 		if _, err := c.Draw(ctx, d); err != nil {
 			return nil, err
 		}

@@ -117,7 +117,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 				t.Fatalf("epoch %d: %v", epoch, err)
 			}
 
-			draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw)
+			draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw, c.Secrets("checker-0").CheckersDraw())
 			check(t, err)
 			bubble.Eventually(t, "the draw", func() bool { _, err := replicas.Draw(t.Context(), draw); return err == nil })
 			for _, i := range []int{0, 2, 3, 4} {

@@ -39,7 +39,7 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 		c.Sign(&cosignature, replica)
 		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
 	}
-	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw)
+	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
 	if err != nil {
 		c.t.Fatal(err)
 	}

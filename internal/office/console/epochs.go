@@ -200,7 +200,7 @@ func (q *query) epoch() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.DrawProof = hex.EncodeToString(e.Draw.Proof[:])
+	d.DrawProof = hex.EncodeToString(e.Draw.Office[:]) + hex.EncodeToString(e.Draw.Checkers[:])
 	var indexes []int
 	for i := range e.Challenges {
 		if d.Filter.passes(e, i) {

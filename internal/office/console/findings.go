@@ -113,7 +113,7 @@ var wordings = map[string]Wording{
 		"Ask the parties that run the replicas what happened."},
 	"draw-overdue": {Warning, "%s drew late",
 		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
-		"Have the office's own machine checked."},
+		"Have the office's own machine checked. A draw also needs one running checker."},
 	"reveals-overdue": {Warning, "The %s are slow to answer challenges",
 		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay, and the replicas if the taps were waiting for them. If it goes on, service stops until they are all in.",
 		"Ask the operator why, and the parties that run the replicas whether theirs were overloaded."},

@@ -120,9 +120,9 @@ func TestADrawNeedsAPublishedRootAndTheOfficesKey(t *testing.T) {
 	want(t, w.Draw(1), rules.ErrNotYet)
 	w.Cosign("replica-2")
 
-	other, _ := accord.NewDrawKey()
-	forged, err := audit.NewDraw(w.Accord, w.State().Seal(1), other)
+	forged, err := audit.NewDraw(w.Accord, w.State().Seal(1), w.Secrets["checker-0"].CheckersDraw())
 	must(t, err)
+	forged.Office = forged.Checkers
 	_, err = w.State().AdmitDraw(forged)
 	want(t, err, rules.ErrRejected)
 

@@ -36,6 +36,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		Name, Nonce, Operator string
 		OpeningKey            string `toml:"opening_key"`
 		DrawKey               string `toml:"draw_key"`
+		CheckersDrawKey       string `toml:"checkers_draw_key"`
 		Policy                map[string]any
 		Model                 []modelTable
 		Node                  []struct {
@@ -44,7 +45,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		}
 	}
 	err := toml.Unmarshal(text, &file)
-	if file.Version != nil && *file.Version != 2 {
+	if file.Version != nil && *file.Version != 3 {
 		return nil, fmt.Errorf("an accord of format version %d", *file.Version)
 	}
 	key := func(s string) []byte {
@@ -69,7 +70,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		n, _ := value(field).(int64)
 		return uint64(n)
 	}
-	terms := slices.Concat(name(file.Name), key(file.Nonce), key(file.Operator), key(file.OpeningKey), key(file.DrawKey))
+	terms := slices.Concat(name(file.Name), key(file.Nonce), key(file.Operator), key(file.OpeningKey), key(file.DrawKey), key(file.CheckersDrawKey))
 	for _, field := range strings.Fields("epoch deadline overdue grace receipt_window silence probe max_age gap_budget") {
 		terms = append(terms, u64(number(field))...)
 	}

@@ -151,7 +151,7 @@ func TestEachInvalidVectorFailsTheCheckThatItNames(t *testing.T) {
 			t.Errorf("accepted a text with %s", bad.Why)
 		}
 	}
-	_, err = ParseAccord([]byte(strings.Replace(v.AccordTOML, "version = 2", "version = 1", 1)))
+	_, err = ParseAccord([]byte(strings.Replace(v.AccordTOML, "version = 3", "version = 1", 1)))
 	want(invalidVector{Why: "an accord of version 1", Fails: "format version 1"}, err)
 }
 

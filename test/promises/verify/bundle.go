@@ -101,7 +101,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	r.require(r.name() == "bundle", "not a bundle")
 	body := r.at
 	version := r.u8()
-	r.require(version == 2, fmt.Sprint("a bundle of format version ", version))
+	r.require(version == 3, fmt.Sprint("a bundle of format version ", version))
 	r.each(func() { a.amendment(r) })
 	previous := Seal{Root: a.ID}
 	if r.bool() {
@@ -262,12 +262,16 @@ func (s Seal) Totals() (t Totals) {
 func (a *Accord) draw(r *reader, b *Bundle) {
 	body := r.at
 	r.require(r.u64() == b.Epoch && r.hash() == b.Root, "it is for another root")
-	proof, badProof := vrf.NewProof(r.take(80))
-	key, err := vrf.NewPublicKey(a.at(b.Epoch).drawKey)
-	if err = errors.Join(badProof, err); err == nil {
-		b.Seed, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(b.Epoch), b.Root[:]))
+	for _, public := range a.at(b.Epoch).drawKeys {
+		var output []byte
+		proof, badProof := vrf.NewProof(r.take(80))
+		key, err := vrf.NewPublicKey(public)
+		if err = errors.Join(badProof, err); err == nil {
+			output, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(b.Epoch), b.Root[:]))
+		}
+		r.require(err == nil, "its proof is not the VRF of the sealed root")
+		b.Seed = append(b.Seed, output...)
 	}
-	r.require(err == nil, "its proof is not the VRF of the sealed root")
 	b.At, b.Due = r.u64(), r.u64()
 	a.signed(r, body, b.Epoch, "draw", "replica")
 }

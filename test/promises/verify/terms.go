@@ -18,7 +18,8 @@ type terms struct {
 	version   Hash   // zero for the first terms, whose version is the accord's id
 	amendment []byte // that brought them, signed
 
-	operator, drawKey  []byte
+	operator           []byte
+	drawKeys           [2][]byte // the office's, and the checkers'
 	epoch              uint64
 	samples, maxTokens uint32
 	volume             Totals
@@ -33,7 +34,8 @@ type node struct{ name, role string }
 
 func (r *reader) terms() terms {
 	t := terms{models: map[string]Hash{}, keys: map[node][]byte{}}
-	_, _, t.operator, _, t.drawKey = r.name(), r.hash(), r.take(32), r.take(32), r.take(32)
+	_, _, t.operator, _ = r.name(), r.hash(), r.take(32), r.take(32)
+	t.drawKeys = [2][]byte{r.take(32), r.take(32)}
 	t.epoch, _ = r.u64(), r.take(8*8)
 	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
 	t.volume, t.maxSamples = Totals{Exchanges: r.u64(), Bytes: r.u64()}, r.u32()

@@ -237,7 +237,7 @@ func (w *World) Publish() uint64 {
 
 // OfficeDraw returns the draw that the office would send for an epoch.
 func (w *World) OfficeDraw(epoch uint64) *audit.Draw {
-	d, err := audit.NewDraw(w.Accord, w.State().Seal(epoch), w.Secrets["office-0"].Draw)
+	d, err := audit.NewDraw(w.Accord, w.State().Seal(epoch), w.Secrets["office-0"].Draw, w.Secrets["checker-0"].CheckersDraw())
 	must(w.T, err)
 	return d
 }
