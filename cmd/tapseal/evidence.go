@@ -94,8 +94,8 @@ func (c verifyCmd) Run() error {
 		return err
 	}
 	// An old bundle may well be sound, so it must not be called unsound. It starts with its kind and version.
-	if bytes.HasPrefix(data, []byte("\x06bundle\x01")) {
-		return fmt.Errorf("%s is a bundle of format version 1: verify it with the release that wrote it", c.File)
+	if body, ok := bytes.CutPrefix(data, []byte("\x06bundle")); ok && len(body) > 0 && (body[0] == 1 || body[0] == 2) {
+		return fmt.Errorf("%s is a bundle of format version %d: verify it with the release that wrote it", c.File, body[0])
 	}
 	// Nor must a download from the console.
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {

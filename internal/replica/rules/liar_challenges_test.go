@@ -303,7 +303,7 @@ func (s *trial) forgeADraw(c *trialChallenge) {
 		draw.Epoch, draw.Root = c.Epoch, s.seals[c.Epoch].Root()
 	}
 	if s.chance(0.3) {
-		draw.Proof[s.rand.IntN(len(draw.Proof))] ^= 1 << s.rand.IntN(8)
+		draw.Office[s.rand.IntN(len(draw.Office))] ^= 1 << s.rand.IntN(8)
 	}
 	samples, err := draw.Samples(s.Accord, s.seals[c.Epoch])
 	if err == nil && samples[c.Index] != c.Sample {
