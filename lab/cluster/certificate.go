@@ -31,9 +31,9 @@ func AuthorityFile(d site.Dir) string { return filepath.Join(string(d), "ca.pem"
 func certificateFile(d site.Dir) string    { return filepath.Join(string(d), "tls", "cert.pem") }
 func certificateKeyFile(d site.Dir) string { return filepath.Join(string(d), "tls", "key.pem") }
 
-// writeCertificate makes a certificate authority, and has it sign one certificate for all the hosts.
+// WriteCertificate makes a certificate authority, and has it sign one certificate for all the hosts.
 // The authority's key is then discarded, so trusting it allows nothing more than that certificate.
-func writeCertificate(d site.Dir, hosts []site.Host) error {
+func WriteCertificate(d site.Dir, hosts []site.Host) error {
 	authorityKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err

@@ -64,7 +64,7 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 			return err
 		}
 		if plan.HTTPS && !opts.givesCertificate() {
-			if err := writeCertificate(d, plan.Hosts); err != nil {
+			if err := WriteCertificate(d, plan.Hosts); err != nil {
 				return err
 			}
 		}
