@@ -27,6 +27,10 @@ const (
 	// pace, that can be thousands of requests. So while at least manyOpen exchanges are open, one that goes on beyond
 	// its first piece has its transcript saved with that piece.
 	manyOpen = 1024
+	// hashEvery is how many pieces of an answer gather before they are hashed together. A transcript is needed only when it is
+	// saved, so most quick answers are never hashed here, and nor are their requests. The limit keeps the first frames of a
+	// segment from having to hash all that the last segment held.
+	hashEvery = 32
 	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth zstd entropy tables of its
 	// own.
 	ownTablesSize = 512
@@ -67,7 +71,7 @@ type Writer struct {
 	open        map[uint64]*exchange
 	encoder     frameEncoder
 	saved       []byte       // scratch space for an encoded transcript
-	unhashed    []*exchange  // the exchanges that the current frame leaves open, in the order of its pieces
+	inFrame     []*exchange  // scratch space for the exchange of each of a frame's pieces
 	dueCopies   []*copyBlock // the blocks of copies that the current frame has started
 	copyStart   uint64       // the first block of the next segment of copies
 	copyLimit   uint64       // above every exchange number that has a copy
@@ -87,15 +91,38 @@ type exchange struct {
 	segments int         // how many segments of frames have a piece of it, not counting the latest
 	copy     *answerCopy // nil until it has lasted long enough to need one
 
+	unhashed link.Piece // the pieces that the transcript lacks, joined
+	pieces   int        // how many those are
+
 	once       sync.Once
 	request    *link.Exchange // nil once the transcript has been made from it
 	transcript *link.Transcript
 }
 
-// hashes returns the exchange's transcript, and hashes the request on the first call. That is put off because an
-// exchange that ends in its first piece never needs a transcript here.
-func (x *exchange) hashes(a *audit.Accord) *link.Transcript {
+// add keeps a piece that leaves the exchange open, for its transcript and its copy.
+func (x *exchange) add(a *audit.Accord, p *link.Piece) {
+	x.unhashed.Extend(p)
+	x.pieces++
+	if x.pieces == hashEvery {
+		x.hashes(a)
+	}
+	if x.copy != nil {
+		x.copy.pending.Extend(p)
+	}
+}
+
+// hashRequest begins the transcript, unless that has been done. It needs no lock.
+func (x *exchange) hashRequest(a *audit.Accord) {
 	x.once.Do(func() { x.transcript, x.request = link.NewTranscript(a, x.request), nil })
+}
+
+// hashes brings the exchange's transcript up to date, and returns it.
+func (x *exchange) hashes(a *audit.Accord) *link.Transcript {
+	x.hashRequest(a)
+	if x.pieces > 0 {
+		x.transcript.Add(&x.unhashed)
+		x.unhashed, x.pieces = link.Piece{Text: x.unhashed.Text[:0], Metadata: x.unhashed.Metadata[:0]}, 0
+	}
 	return x.transcript
 }
 
@@ -185,7 +212,7 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 	w.client.unconfirmedBytes.Add(size)
 	go func() {
 		defer w.client.unconfirmedBytes.Add(-size)
-		x.hashes(w.client.self.Accord())
+		x.hashRequest(w.client.self.Accord())
 		s := w.client.beginSegment(name, limit)
 		defer s.end(limit)
 		rest := shard.AppendField(nil, canon.Encode(request.Code))
@@ -221,9 +248,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return resolvedWith(nil)
 	}
 
-	// Hashing and copying are needed only by later segments, so they are put off until the shards have been sent.
-	defer w.writeCopies()
-	defer w.hash(f)
+	defer w.writeCopies() // only later segments need them, so they wait until the shards have been sent
 	endFrame := w.client.beginFrame()
 	defer endFrame()
 	bound := w.bound.Load()
@@ -280,9 +305,12 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 // block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	w.encoder.reset()
-	for i := range f.Pieces {
+	w.inFrame = slices.Delete(w.inFrame, 0, len(w.inFrame))
+	for i := range f.Pieces { // a loop of its own, so that its cache misses overlap
+		w.inFrame = append(w.inFrame, w.open[f.Pieces[i].Exchange])
+	}
+	for i, x := range w.inFrame {
 		p := &f.Pieces[i]
-		x := w.open[p.Exchange]
 		if x == nil {
 			return 0, errors.New("a frame has a piece of an exchange that is not open")
 		}
@@ -313,7 +341,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		w.framed = max(w.framed, p.Exchange+1)
 		x.at = origin{Kind: shard.Frames, Block: f.Number}
 		if p.Finish == audit.Open {
-			w.unhashed = append(w.unhashed, x)
+			x.add(w.client.self.Accord(), p)
 		} else {
 			delete(w.open, p.Exchange)
 		}
@@ -344,22 +372,6 @@ func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, reques
 	}
 	requests, w.compressing = w.compressing, nil
 	return w.sequence.add(), requests
-}
-
-// hash adds the pieces that were just encoded to their transcripts, and to the copies of long answers.
-func (w *Writer) hash(f *link.Frame) {
-	accord, rest := w.client.self.Accord(), w.unhashed
-	for i := 0; len(rest) > 0; i++ {
-		if p := &f.Pieces[i]; p.Finish == audit.Open {
-			x := rest[0]
-			x.hashes(accord).Add(p)
-			if x.copy != nil {
-				x.copy.pending.Extend(p)
-			}
-			rest = rest[1:]
-		}
-	}
-	w.unhashed = slices.Delete(w.unhashed, 0, len(w.unhashed))
 }
 
 func (w *Writer) endFrames() {
