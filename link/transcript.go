@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
-	"hash"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -15,31 +14,68 @@ import (
 // digest and the engine's metadata. They are separate so that a client can check the first without ever
 // seeing the second.
 //
-// Neither hash depends on how the answer was split into pieces.
+// Neither hash depends on how the answer was split into pieces. A Transcript has no pointers, so a copy of one
+// can be continued by itself.
 type Transcript struct {
-	text, meta hash.Hash
-	extent     Extent   // how much of the answer has been added
-	started    bool     // whether Add has been called
-	scratch    [64]byte // spares an allocation for each piece
+	extent     Extent // how much of the answer has been added
+	started    bool   // whether Add has been called
+	text, meta hashState
+}
+
+// A hashState is a running SHA-256, as crypto/sha256 marshals it. A tap has thousands of slow answers open, and waiting for
+// their memory takes longer than hashing does. Unlike a [hash.Hash], this can lie beside the rest of an exchange's state.
+type hashState [108]byte
+
+// startHash returns the state after the given input.
+func startHash(input ...[]byte) (s hashState) {
+	_, _ = sha256.New().(encoding.BinaryAppender).AppendBinary(s[:0]) // cannot fail
+	s.write(input...)
+	return s
+}
+
+func (s *hashState) write(input ...[]byte) {
+	h := sha256.New()
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:]) // cannot fail, since code checks what it reads
+	for _, b := range input {
+		h.Write(b)
+	}
+	_, _ = h.(encoding.BinaryAppender).AppendBinary(s[:0])
+}
+
+func (s *hashState) sum() (sum audit.Hash) {
+	h := sha256.New()
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:])
+	h.Sum(sum[:0])
+	return sum
+}
+
+func (s *hashState) code(c *canon.Coder) {
+	state := s[:]
+	c.Bytes(&state)
+	if c.Reading() {
+		valid := len(state) == len(s) && sha256.New().(encoding.BinaryUnmarshaler).UnmarshalBinary(state) == nil
+		c.Require(valid, "bad hash state")
+		copy(s[:], state)
+	}
 }
 
 // NewTranscript starts the transcript of an exchange, and hashes its request.
 func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
-	t := &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: sha256.New()}
-	t.meta.Write(binary.BigEndian.AppendUint32(append(a.Domain("metadata"), x.MetaSalt[:]...), uint32(x.Date)))
-	return t
+	return &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: newMetadataHash(a, x)}
+}
+
+func newMetadataHash(a *audit.Accord, x *Exchange) hashState {
+	return startHash(a.Domain("metadata"), x.MetaSalt[:], binary.BigEndian.AppendUint32(nil, uint32(x.Date)))
 }
 
 // newTextHash returns a hash that has absorbed the salt and the request, and is ready for the answer's text.
-func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hash.Hash {
-	h, size := sha256.New(), uint32(len(r.Prompt))
-	h.Write(canon.Append(a.Domain("text"), func(c *canon.Coder) {
+func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hashState {
+	size := uint32(len(r.Prompt))
+	return startHash(canon.Append(a.Domain("text"), func(c *canon.Coder) {
 		c.Fixed(salt[:])
 		r.codeSettings(c)
 		c.U32(&size)
-	}))
-	h.Write(r.Prompt)
-	return h
+	}), r.Prompt)
 }
 
 // appendEnding appends what follows an answer's text in its hash, which is nothing while the answer is open.
@@ -58,30 +94,22 @@ func appendEnding(b []byte, finish audit.FinishReason, u audit.Usage) []byte {
 // text that it received before the given receipt. Pass the result to [audit.Receipt.Covers].
 func TextHash(a *audit.Accord, receipt *audit.Receipt, r *Request, text []byte) audit.Hash {
 	h := newTextHash(a, receipt.Salt, r)
-	h.Write(text)
-	h.Write(appendEnding(nil, receipt.Finish, receipt.Usage))
-	return audit.Hash(h.Sum(nil))
+	h.write(text, appendEnding(nil, receipt.Finish, receipt.Usage))
+	return h.sum()
 }
 
 // Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
-	t.text.Write(p.Text)
+	t.text.write(p.Text)
 	if p.Finish != audit.Open {
-		t.text.Write(appendEnding(t.scratch[:0], p.Finish, p.Usage))
+		t.text.write(appendEnding(make([]byte, 0, 2+audit.UsageSize), p.Finish, p.Usage))
 	}
 	if !t.started {
-		t.meta.Write(append(t.scratch[:0], p.Profile[:]...))
+		t.meta.write(p.Profile[:])
 		t.started = true
 	}
-	t.meta.Write(p.Metadata)
+	t.meta.write(p.Metadata)
 	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != audit.Open}
-}
-
-// Clone returns a copy of the transcript, to which other pieces can be added.
-func (t *Transcript) Clone() *Transcript {
-	clone := new(Transcript)
-	_ = canon.Decode(canon.Encode(t.Code), clone.Code) // cannot fail
-	return clone
 }
 
 // Extent returns how much of the answer has been added.
@@ -91,10 +119,7 @@ func (t *Transcript) Extent() Extent { return t.extent }
 type Hashes struct{ Text, Metadata audit.Hash }
 
 // Hashes returns the hashes so far.
-func (t *Transcript) Hashes() Hashes {
-	sums := t.meta.Sum(t.text.Sum(t.scratch[:0]))
-	return Hashes{audit.Hash(sums), audit.Hash(sums[32:])}
-}
+func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(), t.meta.sum()} }
 
 // Digest returns the combined hash, which is what a tap commits in a record with the given nonce.
 func (h Hashes) Digest(nonce audit.Nonce) audit.Hash {
@@ -106,15 +131,6 @@ func (h Hashes) Digest(nonce audit.Nonce) audit.Hash {
 func (t *Transcript) Code(c *canon.Coder) {
 	c.Bool(&t.started)
 	t.extent.Code(c)
-	for _, h := range []*hash.Hash{&t.text, &t.meta} {
-		var state []byte
-		if !c.Reading() {
-			state, _ = (*h).(encoding.BinaryMarshaler).MarshalBinary() // cannot fail
-		}
-		c.Bytes(&state)
-		if c.Reading() {
-			*h = sha256.New()
-			c.Require((*h).(encoding.BinaryUnmarshaler).UnmarshalBinary(state) == nil, "bad hash state")
-		}
-	}
+	t.text.code(c)
+	t.meta.code(c)
 }

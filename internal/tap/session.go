@@ -85,7 +85,7 @@ type exchange struct {
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the goroutine that runs conn.receive.
-	transcript  *link.Transcript
+	transcript  link.Transcript
 	validator   link.Validator
 	size        uint32 // bytes of output so far; written under session.mu
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece

@@ -267,13 +267,13 @@ func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReas
 	_, profile := a.Model(model.Name)
 	x := &exchange{
 		call: call, session: s, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
-		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
+		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if _, fresh := request.Nonce(); fresh {
 		x.earns = &model.Profile
 	}
 	if s.ticker != nil {
-		x.scheduled = &scheduled{released: x.transcript.Clone()}
+		x.scheduled = &scheduled{released: x.transcript}
 	}
 	if err := s.admit(x, request, &model.Profile); err != nil {
 		return nil, err

@@ -51,8 +51,8 @@ type scheduled struct {
 	answer *schedule.Answer
 	gone   bool // its client needs nothing more
 
-	refusal  error            // why the tap turned the request away, if it did; set before the exchange is shared
-	released *link.Transcript // of what the client has got; owned by the goroutine that runs session.tick
+	refusal  error           // why the tap turned the request away, if it did; set before the exchange is shared
+	released link.Transcript // of what the client has got; owned by the goroutine that runs session.tick
 }
 
 // enqueue puts an exchange on the schedule. profile is nil for a request that is turned away.
