@@ -15,8 +15,8 @@ import (
 // several times, and that says nothing about the client.
 const maxUnread = 256 << 10
 
-// lastOverhead estimates the bytes of JSON around an answer's last text. It only sizes a buffer.
-const lastOverhead = 512
+// jsonOverhead estimates the bytes of JSON around an answer's first or last text. It only sizes a buffer.
+const jsonOverhead = 512
 
 // A Backend answers the server's calls. In production it is the tap.
 type Backend interface {
@@ -42,21 +42,26 @@ type Backend interface {
 // Its exported methods are safe for concurrent use. They never block, they copy the bytes that they keep,
 // and they do nothing once the call has ended.
 type Call struct {
+	// At a real model's pace nearly every release is one token, for a call that is no longer in the processor's cache. Such
+	// a release uses only the fields of this first group, which share a cache line.
+	mu           sync.Mutex // guards the unexported fields, apart from wake and stream
+	wake         func()     // tells the connection that there is output; must not block
+	encoder      encoder
+	EveryRelease bool     // the answer is streamed, and the client wants a receipt with every call of Release
+	caughtUp     bool     // a stream without receipts has begun and not ended, and the connection has taken all of it
+	tokenSize    uint8    // how much of token is in use; if any is, output is empty
+	token        [29]byte // the text of a release, which is left for the connection to encode
+
 	Request       link.Request // owned by the backend: the server does not use it after Start
 	Salt          audit.Salt   // of the text's hash; the response's ids follow from it, so its receipts must have it
 	Authorization string       // the request's Authorization header
-	EveryRelease  bool         // the answer is streamed, and the client wants a receipt with every call of Release
 
 	stream bool
-	wake   func() // tells the connection that there is output; must not block
-
-	mu      sync.Mutex // guards the fields below
-	encoder encoder
-	begun   bool   // some of a stream has been encoded, so it is too late for an error status
-	output  output // what the connection has not yet taken
-	ended   bool
-	slow    bool                     // the call ended because the client read too slowly
-	cancel  func(audit.FinishReason) // nil until Start returns
+	begun  bool   // some of a stream has been encoded, so it is too late for an error status
+	output output // what the connection has not yet taken
+	ended  bool
+	slow   bool                     // the call ended because the client read too slowly
+	cancel func(audit.FinishReason) // nil until Start returns
 }
 
 // An output is the next part of a response.
@@ -82,10 +87,15 @@ type output struct {
 func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.caughtUp && p.Finish == audit.Open && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
+		c.caughtUp, c.tokenSize = false, uint8(copy(c.token[:], p.Text))
+		c.wake()
+		return true
+	}
 	if c.ended {
 		return false
 	}
-	out := &c.output
+	out := c.pending()
 	if len(out.body)-out.largest > maxUnread {
 		c.fail(errSlow)
 		c.slow = true
@@ -95,8 +105,8 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		return false
 	}
 	complete, last := p.Finish.Complete(), p.Finish != audit.Open
-	if complete {
-		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+lastOverhead)
+	if complete || !c.begun {
+		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+jsonOverhead)
 	}
 	switch {
 	case !c.stream && complete:
@@ -134,7 +144,7 @@ func (c *Call) Fail(err error) {
 
 // fail is Fail for a caller that holds c.mu.
 func (c *Call) fail(e *Error) {
-	out := &c.output
+	out := c.pending()
 	if c.begun {
 		out.body = c.encoder.failure(out.body, e)
 	} else {
@@ -144,13 +154,37 @@ func (c *Call) fail(e *Error) {
 	c.wake()
 }
 
-// take removes and returns the output that is waiting to be sent. The caller gives up spare, which the call
-// uses as the buffer for its next output.
+// pending returns the output, for the caller to add to, after moving any token into it. The caller holds c.mu.
+func (c *Call) pending() *output {
+	c.caughtUp = false
+	if c.tokenSize > 0 {
+		c.output.body = c.takeToken(c.output.body)
+		c.output.largest = len(c.output.body)
+	}
+	return &c.output
+}
+
+// takeToken appends the token's events to b. The caller holds c.mu.
+func (c *Call) takeToken(b []byte) []byte {
+	text := c.token[:c.tokenSize]
+	c.tokenSize = 0
+	return c.encoder.part(b, link.Piece{Text: text})
+}
+
+// take removes and returns the output that is waiting to be sent. Its body may reuse the memory of spare, which the call does
+// not keep. So one buffer, which stays in the cache, can serve many calls.
 func (c *Call) take(spare []byte) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.tokenSize > 0 {
+		c.caughtUp = true
+		return output{body: c.takeToken(spare[:0])}
+	}
 	out := c.output
-	c.output = output{body: spare[:0]}
+	c.output, c.caughtUp = output{}, c.begun && !c.ended && !c.EveryRelease
+	if cap(out.body) <= 4<<10 { // an open stream should not hold a large buffer
+		c.output.body, out.body = out.body[:0], append(spare[:0], out.body...)
+	}
 	return out
 }
 
@@ -171,7 +205,7 @@ func (c *Call) abandon(why audit.FinishReason) {
 	c.mu.Lock()
 	live := !c.ended
 	if live {
-		c.ended, c.output = true, output{last: true}
+		c.ended, c.caughtUp, c.tokenSize, c.output = true, false, 0, output{last: true}
 		c.wake()
 	}
 	c.mu.Unlock()

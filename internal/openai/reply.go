@@ -7,8 +7,8 @@ import (
 
 // A reply carries one call's output to a [conn], on the short path. The server's [writers] do the writing.
 //
-// A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation,
-// begun and spare. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
+// A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation
+// and begun. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
 // wake, whenever it has new output.
 //
 //   - Whoever raises wakes from zero becomes the owner, and passes the reply to the writers' queue.
@@ -28,8 +28,7 @@ type reply struct {
 
 	wakes       atomic.Int64
 	reservation reservation
-	begun       bool   // the response's headers have been written
-	spare       []byte // a buffer for the call's next output
+	begun       bool // the response's headers have been written
 }
 
 // newReply returns a reply that the caller owns. The caller must call disown(1) once it has set the call.
@@ -58,16 +57,13 @@ func (r *reply) disown(seen int64) {
 // reply gets a goroutine of its own until the client catches up.
 func (r *reply) flush(w *writer) {
 	seen := r.wakes.Load()
-	out := r.call.take(r.spare)
+	out := r.call.take(w.body)
+	w.body = out.body
 	if out.refusal != nil {
 		r.conn.server.rejected.WithLabelValues(out.refusal.Code).Inc()
 	}
 	w.wire = out.appendHTTP(w.wire[:0], r.call.stream, !r.begun)
 	r.begun = r.begun || len(w.wire) > 0
-	r.spare = out.body
-	if cap(r.spare) > 4<<10 { // an open stream should not hold a large buffer
-		r.spare = nil
-	}
 	if len(w.wire) > 0 {
 		if _, err := r.to.Write(w.wire); err != nil || !r.socket.caughtUp() {
 			go r.awaitClient(err, seen, out.last)

@@ -104,6 +104,7 @@ func (ws *writers) waiting() int64 {
 
 // A writer is the working memory of one of the writers.
 type writer struct {
+	body []byte // what was taken from a call
 	wire []byte // the bytes to write
 }
 
