@@ -20,7 +20,6 @@ type socket struct {
 	halfCloser
 	raw    syscall.RawConn
 	server *server
-	closed sync.Once
 
 	// ordinary makes the socket behave like any other connection, for the TLS handshake and for net/http. It
 	// changes only while nobody else uses the socket, and there is no backlog.
@@ -31,8 +30,7 @@ type socket struct {
 	handshaking bool
 
 	mu      sync.Mutex
-	out     []byte           // during Write, the bytes that the kernel has not taken
-	send    func(fd uintptr) // one attempt to write out; it is stored so that no write allocates a closure
+	fd      int // of the connection, or -1 once it is closed; going through raw would cost each token three cache misses
 	backlog []byte
 	cleared chan struct{} // nil if there is no backlog; closed once it has been sent, or has failed
 	err     error         // why a backlog could not be sent; no write succeeds after that
@@ -62,15 +60,17 @@ func newSocket(tcp *net.TCPConn, server *server) (*socket, error) {
 		return nil, ErrOverloaded
 	}
 	s := &socket{halfCloser: tcp, raw: raw, server: server, ordinary: true}
-	s.send = func(fd uintptr) {
-		n, _ := syscall.Write(int(fd), s.out) // sendBacklog will meet the same error
-		s.out = s.out[max(n, 0):]
-	}
+	_ = raw.Control(func(fd uintptr) { s.fd = int(fd) }) // cannot fail, since nobody else could have closed it
 	return s, nil
 }
 
 func (s *socket) Close() error {
-	s.closed.Do(func() { s.server.conns.Add(-1) })
+	s.mu.Lock()
+	if s.fd >= 0 {
+		s.server.conns.Add(-1)
+	}
+	s.fd = -1 // first, because another connection can get the number as soon as this one is closed
+	s.mu.Unlock()
 	return s.halfCloser.Close()
 }
 
@@ -132,13 +132,13 @@ func (s *socket) Write(b []byte) (int, error) {
 		s.backlog = append(s.backlog, b...)
 		return len(b), nil
 	}
-	s.out = b
-	_ = s.raw.Control(s.send)
-	if len(s.out) > 0 {
-		s.backlog, s.cleared = append(s.backlog, s.out...), make(chan struct{})
+	// This is cheaper than write(2), which first passes through the kernel's checks for files. If it fails, sendBacklog will meet
+	// the same error.
+	n, _ := syscall.SendmsgN(s.fd, b, nil, nil, 0)
+	if n < len(b) {
+		s.backlog, s.cleared = append(s.backlog, b[max(n, 0):]...), make(chan struct{})
 		go s.sendBacklog()
 	}
-	s.out = nil
 	return len(b), nil
 }
 
