@@ -67,7 +67,7 @@ func (s *Stream) compareVersions(ctx context.Context) error {
 	defer s.mu.Unlock()
 	s.peerHas, s.shared = theirs.Amendments, a.At(0)
 	s.shareAmendments()
-	return nil
+	return s.check(s.socket.push())
 }
 
 // shareAmendments sends the amendments that the peer lacks, if it would take them. The caller holds s.mu.
@@ -83,7 +83,7 @@ func (s *Stream) shareAmendments() {
 	}
 	lacking := all[s.peerHas:]
 	s.peerHas = uint32(len(all))
-	s.writeLocked(amendmentsPacket, func(b []byte) ([]byte, error) {
+	s.queue(amendmentsPacket, func(b []byte) ([]byte, error) {
 		body := bytes.NewBuffer(binary.BigEndian.AppendUint32(b, uint32(len(lacking))))
 		err := writeAmendments(body, lacking)
 		return body.Bytes(), err

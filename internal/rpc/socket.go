@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,6 +23,8 @@ type socket struct {
 	in    *bufio.Reader   // nil until takeOver
 	raw   syscall.RawConn // nil if the connection is not the kernel's
 	heard atomic.Bool     // set by each read, and cleared by the stream's heartbeat
+
+	peeking bool // Read returns only what is in the buffer; owned by the stream's receiver
 
 	mu       sync.Mutex
 	queue    []byte
@@ -44,6 +47,9 @@ func (s *socket) takeOver() (err error) {
 func (s *socket) Read(b []byte) (int, error) {
 	if s.in == nil {
 		return s.Conn.Read(b)
+	}
+	if s.peeking && s.in.Buffered() == 0 {
+		return 0, os.ErrDeadlineExceeded // which TLS takes as temporary
 	}
 	defer s.heard.Store(true)
 	return s.in.Read(b)
@@ -71,7 +77,7 @@ func (s *socket) Write(b []byte) (int, error) {
 func (s *socket) push() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.draining || s.err != nil {
+	if s.draining || s.err != nil || len(s.queue) == 0 {
 		return s.err
 	}
 	var n int

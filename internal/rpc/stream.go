@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -66,6 +67,7 @@ type Stream struct {
 	socket  *socket
 	waiting atomic.Int32 // callers blocked on the peer; silence counts only while there are some
 	in      []byte       // the receiver's reusable buffer
+	reader  io.Reader    // conn, or a buffer over it once Arrived has been called
 
 	mu      sync.Mutex
 	out     []byte        // the senders' reusable buffer
@@ -115,8 +117,8 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 }
 
 func (e *Endpoint) newStream(ctx context.Context, peer audit.Node, conn io.ReadWriteCloser, under *socket) *Stream {
-	s := &Stream{endpoint: e, peer: peer, conn: conn, socket: under}
-	s.ctx, s.fail = context.WithCancelCause(ctx)
+	s := &Stream{endpoint: e, peer: peer, conn: conn, reader: conn, socket: under}
+	s.ctx, s.fail = context.WithCancelCause(context.WithValue(ctx, streamKey{}, s))
 	s.check(under.takeOver())
 	go func() {
 		defer conn.Close()
@@ -159,16 +161,30 @@ func (s *Stream) check(err error) error {
 // Context ends when the stream does.
 func (s *Stream) Context() context.Context { return s.ctx }
 
+type streamKey struct{}
+
+// StreamOf returns the framed stream to which a handler's context belongs, or nil if the call came by gRPC.
+func StreamOf(ctx context.Context) *Stream {
+	s, _ := ctx.Value(streamKey{}).(*Stream)
+	return s
+}
+
 // SendHeader fails, so a method that needs headers is served only by gRPC.
 func (s *Stream) SendHeader(metadata.MD) error {
 	return status.Error(codes.Unimplemented, "a stream has no headers")
 }
 
-// Post sends a message without waiting for the peer. There is no backpressure, so the caller must
-// limit how many messages are unanswered.
+// Post sends messages with one system call, and does not wait for the peer. There is no backpressure, so the
+// caller must limit how many messages are unanswered.
 // If it fails, the stream ends, and RecvMsg says why.
-func (s *Stream) Post(m proto.Message) {
-	s.write(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
+func (s *Stream) Post(messages ...proto.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shareAmendments()
+	for _, m := range messages {
+		s.queue(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
+	}
+	s.check(s.socket.push())
 }
 
 // SendMsg is like Post, but has backpressure: it first waits while more than streamWindow bytes are queued
@@ -187,17 +203,16 @@ func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shareAmendments()
-	s.writeLocked(kind, appendBody)
+	s.queue(kind, appendBody)
+	s.check(s.socket.push())
 }
 
-func (s *Stream) writeLocked(kind byte, appendBody func([]byte) ([]byte, error)) {
+// queue encrypts a packet, and leaves it for the socket's next push. The caller holds s.mu.
+func (s *Stream) queue(kind byte, appendBody func([]byte) ([]byte, error)) {
 	packet, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
 	if err == nil {
 		binary.BigEndian.PutUint32(packet[1:], uint32(len(packet)-packetHeader))
 		_, err = s.conn.Write(packet)
-	}
-	if err == nil {
-		err = s.socket.push()
 	}
 	s.check(err)
 	s.out = emptied(packet)
@@ -211,7 +226,7 @@ func (s *Stream) RecvMsg(m any) error {
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
 	for {
-		kind, body, err := readPacket(s.conn, s.in)
+		kind, body, err := readPacket(s.reader, s.in)
 		s.in = emptied(body)
 		switch {
 		case err != nil:
@@ -225,6 +240,27 @@ func (s *Stream) RecvMsg(m any) error {
 			return s.check(err)
 		}
 	}
+}
+
+// lookAhead is the size of the largest packet that Arrived can see.
+const lookAhead = 32 << 10
+
+// Arrived reports whether the next message has already been read from the kernel, so that RecvMsg would return it at once.
+// It makes no system call. A receiver that has fallen behind can thus handle several messages together.
+func (s *Stream) Arrived() bool {
+	ahead, ok := s.reader.(*bufio.Reader)
+	if !ok {
+		ahead = bufio.NewReaderSize(s.conn, lookAhead)
+		s.reader = ahead
+	}
+	s.socket.peeking = true
+	defer func() { s.socket.peeking = false }()
+	header, err := ahead.Peek(packetHeader)
+	if err != nil || header[0] != messagePacket {
+		return false
+	}
+	_, err = ahead.Peek(packetHeader + int(min(binary.BigEndian.Uint32(header[1:]), lookAhead)))
+	return err == nil
 }
 
 var errMalformed = errors.New("a packet is malformed")

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tapseal/tapseal/audit"
@@ -202,6 +204,38 @@ func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
 		idle.Post(wrapperspb.Bytes(nil))
 		if err := <-idleEnded; err != nil {
 			t.Errorf("the idle stream ended: %v", err)
+		}
+	})
+}
+
+func TestArrivedSeesWholeMessagesWithoutWaitingOrLosingAny(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serveStream(t.Context(), c.Self("vault-0"), func(call grpc.ServerStream) error {
+			s := rpc.StreamOf(call.Context())
+			for m := new(wrapperspb.BytesValue); s.RecvMsg(m) == nil; {
+				s.Post(m, wrapperspb.Bool(s.Arrived()))
+			}
+			return nil
+		})
+		p := openStream(t, c.Self("gateway-0"))
+		// The third message is too large to be seen ahead, and nothing follows the last.
+		sizes, followed := []int{1, 20_000, 100_000, 4}, []bool{true, false, true, false}
+		var messages []proto.Message
+		for _, size := range sizes {
+			messages = append(messages, wrapperspb.Bytes(bytes.Repeat([]byte{byte(size)}, size)))
+		}
+		for range 2 {
+			p.Post(messages...)
+			for i, want := range messages {
+				m, arrived := new(wrapperspb.BytesValue), new(wrapperspb.BoolValue)
+				if err := errors.Join(p.RecvMsg(m), p.RecvMsg(arrived)); err != nil || !proto.Equal(m, want) {
+					t.Fatalf("message %d came back with %d bytes: %v", i, len(m.Value), err)
+				}
+				if arrived.Value != followed[i] {
+					t.Errorf("after message %d, Arrived is %v", i, arrived.Value)
+				}
+			}
 		}
 	})
 }
