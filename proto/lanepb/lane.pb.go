@@ -81,7 +81,7 @@ type Ack_Status int32
 
 const (
 	Ack_LATER    Ack_Status = 0 // the replica takes no batches now, so the tap should retry
-	Ack_HELD     Ack_Status = 1 // the replica has synced the lane up to the batch's head; size is that head's
+	Ack_HELD     Ack_Status = 1 // the replica has synced the lane up to size, which is that of the batch's head or a later batch's
 	Ack_BEHIND   Ack_Status = 2 // the replica lacks records before the batch; size is how many it has
 	Ack_DIVERGED Ack_Status = 3 // the batch contradicts the records that the replica has
 	Ack_FENCED   Ack_Status = 4 // the lane will never take another record

@@ -7,8 +7,8 @@
 // as the same replica.
 //
 // Read store.go first, for the interface, and then answer.go and join.go. The protocol itself touches no
-// clock, socket or goroutine. Those are all in run.go, service.go and [Store.HandOver], so the tests can run
-// everything else unchanged in a seeded simulation. Packages logstore, tile and blob have the formats on disk.
+// clock, socket or goroutine. Those are all in run.go, service.go, append.go and [Store.HandOver], so the tests can
+// run everything else unchanged in a seeded simulation. Packages logstore, tile and blob have the formats on disk.
 //
 // # Words
 //

@@ -14,8 +14,8 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// This file connects the store to the network. service receives taps' batches and other replicas' questions, and
-// peers sends this replica's own questions. answer.go has what is done with each message.
+// This file connects the store to the network. service receives other replicas' questions, and taps' batches
+// (append.go). peers sends this replica's own questions. answer.go has what is done with each message.
 
 // Access says who may call the service that Register adds.
 var Access = rpc.Access{
@@ -30,29 +30,6 @@ func (s *Store) Register(srv *rpc.Server) { pb.RegisterLanesServer(srv, service{
 type service struct {
 	pb.UnimplementedLanesServer
 	store *Store
-}
-
-// Append answers one tap's batches in order. Each acknowledgement waits for its own sync, which other taps' batches may share.
-func (s service) Append(call pb.Lanes_AppendServer) error {
-	tap := rpc.Caller(call.Context()).Name
-	for batch := new(pb.Batch); call.RecvMsg(batch) == nil; {
-		ack := &pb.Ack{Status: pb.Ack_LATER}
-		if inc := s.store.current.Load(); inc != nil {
-			var err error
-			if ack, err = inc.appendBatch(tap, batch); err != nil {
-				return status.Error(codes.InvalidArgument, err.Error())
-			}
-			start := time.Now()
-			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
-				ack = &pb.Ack{Status: pb.Ack_LATER}
-			}
-			s.store.syncSeconds.Observe(time.Since(start).Seconds())
-		}
-		if err := call.Send(ack); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // maxQuestions bounds the questions in progress. A sync cannot be cancelled, so behind a hung disk they would pile up.

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
@@ -85,11 +83,11 @@ func Create(self *node.Self) error {
 // Unless a method says otherwise, it fails with ErrCatchingUp while the replica is not ready.
 type Store struct {
 	environment
-	self        *node.Self
-	current     atomic.Pointer[incarnation] // nil while the disk is being opened, and once Run has returned
-	notReady    atomic.Pointer[error]       // the latest reason for not being ready
-	syncSeconds prometheus.Histogram
-	questions   atomic.Int64 // how many questions from replicas are being answered (see service.Ask)
+	self      *node.Self
+	current   atomic.Pointer[incarnation] // nil while the disk is being opened, and once Run has returned
+	notReady  atomic.Pointer[error]       // the latest reason for not being ready
+	acks      ackQueue
+	questions atomic.Int64 // how many questions from replicas are being answered (see service.Ask)
 
 	// stopped is the last incarnation, if nothing was wrong with it when Run was told to return.
 	// Run writes it, and HandOver reads it afterwards.
