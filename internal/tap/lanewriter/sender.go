@@ -10,13 +10,10 @@ import (
 )
 
 const (
-	// maxWindow is how many batches may be in flight to one replica.
-	maxWindow = 4
-
-	// Sender.fastest, the shortest commit time seen, grows by 1/fastestDecay of the time that passes: a
-	// millisecond each second. Otherwise, after a nearby replica is lost, commits by the more distant
-	// majority would look slow for ever, and window would never allow more than one batch again.
-	fastestDecay = 1000
+	// window is how many batches may be on their way at once. While it is full, records gather into the next batch.
+	window = 16
+	// overlap is about how many batches a busy lane signs in the time of one commit. See maySign.
+	overlap = 8
 
 	retryAfter  = 100 * time.Millisecond  // the pause before resending to a replica that could not take a batch
 	refuseAfter = 1300 * time.Millisecond // how long a record may wait for a majority before the tap refuses requests
@@ -55,9 +52,6 @@ type Sender struct {
 	gathering time.Duration       // when the first record that is in no batch yet was added
 	fenced    bool
 	lapsed    bool // at some time a majority went unheard for as long as justifies a fence
-
-	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
-	measured        time.Duration // when latest was measured
 
 	// A replica takes a higher incarnation number each time it comes back into service, perhaps with an older disk.
 	// incarnations[i] has the numbers that came with replicas[i].held, or nil. They decide which answers count together.
@@ -143,7 +137,7 @@ func (s *Sender) signBatch(now time.Duration) {
 func (s *Sender) due(i int, now time.Duration) bool {
 	f := &s.replicas[i]
 	switch {
-	case s.fenced || s.tree.Size == 0 || f.inFlight >= s.window() || now < f.retryAt:
+	case s.fenced || s.tree.Size == 0 || f.inFlight >= window || now < f.retryAt:
 		return false
 	case f.probing:
 		return f.inFlight == 0
@@ -151,28 +145,21 @@ func (s *Sender) due(i int, now time.Duration) bool {
 	return f.next < s.signed() || s.maySign(now) || s.owesKeepAlive(f, now)
 }
 
-// window returns how many batches may be on their way at once. While it is full, records gather into
-// the next batch, so batches grow with the load and no timer is needed.
+// maySign reports whether to start a new batch. A record does not wait for the batches before its own, since a replica
+// takes in new ones while it syncs, and joins those that have queued up.
 //
-// On a long round trip, having several batches in flight shortens each record's wait. But each batch
-// costs the replicas a signature check. So if the latest commit took at least twice as long as the
-// fastest, the replicas are taken to be busy, and a second batch would only lengthen their queue.
-func (s *Sender) window() int {
-	if s.latest >= 2*s.fastest {
-		return 1
-	}
-	return maxWindow
-}
-
-// maySign reports whether to start a new batch. It spaces a window's batches evenly over the round trip,
-// because batches that were sent together would save no more waiting than a single one.
+// But when commits are slow, batches are spread out, so that they neither fill the window in a bunch nor cost
+// more than they save. A record that is held back leaves with the next record or acknowledgement, so no timer is needed.
 func (s *Sender) maySign(now time.Duration) bool {
-	if s.tree.Size == s.signed() {
+	uncommitted := s.batches[1:]
+	switch {
+	case s.tree.Size == s.signed():
 		return false
+	case len(uncommitted) == 0:
+		return true
 	}
-	uncommitted := len(s.batches) - 1
-	spaced := now-s.batches[uncommitted].signed >= s.fastest/maxWindow
-	return uncommitted == 0 || uncommitted < s.window() && spaced
+	sinceOldest, sinceLatest := now-uncommitted[0].signed, now-uncommitted[len(uncommitted)-1].signed
+	return len(uncommitted) < window && sinceOldest < keepAliveAfter && sinceLatest >= sinceOldest/overlap
 }
 
 // Next returns what to send to replica i now, or nil. It signs a new head if the replica has been sent
@@ -227,7 +214,7 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	case pb.Ack_HELD:
 		s.noteHeld(i, ack)
 		known = true
-		s.commit(now)
+		s.commit()
 	case pb.Ack_BEHIND:
 		f.probing, known = true, next < s.signed()
 	case pb.Ack_DIVERGED:
@@ -266,9 +253,9 @@ func (s *Sender) heldBy(set pb.Set) uint64 {
 	return held
 }
 
-// commit advances the committed size to what a majority holds whose answers count together, updates the
-// measured commit times, and frees the records that are no longer needed.
-func (s *Sender) commit(now time.Duration) {
+// commit advances the committed size to what a majority holds whose answers count together, and frees
+// the records that are no longer needed.
+func (s *Sender) commit() {
 	for set := range pb.ConsistentSets(s.incarnations) {
 		if s.isMajority(set.Len()) {
 			s.committed = max(s.committed, s.heldBy(set))
@@ -276,11 +263,6 @@ func (s *Sender) commit(now time.Duration) {
 	}
 	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
 		s.batches = slices.Delete(s.batches, 0, 1)
-		s.latest, s.fastest = now-s.batches[0].signed, s.fastest+(now-s.measured)/fastestDecay
-		if s.measured == 0 || s.latest < s.fastest {
-			s.fastest = s.latest
-		}
-		s.measured = now
 	}
 	// Drop the committed records that every replica has, and any beyond the backlog.
 	base := max(s.base, min(s.heldBy(pb.Everyone), s.committed), s.committed-min(s.committed, s.limits.Backlog))
