@@ -118,6 +118,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 				records[i].Totals = counters.Totals
 			}
 			size := w.Append(records, counters) + uint64(len(records))
+			w.Flush()
 			return func() error {
 				err := w.Wait(ctx, size)
 				// A tap would refuse now. Here the stall is to show in the latency.

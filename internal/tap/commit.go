@@ -43,6 +43,8 @@ type commit struct {
 	slots  []link.Slot // these two are in the order of the tree's leaves
 	leaves []audit.Leaf
 	tree   audit.Tree
+
+	release audit.Release // what the receipts share; zero until it is signed
 }
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
@@ -96,6 +98,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	frame.Digest = m.tree.Root()
 
 	s, records := c.session, []audit.Record{frame}
+	defer s.writer.Flush() // once s.mu is free, since admissions need that
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	worked := false
@@ -194,6 +197,7 @@ func (c *conn) check(m *commit) error {
 // it returns has no pieces, so release sends those exchanges' clients an error.
 func (c *conn) disconnect() *commit {
 	s := c.session
+	defer s.writer.Flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
@@ -258,7 +262,7 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 
 // append stamps each record with the lane's running totals, and adds the records
 // to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
-// occupy. The caller holds s.mu.
+// occupy. The caller holds s.mu, and flushes the writer once it has unlocked.
 func (s *session) append(records []audit.Record) (first, end uint64) {
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])

@@ -18,6 +18,10 @@ import (
 // epoch's draw, whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
 	s := c.session
+	// If an answer ends in this frame, its receipt needs a signature, which can be made while the replicas sync.
+	if s.ticker == nil && len(m.frame.Pieces) > 0 && m.end > m.index+1 {
+		s.signRelease(m)
+	}
 	err := s.writer.Wait(ctx, m.end)
 	if err == nil && len(m.frame.Pieces) == 0 { // the end of the connection fails every exchange that was still open
 		err = errGone
@@ -74,7 +78,7 @@ func (x *exchange) wantsReceipt(p *link.Piece) bool {
 
 // receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was
 // committed: the tap's signature on the frame's root, and the Merkle path from the client's piece to that
-// root. A frame's receipts share the signature, which is made when the first of them is needed.
+// root. A frame's receipts share the signature, which leaves the tap only with one of them.
 type receipts struct {
 	audit.Receipt
 	line []byte
@@ -82,18 +86,25 @@ type receipts struct {
 
 // of returns the encoded receipt of piece i. The next call overwrites it.
 func (r *receipts) of(s *session, m *commit, i int) []byte {
-	if r.Release.Pieces == 0 {
-		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
-		if s.ticker != nil {
-			r.Release.MaskIndex(s.ticker.mask)
-		}
-		s.self.Sign(&r.Release)
-	}
+	s.signRelease(m)
+	r.Release = m.release
 	p := &m.pieces[i]
 	r.Leaf, r.Path = p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
 	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].call.Salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
 	r.line = r.Append(r.line[:0])
 	return r.line
+}
+
+// signRelease signs m.release, unless that has been done.
+func (s *session) signRelease(m *commit) {
+	if m.release.Pieces > 0 {
+		return
+	}
+	m.release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+	if s.ticker != nil {
+		m.release.MaskIndex(s.ticker.mask)
+	}
+	s.self.Sign(&m.release)
 }
 
 // fail sends the client an error in place of the rest of its answer, and cancels the exchange.

@@ -279,6 +279,7 @@ func (s *session) maintain(ctx context.Context) error {
 			c.renewSeeds()
 		}
 		s.mu.Unlock()
+		s.writer.Flush()
 		select {
 		case <-tick.C:
 		case <-ctx.Done():

@@ -198,6 +198,7 @@ func (s *session) tick() *commit {
 	m.tree = audit.FrameTree(record.Nonce, m.leaves, m.tree)
 	record.Number, record.Digest = uint64(len(m.leaves)), m.tree.Root()
 
+	defer s.writer.Flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m.index, m.end = s.append([]audit.Record{record})

@@ -73,7 +73,8 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 }
 
 // Append adds records to the lane, and returns the index of the first. The counters are the lane's as
-// they stand after those records. Append copies the records, and never waits for the network.
+// they stand after those records. Append copies the records, and leaves the signing and sending to [Writer.Flush],
+// so that the caller need not hold a lock of its own during those.
 //
 // An epoch can end only at a signed head, and no head is signed in the middle of one Append's records.
 // So they all fall in one epoch.
@@ -82,17 +83,25 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	first, now := w.sender.Size(), time.Since(w.start)
+	first = w.sender.Size()
 	if len(records) > 0 {
-		w.sender.Add(records, counters, now)
-		w.send(now)
+		w.sender.Add(records, counters, time.Since(w.start))
 	}
 	return first
+}
+
+// Flush sends what has been appended, and never waits for the network. Without it, records leave with the next
+// call of Wait, or within a tick.
+func (w *Writer) Flush() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.send(time.Since(w.start))
 }
 
 // Wait returns nil once a majority of replicas has synced the lane up to the given size. If Err is or
 // becomes non-nil before that, Wait returns that error. After ErrNoMajority the records may still commit.
 func (w *Writer) Wait(ctx context.Context, size uint64) error {
+	w.Flush()
 	for {
 		w.mu.Lock()
 		if w.changed == nil {
