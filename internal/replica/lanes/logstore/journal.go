@@ -50,6 +50,10 @@ func newJournal(d disk.Disk, size int64, generation uint64) *journal {
 	return j
 }
 
+// reserveStep is how many zeros are written at once. Linux caches a file in pieces as large as the writes that made it,
+// and each later write and sync visits every block of its piece. With pieces of 1 MiB, that was a fifth of a sync's CPU.
+const reserveStep = 16 << 10
+
 // reserve preallocates both files, by filling them with zeros up to their size.
 func (j *journal) reserve() error {
 	for generation := range uint64(2) {
@@ -61,7 +65,7 @@ func (j *journal) reserve() error {
 		if have >= j.size {
 			continue
 		}
-		zeros := make([]byte, min(j.size-have, 1<<20))
+		zeros := make([]byte, min(j.size-have, reserveStep))
 		for err = nil; have < j.size && err == nil; have += int64(len(zeros)) {
 			err = j.disk.Write(file, have, zeros[:min(int64(len(zeros)), j.size-have)])
 		}
