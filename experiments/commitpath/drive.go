@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A writer starts to commit records, which it must copy, and returns a wait for them to be durable.
@@ -102,7 +103,7 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 			next = time.Since(start)
 			f.due, f.each = []time.Duration{next}, flatRecords
 		} else {
-			time.Sleep(max(next, sent+s.Linger) - time.Since(start))
+			sleep.Precisely(max(next, sent+s.Linger) - time.Since(start))
 			for sent = time.Since(start); next <= sent; next += gap() {
 				f.due = append(f.due, next)
 			}

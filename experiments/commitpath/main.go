@@ -4,6 +4,7 @@
 //
 //	go run ./commitpath                               # the whole comparison
 //	go run ./commitpath run lanes --writers 1024 --rate 400000
+//	go run ./commitpath run floor --servers 4 --writers 8 --burst 15   # only the messages and the syncs
 //	go run ./commitpath releases --writers 4 --rate 4000
 //
 // Across hosts, give every command the same --replicas and --writers:
@@ -33,7 +34,8 @@ type Settings struct {
 	Burst     int           `default:"1" help:"Records that arrive together, as those of a frame do."`
 	Linger    time.Duration `help:"Hold records back so that a writer appends at most this often: fixed batching."`
 	Duration  time.Duration `default:"10s" help:"How long to measure, after a warm-up of a fifth as long."`
-	Replicas  []string      `help:"The addresses of the three servers."`
+	Servers   int           `default:"3" help:"How many servers to start on this machine."`
+	Replicas  []string      `help:"The addresses of the servers."`
 	Dir       string        `type:"path" help:"Where to make the data folders. The default is the system's temporary folder."`
 	Rehearsal string        `type:"path" help:"For write: a host's folder from tapseal rehearse. Writers are then its taps, and its replicas seal their lanes."`
 	JSON      bool          `help:"Print JSON lines."`
@@ -110,7 +112,7 @@ func (compareCmd) Run(ctx context.Context, s Settings) error {
 }
 
 type runCmd struct {
-	System string `arg:"" enum:"lanes,etcd,tessera" help:"One of ${enum}."`
+	System string `arg:"" enum:"lanes,etcd,tessera,floor" help:"One of ${enum}."`
 	Fault  string `enum:",kill,pause" default:"" help:"Kill or pause a server half-way: the leader, if there is one."`
 }
 
@@ -142,6 +144,8 @@ func (c runCmd) measure(ctx context.Context, s Settings) (r result, err error) {
 	switch c.System {
 	case "lanes":
 		writers, err = laneWriters(ctx, s, 0, s.Writers)
+	case "floor":
+		writers, err = floorWriters(ctx, s)
 	case "etcd":
 		writers, victim, err = etcdWriters(ctx, s, c.Fault != "")
 	case "tessera":
@@ -162,7 +166,7 @@ func (c runCmd) measure(ctx context.Context, s Settings) (r result, err error) {
 }
 
 type serveCmd struct {
-	System string `arg:"" enum:"lanes,etcd" help:"One of ${enum}."`
+	System string `arg:"" enum:"lanes,etcd,floor" help:"One of ${enum}."`
 	Index  int    `help:"Which of the servers this is."`
 }
 
@@ -172,8 +176,11 @@ func (c serveCmd) Run(ctx context.Context, s Settings) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if c.System == "etcd" {
+	switch c.System {
+	case "etcd":
 		return serveEtcd(ctx, s, c.Index, dir)
+	case "floor":
+		return serveFloor(ctx, s.Replicas[c.Index], dir)
 	}
 	return serveLanes(ctx, s, c.Index, dir)
 }

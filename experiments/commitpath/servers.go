@@ -11,10 +11,10 @@ import (
 
 type servers []*exec.Cmd
 
-// startServers runs this program three more times, on a loopback address of their own.
+// startServers runs this program once for each server, on a loopback address of their own.
 func startServers(system string, s Settings) (running servers, addrs []string, err error) {
 	host := fmt.Sprintf("127.%d.%d.1", 1+rand.N(250), rand.N(250))
-	for i := range 3 {
+	for i := range s.Servers {
 		addrs = append(addrs, fmt.Sprintf("%s:%d", host, 7000+2*i))
 	}
 	self, err := os.Executable()
