@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
@@ -25,7 +26,7 @@ func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256
 func newAccord(s Settings) (*audit.Accord, error) {
 	t := audit.Terms{
 		Name: "commit path", Operator: audit.Key{1}, OpeningKey: audit.Key{2}, DrawKey: audit.Key{3}, CheckersDrawKey: audit.Key{4},
-		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []audit.Model{{Name: "none"}},
+		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []audit.Model{nodetest.Model("none")},
 	}
 	counts := map[audit.Role]int{audit.Tap: s.Writers, audit.Replica: len(s.Replicas), audit.Checker: audit.Checkers, audit.Gateway: 1, audit.Vault: 1, audit.Office: 1}
 	for _, role := range audit.Roles {

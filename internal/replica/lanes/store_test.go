@@ -35,9 +35,11 @@ type rig struct {
 	stops  []func()
 }
 
-func newRig(t *testing.T, replicas int, hooks Hooks) *rig {
+func newRig(t *testing.T, replicas int, hooks Hooks) *rig { return newRigOn(t, true, replicas, hooks) }
+
+func newRigOn(t *testing.T, realFolders bool, replicas int, hooks Hooks) *rig {
 	r := &rig{Cluster: nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}), t: t, hooks: hooks}
-	r.RealFolders = true
+	r.RealFolders = realFolders
 	r.stores, r.stops = make([]*Store, replicas), make([]func(), replicas)
 	for i, name := range r.Accord.Names(audit.Replica) {
 		must(t, Create(r.Self(name)))
@@ -275,10 +277,9 @@ func TestBadBatchesAreRejected(t *testing.T) {
 			return func(b *pb.Batch) { b.Head, b.Records = signed.Head, signed.Records }
 		}
 		send := func(from string, batch *pb.Batch) (*pb.Ack, error) {
-			call, err := pb.NewLanesClient(r.Self(from).RPC.Dial("replica-0")).Append(t.Context())
-			must(t, err)
-			call.Send(batch) // a failure shows in Recv
-			return call.Recv()
+			stream, ack := r.dial(from), new(pb.Ack)
+			stream.Post(batch) // a failure shows in RecvMsg
+			return ack, stream.RecvMsg(ack)
 		}
 		for name, tc := range map[string]struct {
 			from  string

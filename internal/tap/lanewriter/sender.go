@@ -11,9 +11,9 @@ import (
 
 const (
 	// window is how many batches may be on their way at once. While it is full, records gather into the next batch.
-	window = 16
+	window = 32
 	// overlap is about how many batches a busy lane signs in the time of one commit. See maySign.
-	overlap = 8
+	overlap = 16
 
 	retryAfter  = 100 * time.Millisecond  // the pause before resending to a replica that could not take a batch
 	refuseAfter = 1300 * time.Millisecond // how long a record may wait for a majority before the tap refuses requests

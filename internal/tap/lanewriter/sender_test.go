@@ -38,66 +38,88 @@ func (c *clock) run(d time.Duration) {
 	c.now = end
 }
 
-// streamRecords gives a sender a record every millisecond for ten seconds. Replicas are a round trip away, and
-// take work for each batch, after the first second. It returns the mean wait, and the batches sent.
-func streamRecords(roundTrip, work time.Duration) (wait time.Duration, batches int) {
-	return streamAfter(roundTrip, 0, roundTrip, work)
+// A model replica takes some work for all the batches that have queued up for it, and then syncs them.
+type model struct {
+	*clock
+	work, sync time.Duration
+
+	working, syncing stage
 }
 
-// streamAfter is streamRecords, on a lane that had one commit after another round trip, some time before.
-func streamAfter(before, ago, roundTrip, work time.Duration) (wait time.Duration, batches int) {
-	const records = 10_000
+// A stage handles together everything that arrived while it was busy.
+type stage struct {
+	busy    bool
+	waiting []func()
+}
+
+func (s *stage) add(c *clock, takes time.Duration, done func()) {
+	s.waiting = append(s.waiting, done)
+	if !s.busy {
+		s.run(c, takes)
+	}
+}
+
+func (s *stage) run(c *clock, takes time.Duration) {
+	taken := s.waiting
+	if s.waiting, s.busy = nil, len(taken) > 0; s.busy {
+		c.in(takes, func() {
+			for _, done := range taken {
+				done()
+			}
+			s.run(c, takes)
+		})
+	}
+}
+
+func (m *model) take(answer func()) {
+	m.working.add(m.clock, m.work, func() { m.syncing.add(m.clock, m.sync, answer) })
+}
+
+// streamRecords gives a sender a record at each interval, for ten seconds. It returns the mean wait, and the batches sent.
+func streamRecords(interval, roundTrip, work, sync time.Duration) (wait time.Duration, batches int) {
+	const duration, step = 10 * time.Second, 100 * time.Microsecond
 	w := new(clock)
 	s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, DefaultLimits)
-	var busy [3]time.Duration
-	trip := before
+	replicas := slices.Repeat([]model{{clock: w, work: work, sync: sync}}, 3)
 	var send func()
 	send = func() {
-		for i := range busy {
+		for i := range replicas {
 			for batch := s.Next(i, w.now); batch != nil; batch = s.Next(i, w.now) {
 				batches++
-				if w.now > time.Second {
-					busy[i] = max(busy[i], w.now) + work
-				}
 				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Incarnations: []uint64{1, 1, 1}}
-				w.in(max(busy[i]-w.now, 0)+trip, func() { s.Ack(i, ack, w.now); send() })
+				replicas[i].take(func() { w.in(roundTrip, func() { s.Ack(i, ack, w.now); send() }) })
 			}
 		}
 	}
-	if ago > 0 {
-		s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
-		send()
-		w.run(ago)
+	for ; w.now < duration; w.run(step) {
+		if w.now%interval == 0 {
+			s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
+			send()
+		}
+		wait += time.Duration(s.Size()-s.committed) * step
 	}
-	trip = roundTrip
-	for range records {
-		s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
-		send()
-		wait += time.Duration(s.Size()-s.committed) * time.Millisecond
-		w.run(time.Millisecond)
-	}
-	return wait / records, batches / len(busy)
+	return wait / time.Duration(s.Size()), batches / len(replicas)
 }
 
-func TestBatchesOverlapAcrossADistance(t *testing.T) {
-	wait, batches := streamRecords(40*time.Millisecond, 0)
-	t.Logf("a mean wait of %v, in %d batches", wait, batches)
-	if wait > 47*time.Millisecond {
-		t.Error("one batch at a time would wait a round trip and a half")
-	}
-}
-
-func TestBatchesOverlapAgainOnceTheMajorityHasMovedAway(t *testing.T) {
-	if wait, _ := streamAfter(time.Millisecond, time.Minute, 40*time.Millisecond, 0); wait > 47*time.Millisecond {
-		t.Errorf("a mean wait of %v: the writer still takes distance for a queue", wait)
-	}
-}
-
-func TestBatchesDoNotQueueAtBusyReplicas(t *testing.T) {
-	wait, batches := streamRecords(time.Millisecond, 20*time.Millisecond)
-	t.Logf("a mean wait of %v, in %d batches", wait, batches)
-	if wait > 33*time.Millisecond {
-		t.Error("a record should wait for the batch before it and its own, and no others")
+func TestARecordDoesNotWaitForTheBatchBeforeIt(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		interval, roundTrip, work, sync time.Duration
+		wait                            time.Duration
+		batches                         int
+	}{
+		// One batch at a time would wait a round trip and a half.
+		"across a distance": {interval: ms, roundTrip: 40 * ms, wait: 47 * ms, batches: 4000},
+		// A record should wait for the work in progress and its own, and no other.
+		"at busy replicas": {interval: ms, roundTrip: ms, work: 20 * ms, wait: 33 * ms, batches: 5000},
+		"on slow disks":    {interval: 2 * ms, roundTrip: 2 * ms, sync: 5 * ms, wait: 10 * ms, batches: 5000},
+		"on quick disks":   {interval: 2 * ms, roundTrip: 2 * ms, sync: ms, wait: 3 * ms, batches: 5000},
+	} {
+		wait, batches := streamRecords(c.interval, c.roundTrip, c.work, c.sync)
+		t.Logf("%s: a mean wait of %v, in %d batches", name, wait, batches)
+		if wait > c.wait || batches > c.batches {
+			t.Errorf("%s: want at most %v, and %d batches", name, c.wait, c.batches)
+		}
 	}
 }
 

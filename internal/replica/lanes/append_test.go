@@ -1,0 +1,94 @@
+package lanes
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// dial opens a node's stream of batches to replica-0.
+func (r *rig) dial(from string) *rpc.Stream {
+	stream, err := r.Self(from).RPC.Stream(r.t.Context(), "replica-0", pb.Lanes_Append_FullMethodName)
+	must(r.t, err)
+	return stream
+}
+
+// batches returns the first n batches of firstLane, each with that many records.
+func (r *rig) batches(n, records int) (batches []proto.Message) {
+	s, h := lanewriter.NewSender(firstLane, 1, r.Self("tap-0").Sign, lanewriter.DefaultLimits), new(history)
+	for range n {
+		added, counters := h.more(records)
+		s.Add(added, counters, 0)
+		batches = append(batches, s.Next(0, 0))
+		s.Ack(0, &pb.Ack{Status: pb.Ack_HELD, Size: s.Size(), Incarnations: []uint64{1}}, 0)
+	}
+	return batches
+}
+
+// acksOf returns a channel with all that a replica answers.
+func acksOf(stream *rpc.Stream) <-chan *pb.Ack {
+	acks := make(chan *pb.Ack, 1000)
+	go func() {
+		for ack := new(pb.Ack); stream.RecvMsg(ack) == nil; ack = new(pb.Ack) {
+			acks <- ack
+		}
+	}()
+	return acks
+}
+
+func TestBatchesThatHaveQueuedUpAreJoinedIfConsecutive(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t, 3, Hooks{})
+		stream, b := r.dial("tap-0"), r.batches(6, 10)
+		acks := acksOf(stream)
+		stream.Post(b[0], b[1], b[2], b[4], b[3], b[4], b[5])
+		const held, behind = pb.Ack_HELD, pb.Ack_BEHIND
+		for i, want := range []struct {
+			status pb.Ack_Status
+			size   uint64
+		}{{held, 30}, {held, 30}, {held, 30}, {behind, 30}, {held, 60}, {held, 60}, {held, 60}} {
+			if ack := <-acks; ack.Status != want.status || ack.Size != want.size || len(ack.Incarnations) != 3 {
+				t.Errorf("batch %d got %v, want %v", i, ack, want)
+			}
+		}
+		if n := r.stores[0].counters.batches.Load(); n != 2 {
+			t.Errorf("they were taken as %d batches, want 2", n)
+		}
+	})
+}
+
+func TestBehindAHungDiskBatchesAreTakenInUpToALimitAndNoneIsAcknowledged(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		const count, each = 100, 200
+		r := newRigOn(t, false, 3, Hooks{})
+		stream, machine := r.dial("tap-0"), r.Machine("replica-0").(*sim.Process)
+		acks := acksOf(stream)
+		machine.SetHung(true)
+		for _, batch := range r.batches(count, each) {
+			stream.Post(batch)
+			time.Sleep(10 * time.Millisecond)
+		}
+		size, err := r.stores[0].Size(firstLane)
+		must(t, err)
+		if size <= each || size*audit.RecordSize > unansweredBytes || len(acks) > 0 {
+			t.Fatalf("it took %d records, and sent %d acknowledgements", size, len(acks))
+		}
+		machine.SetHung(false)
+		nodetest.Eventually(t, "all are answered", func() bool { return len(acks) == count })
+		for i, last := uint64(1), uint64(0); i <= count; i++ {
+			ack := <-acks
+			if ack.Status != pb.Ack_HELD || ack.Size < max(i*each, last) {
+				t.Fatalf("batch %d got %v, after a size of %d", i, ack, last)
+			}
+			last = ack.Size
+		}
+	})
+}
