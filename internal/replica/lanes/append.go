@@ -41,7 +41,8 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 		if err != nil {
 			return err
 		}
-		if a.inc = s.store.current.Load(); a.inc != nil {
+		a.inc = s.store.current.Load()
+		if a.inc != nil {
 			if a.ack, err = a.inc.appendBatch(tap, batch); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}

@@ -61,7 +61,8 @@ func (s *stage) add(c *clock, takes time.Duration, done func()) {
 
 func (s *stage) run(c *clock, takes time.Duration) {
 	taken := s.waiting
-	if s.waiting, s.busy = nil, len(taken) > 0; s.busy {
+	s.waiting, s.busy = nil, len(taken) > 0
+	if s.busy {
 		c.in(takes, func() {
 			for _, done := range taken {
 				done()

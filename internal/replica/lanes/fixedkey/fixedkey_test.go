@@ -121,7 +121,8 @@ func BenchmarkVerify(b *testing.B) {
 		h := &heads[i]
 		h.message = append(make([]byte, 300), byte(i), byte(i>>8))
 		h.public, h.signature = signed(byte(i%64), h.message)
-		if h.key = heads[i%64].key; h.key == nil {
+		h.key = heads[i%64].key
+		if h.key == nil {
 			h.key, _ = New([32]byte(h.public))
 		}
 	}
