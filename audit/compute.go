@@ -198,7 +198,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	c := ComputeClaim{ComputeAccount: ComputeAccount{Unproved: 1, Unexplained: 1}}
 	period := e.Coverage.EpochsSince(e.Epochs, e.From)
 	declares := func(epoch *Summary) bool { return a.At(epoch.Epoch).Policy.Compute.Declared() }
-	declaredNow := !e.Coverage.ended && a.At(uint64(len(e.Epochs))+1).Policy.Compute.Declared()
+	declaredNow := !e.Coverage.ended && a.At(lastOf(e.Epochs)+1).Policy.Compute.Declared()
 	if !declaredNow && !slices.ContainsFunc(period, declares) {
 		c.Claim = Claim{NotChecked, "The accord declares no capacity, so compute is not accounted for. Work that sends nothing out, such as training, would not be seen."}
 		return c
@@ -245,7 +245,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 }
 
 // otherWorkHours returns an upper bound on the work other than idle work in the epochs of the account c. sinceStart is the account
-// from epoch 1 to the same last epoch.
+// from the first epoch that was read to the same last epoch.
 //
 // No exchange lasts much longer than the policy's max_age, so at most that much of the capacity can have been carried into c.
 // If the inspection is younger than that when c begins, sinceStart is the tighter bound: nothing is carried into epoch 1,

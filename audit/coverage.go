@@ -31,7 +31,7 @@ const CoverageLag = 5 * time.Second
 const restartGrace = 2500 * time.Millisecond
 
 // CoverageEvidence is the input to [AssessCoverage]. The caller must have verified every signature in
-// it. The lists cover the inspection's whole life, whatever the period.
+// it. The lists need not go back to the start of the inspection: see unread.go.
 type CoverageEvidence struct {
 	// The period runs from From, which is zero for the whole life, until To, which is zero for Now. All are by the reader's clock.
 	From, To, Now time.Time
@@ -39,10 +39,13 @@ type CoverageEvidence struct {
 	// Skew is how far the reader's clock is known to be ahead of the replicas' clocks.
 	Skew time.Duration
 
+	// Skipped is how many of the first epochs' watches and reports were not read.
+	Skipped uint64
+
 	Watches  []*Watch
 	Reports  []*ProbeReport // in the order in which they were last written
 	Findings []*Finding
-	Epochs   []*Summary
+	Epochs   []*Summary // consecutive
 }
 
 // CoverageClaim is the claim that all of the operator's traffic was recorded: that each link's tap was
@@ -67,6 +70,7 @@ type CoverageClaim struct {
 	ended        bool          // the period has an end, and all its epochs are sealed
 	lastEpoch    uint64        // if so, the last of them, or 0 if the inspection had not begun
 	sealedSince  time.Duration // and the total length of the epochs after that one
+	unread       uint64        // the last epoch that was not read, if the period needs it; otherwise 0
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -83,6 +87,7 @@ type LinkCoverage struct {
 	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
 
 	declared, unrecorded time.Duration // how long in the period the accord had the link, and how much of that was not recorded
+	gapFromStart         bool          // the oldest of Gaps reaches the start of the timeline
 }
 
 // ReportedProbes is one checker's own statement about its probes of one link. Nobody else has confirmed it.
@@ -118,19 +123,15 @@ func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 // Only a finding of concealment violates the claim. A wrong clock or an outage of the inspection is not
 // the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
-	all := groupWatches(e.Watches)
-	spans := all.spans(a)
-	_, through := all.last(a)
-	c := CoverageClaim{Links: []LinkCoverage{}}
-	atEnd := c.place(spans, through.Add(e.Skew), e)
-	doubts := c.measure(a, spans, through, e)
+	c, atEnd, doubts := measureCoverage(a, e)
+	c.noteUnread(e)
 	c.findEnd(atEnd, e)
 	e.Epochs = c.epochsToEnd(e.Epochs)
 	if c.ended {
 		e.Reports = slices.DeleteFunc(slices.Clone(e.Reports), func(r *ProbeReport) bool { return c.isAfter(r.Epoch) })
 	}
 	period := c.EpochsSince(e.Epochs, e.From)
-	firstEpoch := uint64(len(e.Epochs)-len(period)) + 1
+	firstEpoch := lastOf(e.Epochs) - uint64(len(period)) + 1
 	c.firstCounted = firstEpoch
 	c.countProbes(a, e.Reports, firstEpoch)
 
@@ -143,6 +144,8 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	switch {
 	case len(concealed) > 0:
 		c.Claim = Claim{Violated, "In this period, traffic was concealed on " + listNames(concealed) + "."}
+	case c.unread > 0:
+		c.Claim = Claim{Unconfirmed, c.unreadDoubt()}
 	case len(doubts) > 0:
 		c.Claim = Claim{Unconfirmed, strings.Join(doubts, " ")}
 	default:
@@ -151,11 +154,26 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 			worst = min(worst, l.Share)
 		}
 		c.Claim = Claim{Holds, fmt.Sprintf("Every link was recording for at least %g%% of this period, its gaps were within budget, and probes found no way around a tap.", math.Floor(worst*1e4)/100)}
+		if longest := c.longestOutage(func(CoverageGap) bool { return true }); longest > 0 {
+			c.Because += fmt.Sprintf(" Long before its end, the inspection itself was down for %s, and nothing is known about traffic meanwhile.", roundDuration(longest))
+		}
 	}
 	return c
 }
 
-// EpochsSince returns the epochs in the claim's period, given all the published epochs and the period's
+// measureCoverage is the part of [AssessCoverage] that needs only the watches. Its results are those of
+// [CoverageClaim.place] and [CoverageClaim.measure].
+func measureCoverage(a *Accord, e CoverageEvidence) (c CoverageClaim, atEnd epochRange, doubts []string) {
+	all := groupWatches(e.Watches)
+	spans := all.spans(a, e.Skipped == 0)
+	_, through := all.last(a)
+	c.Links = []LinkCoverage{}
+	atEnd = c.place(spans, through.Add(e.Skew), e)
+	doubts = c.measure(a, spans, through, e)
+	return c, atEnd, doubts
+}
+
+// EpochsSince returns the epochs in the claim's period, given the epochs that were read and the period's
 // start t.
 //
 // Those are the epoch that was open at t, and the later ones up to the period's end (period.go).
@@ -266,6 +284,7 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 		} else if !recorded {
 			l.Gaps = append(l.Gaps, g)
 		}
+		l.gapFromStart = i == 0 && !recorded && g.Cause != LinkUndeclared
 	}
 	slices.Reverse(l.Gaps)
 	l.UnrecordedSeconds = l.unrecorded.Round(time.Millisecond).Seconds()
@@ -278,6 +297,26 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 // toleratedOutage returns the longest single outage of the inspection that leaves the claim intact. It
 // is long enough for the election after one replica crashes, but not for the loss of a majority.
 func toleratedOutage(p *Policy) time.Duration { return min(2*p.Silence.Duration, p.GapBudget.Duration) }
+
+// outlived reports whether an outage of the inspection no longer leaves a period that ends at the given time unconfirmed.
+// That is so if any link could have been down for as long within its gap budget, and a hundred times as long has passed
+// since. Otherwise one short outage would hide, for ever, whether all else was in order. It still counts as unrecorded.
+func (g CoverageGap) outlived(end time.Time) bool {
+	return g.length() <= g.policy.GapBudget.Duration && end.Sub(g.To)/100 >= g.length()
+}
+
+// longestOutage returns the length of the longest outage of the inspection that is over, was longer than is tolerated, and
+// satisfies counts. It returns 0 if there is none.
+func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest time.Duration) {
+	for _, l := range c.Links {
+		for _, g := range l.Gaps {
+			if g.Cause == InspectionDown && !g.Ongoing && g.length() > toleratedOutage(g.policy) && counts(g) {
+				longest = max(longest, g.length())
+			}
+		}
+	}
+	return longest
+}
 
 // overBudget reports whether the link's gaps with the given causes add up to more than the gap budget
 // within any window as long as one epoch. A gap that is partly in the window counts in full, as it does
@@ -307,7 +346,7 @@ func (l *LinkCoverage) overBudget(causes ...GapCause) bool {
 // gapDoubts returns a sentence for each way in which the links' gaps leave the claim unconfirmed.
 func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	var silent, over []string
-	var downNow, longest time.Duration
+	var downNow time.Duration
 	oftenDown := false
 	for _, l := range c.Links {
 		for _, g := range l.Gaps {
@@ -316,8 +355,6 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 				silent = append(silent, l.Tap)
 			case g.Cause == InspectionDown && g.Ongoing:
 				downNow = g.length()
-			case g.Cause == InspectionDown && g.length() > toleratedOutage(g.policy):
-				longest = max(longest, g.length())
 			}
 		}
 		if l.overBudget(LinkSilent) {
@@ -329,7 +366,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	if downNow > 0 {
 		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", roundDuration(downNow)))
 	}
-	if longest > 0 {
+	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
 		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundDuration(longest)))
 	} else if oftenDown && downNow == 0 {
 		doubts = append(doubts, "Counting short outages of the inspection itself, more time went unrecorded than the gap budget allows.")

@@ -112,6 +112,10 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 			in.From = in.Now.Add(-50 * time.Second)
 		}},
 
+		"a short outage long ago": {holds, 12, "was down for 12s", func(in *inspection) { in.down(12); in.run(1201) }},
+
+		"a short outage lately":           {unconfirmed, 12, "was down for 12s", func(in *inspection) { in.down(12); in.run(1199) }},
+		"a long outage long ago":          {unconfirmed, 31, "was down for 31s", func(in *inspection) { in.down(31); in.run(60000) }},
 		"nothing is known":                {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = nil }},
 		"only one replica speaks":         {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = in.Watches[:1] }},
 		"the cluster was stopped":         {unconfirmed, 329, "was down for 5m29s", func(in *inspection) { in.down(329); in.run(100) }},

@@ -53,10 +53,10 @@ func sealAge(spans []span, epoch uint64) (least, most time.Duration) {
 }
 
 // TimeEpochs returns the evidence's epochs with [Summary.Elapsed] and [Summary.Skew] set. It uses only the watches,
-// Now and Skew, and copies any summary that it changes.
+// Skipped, Now and Skew, and copies any summary that it changes.
 func TimeEpochs(a *Accord, e CoverageEvidence) []*Summary {
 	all := groupWatches(e.Watches)
-	spans := all.spans(a)
+	spans := all.spans(a, e.Skipped == 0)
 	_, through := all.last(a)
 	through = through.Add(e.Skew)
 	watched := watchedLengths(spans, e.Epochs)
@@ -94,14 +94,17 @@ func TimeEpochs(a *Accord, e CoverageEvidence) []*Summary {
 	return timed
 }
 
-// watchedLengths returns how much of the timeline falls to each of the epochs, which must be all those that are
-// published. Time that one clock alone shows is left out. If nobody watched a seal, its date says how the
+// watchedLengths returns how much of the timeline falls to each of the epochs, which must be
+// consecutive. Time that one clock alone shows is left out. If nobody watched a seal, its date says how the
 // outage around it is shared out, but cannot add to that outage or take from it.
 func watchedLengths(spans []span, epochs []*Summary) []time.Duration {
-	lengths := make([]time.Duration, len(epochs))
+	lengths, skipped := make([]time.Duration, len(epochs)), skippedBefore(epochs)
 	for _, s := range spans {
-		rest := s.length - s.doubtful
-		for i := s.first - 1; !s.watched && i < min(s.last-1, uint64(len(epochs))); i++ {
+		if s.last <= skipped {
+			continue
+		}
+		rest, first, last := s.length-s.doubtful, max(s.first-1, skipped)-skipped, s.last-1-skipped // as indexes
+		for i := first; !s.watched && i < min(last, uint64(len(epochs))); i++ {
 			claimed := epochs[i].Length
 			if i > 0 {
 				claimed = max(claimed, epochs[i].Time.Sub(epochs[i-1].Time))
@@ -109,8 +112,8 @@ func watchedLengths(spans []span, epochs []*Summary) []time.Duration {
 			share := min(max(claimed, lengths[i])-lengths[i], rest)
 			lengths[i], rest = lengths[i]+share, rest-share
 		}
-		if s.last <= uint64(len(epochs)) {
-			lengths[s.last-1] = saturatingAdd(lengths[s.last-1], rest)
+		if last < uint64(len(epochs)) {
+			lengths[last] = saturatingAdd(lengths[last], rest)
 		}
 	}
 	return lengths

@@ -56,7 +56,7 @@ func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
 	if i < 0 {
 		return
 	}
-	c.ended, c.lastEpoch = true, uint64(i+1)
+	c.ended, c.lastEpoch = true, e.Epochs[i].Epoch
 	for _, s := range e.Epochs[i+1:] {
 		c.sealedSince = saturatingAdd(c.sealedSince, s.Length)
 	}
@@ -65,10 +65,10 @@ func (c *CoverageClaim) findEnd(atEnd epochRange, e CoverageEvidence) {
 // isAfter reports whether an epoch lies beyond the end of the claim's period.
 func (c *CoverageClaim) isAfter(epoch uint64) bool { return c.ended && epoch > c.lastEpoch }
 
-// epochsToEnd returns all the published epochs, less those beyond the end of the claim's period.
+// epochsToEnd returns the given epochs, less those beyond the end of the claim's period.
 func (c *CoverageClaim) epochsToEnd(epochs []*Summary) []*Summary {
-	if c.isAfter(uint64(len(epochs))) {
-		return epochs[:c.lastEpoch]
+	if c.isAfter(lastOf(epochs)) {
+		return epochs[:growth(skippedBefore(epochs), c.lastEpoch)]
 	}
 	return epochs
 }

@@ -235,6 +235,15 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 	for _, checker := range a.Names(Checker) {
 		var delivered, unreported float64
 		runs := probeRuns(reports, checker)
+		if first > 1 { // The checker may have had a process whose reports are too old to have been read.
+			to := last
+			if len(runs) > 0 {
+				to = min(last, runs[0][0].Epoch)
+			}
+			if to >= first {
+				unreported = sums[to-first+1]
+			}
+		}
 		for i, run := range runs {
 			for j, r := range run {
 				// A checker hears of a seal late, so a report may count probes from any epoch up to

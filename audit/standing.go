@@ -114,6 +114,10 @@ type Standing struct {
 	Because    string     `json:"because"`     // the reason for Overall; it always names the claims in NotChecked
 	NotChecked []string   `json:"not_checked"` // the claims that Overall leaves out
 	Claims     Claims     `json:"claims"`
+
+	// UnreadThrough is 0 unless the period needs epochs that have not been read yet. It is then the last of those. No claim
+	// holds, and the figures are only those of the later epochs.
+	UnreadThrough uint64 `json:"unread_through_epoch,omitempty"`
 }
 
 // Evidence is the input to [Assess]. The caller must have verified every signature in it.
@@ -122,7 +126,7 @@ type Evidence struct {
 	// read, or until the earlier end that Coverage was given. Both are by the reader's clock.
 	From, Read time.Time
 
-	// Epochs are all the published epochs, in order, whatever the period. Their verdicts must come from
+	// Epochs are those that Coverage was given. Their verdicts must come from
 	// [Bundle.Count], and never from a summary that a replica signed, because the replica could have
 	// miscounted.
 	Epochs []*Summary
@@ -151,7 +155,8 @@ type Evidence struct {
 // always names that claim.
 func Assess(a *Accord, e Evidence) Standing {
 	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
-	s := Standing{NotChecked: []string{}, Claims: Claims{
+	e.Doubt = strings.TrimSpace(e.Doubt + " " + e.Coverage.unreadDoubt())
+	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: Claims{
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,
 		Compute:  assessCompute(a, e),

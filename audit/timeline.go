@@ -209,8 +209,9 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	return s
 }
 
-// spans returns the timeline from ledger time 0 to the last moment that a majority watched.
-func (all replicaWatches) spans(a *Accord) (spans []span) {
+// spans returns the timeline up to the last moment that a majority watched. If the watches are those of the inspection's
+// whole life, it starts at ledger time 0. Otherwise it starts where they do.
+func (all replicaWatches) spans(a *Accord, wholeLife bool) (spans []span) {
 	var previous, watchedTo time.Duration
 	majority := a.Majority()
 	for _, edge := range all.edges() {
@@ -220,9 +221,9 @@ func (all replicaWatches) spans(a *Accord) (spans []span) {
 			continue
 		}
 		s := watchedSpan(a, edge-from, watches)
-		if len(spans) == 0 && from > 0 {
+		if len(spans) == 0 && from > 0 && wholeLife {
 			spans = append(spans, span{length: from, terms: a.At(1), first: 1, last: s.last})
-		} else if from > watchedTo {
+		} else if len(spans) > 0 && from > watchedTo {
 			down := span{terms: s.terms, first: spans[len(spans)-1].first, last: s.last}
 			down.length, down.doubtful = all.outage(watchedTo, from)
 			spans = append(spans, down)

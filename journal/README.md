@@ -89,6 +89,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
 | [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
+| [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [clocks](clocks.md) | How can no wrong clock make a finding, or spoil a period? | Monotonic lengths, counted back from the present; a date only adds precision |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |

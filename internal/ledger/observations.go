@@ -17,13 +17,32 @@ type Observations struct {
 	Reports []*audit.ProbeReport
 }
 
-// Observations returns the observations that were written or replaced after a cursor, and the cursor
+// An EpochRange leaves out the first Skip epochs, and those after Through unless that is 0. The zero value has every epoch.
+type EpochRange struct{ Skip, Through uint64 }
+
+// Has reports whether an epoch is in the range.
+func (r EpochRange) Has(epoch uint64) bool {
+	return epoch > r.Skip && (r.Through == 0 || epoch <= r.Through)
+}
+
+// HasObservation reports whether f is a watch or a probe report of an epoch in the range.
+func (r EpochRange) HasObservation(f audit.Fact) bool {
+	switch f := f.(type) {
+	case *audit.Watch:
+		return r.Has(f.Epoch)
+	case *audit.ProbeReport:
+		return r.Has(f.Epoch)
+	}
+	return false
+}
+
+// Observations returns some epochs' observations that were written or replaced after a cursor, and the cursor
 // for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again. An observation that is replaced during the call may be listed twice.
-func (c *Client) Observations(ctx context.Context, after uint64) (o Observations, cursor uint64, _ error) {
+func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
 	for {
 		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {
-			return c.observationsPage(ctx, r, after)
+			return c.observationsPage(ctx, r, epochs, after)
 		})
 		if err != nil {
 			return Observations{}, 0, err
@@ -34,8 +53,6 @@ func (c *Client) Observations(ctx context.Context, after uint64) (o Observations
 				o.Watches = append(o.Watches, f)
 			case *audit.ProbeReport:
 				o.Reports = append(o.Reports, f)
-			default:
-				return Observations{}, 0, fmt.Errorf("%s is not an observation", f.Key())
 			}
 		}
 		after = p.cursor
@@ -45,8 +62,8 @@ func (c *Client) Observations(ctx context.Context, after uint64) (o Observations
 	}
 }
 
-func (c *Client) observationsPage(ctx context.Context, r replicapb.ReplicaClient, after uint64) (p page[audit.Fact], _ error) {
-	reply, err := r.Observations(ctx, &replicapb.Cursor{After: after})
+func (c *Client) observationsPage(ctx context.Context, r replicapb.ReplicaClient, epochs EpochRange, after uint64) (p page[audit.Fact], _ error) {
+	reply, err := r.Observations(ctx, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through})
 	if err != nil {
 		return p, err
 	}
@@ -58,6 +75,9 @@ func (c *Client) observationsPage(ctx context.Context, r replicapb.ReplicaClient
 		f, err := audit.ParseFact(data)
 		if err != nil {
 			return p, err
+		}
+		if !epochs.HasObservation(f) {
+			return p, fmt.Errorf("%s is not an observation of the epochs that were asked for", f.Key())
 		}
 		if err := c.verify(a, data, f.Verify); err != nil {
 			return p, err

@@ -108,7 +108,7 @@ func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
 		c.save("checker-0", report(2, 7))
 		list := func(name string) (o ledger.Observations) {
 			c.eventually(name+" lists watches", func() bool {
-				o, _, _ = c.office.Pinned(name).Observations(c.ctx, 0)
+				o, _, _ = c.office.Pinned(name).Observations(c.ctx, ledger.EpochRange{}, 0)
 				return len(o.Watches) > 0
 			})
 			return o

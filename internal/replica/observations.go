@@ -64,6 +64,19 @@ func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 		if err := s.copyObservations(); err != nil {
 			return nil, err
 		}
-		return s.evidence.page(s.local(), req.After, rules.State.SavedObservationsPage), nil
+		epochs := ledger.EpochRange{Skip: req.Skip, Through: req.Through}
+		unwanted := func(data []byte) bool {
+			f, err := audit.ParseFact(data)
+			return err != nil || !epochs.HasObservation(f)
+		}
+		// An empty page ends the listing, so go past those that have nothing of these epochs.
+		for after := req.After; ; {
+			page := s.evidence.page(s.local(), after, rules.State.SavedObservationsPage)
+			last := len(page.Facts) == 0
+			page.Facts, after = slices.DeleteFunc(page.Facts, unwanted), page.Cursor
+			if last || len(page.Facts) > 0 {
+				return page, nil
+			}
+		}
 	})
 }

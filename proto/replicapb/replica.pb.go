@@ -445,9 +445,12 @@ func (x *RevealsReply) GetMissed() map[uint64][]byte {
 }
 
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // the most summaries to return; only Epochs uses it
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // the most summaries to return; only Epochs uses it
+	// Observations leaves out those of the first `skip` epochs, and those of epochs after `through` unless that is 0.
+	Skip          uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +495,20 @@ func (x *Cursor) GetAfter() uint64 {
 func (x *Cursor) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *Cursor) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+func (x *Cursor) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
 	}
 	return 0
 }
@@ -1277,10 +1294,12 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a9\n" +
 	"\vMissedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"b\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"U\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\"U\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +

@@ -26,9 +26,13 @@ func (q *query) scope() (Scope, error) {
 	if err != nil {
 		return Scope{}, err
 	}
-	coverage := q.console.assess(q.snapshot, start, q.now).Claims.Coverage
+	standing := q.console.assess(q.snapshot, start, q.now)
+	coverage := standing.Claims.Coverage
 	p.From, p.To = cmp.Or(coverage.From, q.now), q.now
 	s := Scope{Period: p, Doubt: q.snapshot.Doubt(q.now), coverage: coverage}
+	if standing.UnreadThrough > 0 {
+		s.Doubt = standing.Because
+	}
 	for _, e := range coverage.EpochsSince(q.snapshot.Epochs, start) {
 		if e.Breakdown == nil {
 			s.Unverified++

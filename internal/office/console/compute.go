@@ -78,12 +78,12 @@ func (s *snapshot) computeHistory(period []*audit.Summary, due int) []ComputeSte
 	return steps
 }
 
-// began returns the date of the seal before an epoch. For epoch 1, it goes by the epoch's length.
+// began returns the date of the seal before an epoch. For the snapshot's first epoch, it goes by the epoch's length.
 func (s *snapshot) began(e *audit.Summary) time.Time {
-	if e.Epoch == 1 {
-		return e.Time.Add(-e.Length).UTC()
+	if before := s.Epoch(e.Epoch - 1); before != nil {
+		return before.Time.UTC()
 	}
-	return s.Epochs[e.Epoch-2].Time.UTC()
+	return e.Time.Add(-e.Length).UTC()
 }
 
 func (s *ComputeStep) add(c *audit.ComputeAccount) {

@@ -325,7 +325,11 @@ func (f file) send(w http.ResponseWriter) {
 // api returns a handler that serves a view as JSON, as CSV, or as a file.
 func (c *console) api(v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		value, refused := c.query(r).answer(exportable(v))
+		q := c.query(r)
+		if unread := q.snapshot.Range.Skip; unread > 0 {
+			w.Header().Set("Tapseal-Unread-Through-Epoch", strconv.FormatUint(unread, 10))
+		}
+		value, refused := q.answer(exportable(v))
 		f, isFile := value.(file)
 		switch {
 		case refused != nil:
@@ -365,6 +369,7 @@ type pageData struct {
 	Accord    *audit.Accord
 	Read, Now time.Time
 	Stale     bool
+	Unread    uint64 // how many of the first epochs have yet to be read
 	SignedIn  bool
 	View      any
 	Visitor   visitor
@@ -375,7 +380,7 @@ type pageData struct {
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.locked() && name != "login", value, q.visitor(), q.visibleNotes()}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.locked() && name != "login", value, q.visitor(), q.visibleNotes()}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -83,12 +83,15 @@ func (a Assurance) At(confidence float64) audit.Bounds {
 }
 
 func (q *query) assurance() (any, error) {
-	epochs := q.snapshot.Epochs
-	from, to := q.number("from", 1), q.number("to", uint64(len(audit.Due(q.accord, epochs, q.snapshot.Read))))
-	if from < 1 || to < from-1 || to > uint64(len(epochs)) {
+	s, skipped := q.snapshot, q.snapshot.Range.Skip
+	from, to := q.number("from", 1), q.number("to", skipped+uint64(len(audit.Due(q.accord, s.Epochs, s.Read))))
+	if from < 1 || to < from-1 || to > s.Last() {
 		return nil, badRequest("from and to must be a range of published epochs.")
 	}
-	return assurance(epochs[from-1 : to]), nil
+	if from <= skipped {
+		return nil, s.notReadYet()
+	}
+	return assurance(s.Epochs[from-1-skipped : to-skipped]), nil
 }
 
 // An Epoch is one line of the list of epochs.
@@ -128,9 +131,10 @@ type EpochList struct {
 }
 
 func (q *query) epochs() (any, error) {
-	all := q.snapshot.Epochs
-	page, next := paginate(q, newestFirst(all[:min(q.number("to", uint64(len(all))), uint64(len(all)))]))
-	return EpochList{newEpochs(page), len(all), next}, nil
+	s := q.snapshot
+	to := max(min(q.number("to", s.Last()), s.Last()), s.Range.Skip)
+	page, next := paginate(q, newestFirst(s.Epochs[:to-s.Range.Skip]))
+	return EpochList{newEpochs(page), int(s.Last()), next}, nil
 }
 
 // A Signature is a node's name and its signature in hexadecimal. It has been verified against the
@@ -186,7 +190,7 @@ func (q *query) epoch() (any, error) {
 	}
 	d := EpochDetail{Epoch: newEpoch(summary), Previous: summary.Previous, List: []Challenge{}, Began: q.snapshot.began(summary)}
 	d.Filter = Filter{q.FormValue("verdict"), q.FormValue("link"), q.FormValue("model")}
-	if summary.Epoch < uint64(len(q.snapshot.Epochs)) {
+	if summary.Epoch < q.snapshot.Last() {
 		d.Following = summary.Epoch + 1
 	}
 	d.Compute, d.ByCredit = q.snapshot.account(summary.Epoch), uint64(summary.ByCredit.Challenges)
@@ -355,7 +359,7 @@ func (q *query) bundle() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !q.snapshot.Epochs[epoch-1].Closed() {
+	if !q.snapshot.Epoch(epoch).Closed() {
 		return nil, notFound("The evidence is complete once every challenge has a verdict.")
 	}
 	return bundleFile(e.Bundle), nil

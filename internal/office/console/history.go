@@ -34,7 +34,7 @@ type Step struct {
 func (s *snapshot) history(a *audit.Accord, c *audit.CoverageClaim, period []*audit.Summary) []Step {
 	steps := []Step{}
 	for _, compute := range s.computeHistory(period, len(audit.Due(a, period, s.Read))) {
-		epochs := s.Epochs[compute.FirstEpoch-1 : compute.LastEpoch]
+		epochs := s.Epochs[compute.FirstEpoch-1-s.Range.Skip : compute.LastEpoch-s.Range.Skip]
 		step := Step{FirstEpoch: compute.FirstEpoch, LastEpoch: compute.LastEpoch, From: compute.From, To: compute.To, Totals: total(epochs...), Compute: compute}
 		for _, e := range epochs {
 			if !e.Drawn {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
@@ -121,6 +122,9 @@ func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, 
 	}
 	slices.SortStableFunc(r.Findings, func(x, y ReportedFinding) int { return rank(x.Severity) - rank(y.Severity) })
 	r.Cautions = r.cautions(violationsOutside)
+	if s.Range != (ledger.EpochRange{}) {
+		r.Cautions = append(r.Cautions, fmt.Sprintf("Only epochs %d to %d were read for this report. Others may hold violations.", s.Range.Skip+1, s.Last()))
+	}
 	return r
 }
 
@@ -132,7 +136,7 @@ func (r *PeriodReport) cautions(violationsOutside int) []string {
 		cautions = append(cautions, fmt.Sprintf("Outside this period, the record holds %s of a violation. This report leaves %s out.",
 			count(violationsOutside, "finding"), choose(violationsOutside == 1, "it", "them")))
 	}
-	if began := r.Claims.Coverage.From; !r.From.IsZero() && began.After(r.From) {
+	if began := r.Claims.Coverage.From; !r.From.IsZero() && began.After(r.From) && r.UnreadThrough == 0 {
 		cautions = append(cautions, "The inspection began only on "+date(began)+" UTC. Nothing is known about the time before.")
 	}
 	if len(r.Evidence) == 0 {

@@ -3,8 +3,11 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,31 +37,80 @@ func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
 // no load on the replicas unless they open an epoch's evidence.
+//
+// It reads the newest epochs first. Between later readings it works back to the first epoch, in place of a pause.
 func (c *console) watch(ctx context.Context) {
 	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v2"))
+	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
-		next, err := reader.Next(ctx, c.snapshot.Load().Reading)
-		if err == nil {
-			err = c.log.Extend(next.Epochs)
-		}
-		if err == nil {
-			c.snapshot.Store(newSnapshot(c.self.Accord(), next))
-			err = next.Trouble
-		}
+		err := c.readNews(ctx, reader)
+		pause := pauseAfter(time.Since(started))
 		if err != nil {
 			c.salvage(ctx, reader)
+		} else if c.snapshot.Load().Range.Skip > 0 {
+			pause = 0
+			batch, err = c.readEarlier(ctx, reader, batch)
 		}
 		if err != nil && !failing && ctx.Err() == nil {
 			c.self.Log.Warn("the console cannot read the ledger", "error", err)
 		}
 		failing = err != nil
-		pause := refresh
-		if !failing {
-			pause = pauseAfter(time.Since(started))
+		if failing {
+			pause = refresh
 		}
 		sleep.For(ctx, pause)
 	}
+}
+
+// readNews brings the snapshot up to date. A first reading has only what the present needs.
+func (c *console) readNews(ctx context.Context, reader *evidence.Reader) (err error) {
+	var next *evidence.Reading
+	last := c.snapshot.Load().Reading
+	if last.Read.IsZero() {
+		next, err = reader.Period(ctx, time.Now(), time.Time{})
+	} else {
+		next, err = reader.Next(ctx, last)
+	}
+	if err == nil && c.log.Size() >= next.Range.Skip {
+		err = c.log.Extend(next.Epochs)
+	}
+	if err != nil {
+		return err
+	}
+	next.Salvaged = last.Salvaged
+	c.snapshot.Store(newSnapshot(c.self.Accord(), next))
+	return next.Trouble
+}
+
+// readEarlier adds a batch of earlier epochs to the snapshot. It returns the size of the next batch, which should take a
+// second or two, so that the snapshot does not go stale meanwhile.
+func (c *console) readEarlier(ctx context.Context, reader *evidence.Reader, batch uint64) (uint64, error) {
+	last := c.snapshot.Load().Reading
+	// The epoch log needs only the cosigned roots, so witnesses need not wait for all the bundles to be verified.
+	if size := c.log.Size(); size < last.Range.Skip {
+		summaries, err := c.ledger.Epochs(ctx, size+1, ledger.MaxBatch)
+		c.ledger.AskAnother() // One replica could list none.
+		for i := 0; err == nil && i < len(summaries); i++ {
+			err = c.log.Extend([]*audit.Summary{&summaries[i]})
+		}
+		if err != nil {
+			return batch, err
+		}
+	}
+	started := time.Now()
+	next, err := reader.Earlier(ctx, last, batch)
+	if err != nil {
+		return max(batch/2, 1), err
+	}
+	c.snapshot.Store(newSnapshot(c.self.Accord(), next))
+	switch took := time.Since(started); {
+	case took < refresh:
+		batch *= 2
+	case took > 3*refresh:
+		batch = max(batch/2, 1)
+	}
+	return batch, nil
 }
 
 // salvage shows any violation that the replicas have saved, though the ledger cannot be read.
@@ -78,10 +130,10 @@ func pauseAfter(took time.Duration) time.Duration {
 	return max(refresh, min(3*took, slowRefresh, spare))
 }
 
-// failed counts the mismatches and missed reveals, for a gauge. It returns NaN before the first
-// reading. Zero would make every restart look like new failures.
+// failed counts the mismatches and missed reveals, for a gauge. It returns NaN until every epoch
+// has been read. A lower count would make every restart look like new failures.
 func (s *snapshot) failed() (n float64) {
-	if s.Read.IsZero() && len(s.Salvaged) == 0 {
+	if (s.Read.IsZero() || s.Range.Skip > 0) && len(s.Salvaged) == 0 {
 		return math.NaN()
 	}
 	for _, e := range s.Failed() {
@@ -108,10 +160,18 @@ func (s *snapshot) latestAccount(a *audit.Accord) audit.ComputeAccount {
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
-	if n < 1 || n > uint64(len(s.Epochs)) {
+	if n < 1 || n > s.Last() {
 		return nil, notFound("That epoch has not been published.")
 	}
-	return s.Epochs[n-1], nil
+	if n <= s.Range.Skip {
+		return nil, s.notReadYet()
+	}
+	return s.Epoch(n), nil
+}
+
+// notReadYet returns the refusal of a query that needs epochs from before the snapshot's.
+func (s *snapshot) notReadYet() error {
+	return &refusal{http.StatusServiceUnavailable, fmt.Sprintf("The office reads the newest epochs first, and has yet to read those up to %d. Try again later.", s.Range.Skip)}
 }
 
 // A Replica is what one replica says when it is asked directly.

@@ -67,7 +67,7 @@ var parties = []Party{
 
 // versions returns the terms that apply to the open epoch, and then each earlier version, newest first.
 func (q *query) versions() []*audit.Accord {
-	current := q.accord.At(uint64(len(q.snapshot.Epochs)) + 1)
+	current := q.accord.At(q.snapshot.Last() + 1)
 	versions := []*audit.Accord{current}
 	for _, m := range slices.Backward(current.Amendments()) {
 		versions = append(versions, current.At(m.From-1))
@@ -76,10 +76,10 @@ func (q *query) versions() []*audit.Accord {
 }
 
 func (q *query) terms() (any, error) {
-	a, epochs := q.versions()[0], q.snapshot.Epochs
+	a := q.versions()[0]
 	t := Terms{Name: a.Name, Accord: a.ID(), Version: a.Version(), Rules: rules(&a.Policy), Operator: a.Operator, Amendments: []Amendment{}}
-	if len(epochs) > 0 {
-		t.Began = q.snapshot.began(epochs[0])
+	if first := q.snapshot.Epoch(1); first != nil {
+		t.Began = q.snapshot.began(first)
 	}
 	if loss := a.Loss(); loss != nil {
 		t.Predecessor = &loss.Predecessor
@@ -96,7 +96,7 @@ func (q *query) terms() (any, error) {
 		t.Parties = append(t.Parties, p)
 	}
 	for _, m := range slices.Backward(q.accord.Amendments()) {
-		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= uint64(len(epochs))+1}
+		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= q.snapshot.Last()+1}
 		shown.Changes = append([]string{}, accord.Changes(q.accord.At(m.From-1).Terms, m.Terms)...)
 		if before, err := q.snapshot.epoch(m.From - 1); err == nil {
 			shown.Since = before.Time.UTC()

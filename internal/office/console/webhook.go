@@ -99,6 +99,9 @@ func (h *webhook) announce(ctx context.Context) error {
 		return nil // give an office that has just started time to read the ledger
 	}
 	standing := h.assess(s, time.Time{}, now)
+	if standing.UnreadThrough > 0 && standing.Overall != audit.NotCompliant && s.Doubt(now) == "" {
+		return nil // and time to read the earlier epochs
+	}
 	line := standingPrefix + string(standing.Overall)
 	for _, claim := range standing.Claims.All() {
 		line += "/" + string(claim.State)

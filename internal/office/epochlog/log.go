@@ -66,14 +66,17 @@ func (l *Log) Size() uint64 {
 	return uint64(len(epochs))
 }
 
-// Extend adds those of the epochs that the log lacks. The list starts at epoch 1, and its cosignatures
-// must have been verified. If what the replicas cosigned for an epoch does not extend the log, Extend
+// Extend adds those of the epochs that the log lacks. They must be consecutive, leave no gap after the log, and have had their cosignatures
+// verified. If what the replicas cosigned for an epoch does not extend the log, Extend
 // stops there and returns an error.
 func (l *Log) Extend(epochs []*audit.Summary) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for n := len(l.epochs); n < len(epochs); n++ {
-		e := epochs[n]
+	for _, e := range epochs {
+		n := len(l.epochs)
+		if e.Epoch <= uint64(n) {
+			continue
+		}
 		added, err := tlog.StoredHashes(int64(n), e.Root[:], l.hashes)
 		if err != nil {
 			return err

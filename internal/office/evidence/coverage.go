@@ -20,7 +20,8 @@ import (
 // It has only the latest version of each watch and report.
 type Observed struct {
 	ledger.Observations
-	At time.Time // when they were listed
+	At      time.Time // when they were listed
+	Skipped uint64    // how many of the first epochs' observations are left out
 
 	// Skew is how far this machine's clock is ahead of the replicas' clocks. It is 0 unless the clocks
 	// have been seen to differ.
@@ -72,7 +73,7 @@ func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, erro
 		if err != nil {
 			return err
 		}
-		l.observations, l.cursor, err = replica.Observations(ctx, last.cursors[l.replica])
+		l.observations, l.cursor, err = replica.Observations(ctx, ledger.EpochRange{Skip: last.Skipped}, last.cursors[l.replica])
 		l.ledgerTime, l.at = status.Time, time.Now()
 		return err
 	})
@@ -154,12 +155,20 @@ func (r *Reading) coverage(a *audit.Accord, from, to time.Time) audit.CoverageCl
 	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {
 		now = o.At
 	}
-	return audit.AssessCoverage(a, audit.CoverageEvidence{
-		From: from, To: to, Now: now, Skew: o.Skew, Watches: o.Watches, Reports: o.Reports, Findings: r.Findings, Epochs: r.Epochs,
-	})
+	return audit.AssessCoverage(a, r.coverageEvidence(from, to, now))
+}
+
+func (r *Reading) coverageEvidence(from, to, now time.Time) audit.CoverageEvidence {
+	o := &r.Observed
+	return audit.CoverageEvidence{
+		From: from, To: to, Now: now, Skew: o.Skew, Skipped: o.Skipped,
+		Watches: o.Watches, Reports: o.Reports, Findings: r.Findings, Epochs: r.Epochs,
+	}
 }
 
 // probes returns the function for [audit.Evidence.Probes].
 func (r *Reading) probes(a *audit.Accord) func(first, last uint64) uint64 {
-	return func(first, last uint64) uint64 { return audit.ProbesIn(a, r.Observed.Reports, r.Epochs[first-1:last]) }
+	return func(first, last uint64) uint64 {
+		return audit.ProbesIn(a, r.Observed.Reports, r.Epochs[first-r.Range.Skip-1:last-r.Range.Skip])
+	}
 }

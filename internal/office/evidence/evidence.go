@@ -7,7 +7,8 @@
 // replicas and merged, so one replica cannot hide an epoch, a vote or a finding by leaving it out
 // (survey.go). An archived epoch never changes, so it is verified once and cached (cache.go).
 //
-// Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it.
+// Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it. period.go reads only
+// what a period needs.
 package evidence
 
 import (
@@ -34,9 +35,10 @@ type Reading struct {
 	Complete time.Time // when this or an earlier reading last finished without Trouble
 	Trouble  error     // why this reading may be missing something, or nil
 
-	Epochs   []*audit.Summary // epoch n is at index n-1, with verdicts counted from its votes
-	Archived int              // how many of the first epochs can no longer change
-	Findings []*audit.Finding // in the ledger's order
+	Range    ledger.EpochRange // the epochs that are read; see period.go
+	Epochs   []*audit.Summary  // those of them that are published, in order, with verdicts counted from their votes
+	Archived int               // how many of the first of Epochs can no longer change
+	Findings []*audit.Finding  // in the ledger's order
 	Links    []ledger.Link
 	Observed Observed
 
@@ -44,6 +46,17 @@ type Reading struct {
 	Salvaged map[uint64]*audit.Summary
 
 	cursors map[string]uint64 // for each replica, where the next listing of findings resumes
+}
+
+// Last returns the number of the last epoch in the reading, or 0.
+func (r *Reading) Last() uint64 { return r.Range.Skip + uint64(len(r.Epochs)) }
+
+// Epoch returns the epoch with the given number, or nil if the reading lacks it.
+func (r *Reading) Epoch(n uint64) *audit.Summary {
+	if n <= r.Range.Skip || n > r.Last() {
+		return nil
+	}
+	return r.Epochs[n-r.Range.Skip-1]
 }
 
 // A Reader makes readings. It is not safe for concurrent use.
@@ -65,11 +78,28 @@ func (r *Reader) Pinned(replica string) *Reader {
 	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache}
 }
 
+// verifyingOnce returns a reader for one task, which verifies each fact once although every replica lists it.
+func (r *Reader) verifyingOnce() *Reader {
+	return &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache}
+}
+
 // Epochs returns the published epochs from the given one on, with verdicts counted from verified votes.
 func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, error) {
-	from = max(from, 1)
+	return r.epochsIn(ctx, ledger.EpochRange{Skip: max(from, 1) - 1})
+}
+
+// listEpochs asks one replica for its summaries of a range of epochs.
+func listEpochs(ctx context.Context, replica *ledger.Client, in ledger.EpochRange) ([]audit.Summary, error) {
+	if !in.Has(in.Skip + 1) {
+		return nil, nil
+	}
+	return replica.Epochs(ctx, in.Skip+1, int(in.Through-min(in.Skip, in.Through)))
+}
+
+// epochsIn is like [Reader.Epochs], for a range.
+func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*audit.Summary, error) {
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		l.epochs, err = r.ledger.Pinned(l.replica).Epochs(ctx, from, 0)
+		l.epochs, err = listEpochs(ctx, r.ledger.Pinned(l.replica), in)
 		return err
 	})
 	if err != nil {
@@ -86,11 +116,10 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 }
 
 // Next returns a new reading, and fetches only what has changed since the last. Pass a zero Reading the
-// first time. If only part of the ledger could be read or verified, Next still returns a reading, with
+// first time, for the inspection's whole life. If only part of the ledger could be read or verified, Next still returns a reading, with
 // Trouble set.
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
-	// Every replica lists the same facts, and a first reading has those of the inspection's whole life.
-	r = &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache}
+	r = r.verifyingOnce()
 	started := time.Now()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)
@@ -98,7 +127,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		if err != nil {
 			return err
 		}
-		l.epochs, err = replica.Epochs(ctx, uint64(last.Archived)+1, 0)
+		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
 		if err != nil {
 			return err
 		}
@@ -108,7 +137,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived, Salvaged: last.Salvaged}
+	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived, Salvaged: last.Salvaged}
 	next.mergeFindings(last, listings)
 	var links [][]ledger.Link
 	for _, l := range listings {
@@ -125,15 +154,8 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		return nil, err
 	}
 	next.Epochs = append(slices.Clip(last.Epochs[:last.Archived]), recent...)
-	for i := max(last.Archived, 1); i < len(next.Epochs); i++ {
-		if e := next.Epochs[i]; !e.Unverified && e.Previous != next.Epochs[i-1].Root {
-			return nil, fmt.Errorf("epoch %d does not name the root of epoch %d", i+1, i)
-		}
-	}
-	o := &next.Observed
-	next.Epochs = audit.TimeEpochs(r.self.Accord(), audit.CoverageEvidence{Now: o.At, Skew: o.Skew, Watches: o.Watches, Epochs: next.Epochs})
-	for next.Archived < len(next.Epochs) && next.Epochs[next.Archived].Archived() {
-		next.Archived++
+	if err := next.completeEpochs(r.self.Accord()); err != nil {
+		return nil, err
 	}
 
 	switch {
@@ -145,6 +167,21 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		next.Complete = time.Now()
 	}
 	return next, nil
+}
+
+// completeEpochs checks that the epochs from r.Archived on form a chain with those before. It then times all the epochs, and
+// brings r.Archived up to date.
+func (r *Reading) completeEpochs(a *audit.Accord) error {
+	for i := max(r.Archived, 1); i < len(r.Epochs); i++ {
+		if e := r.Epochs[i]; !e.Unverified && e.Previous != r.Epochs[i-1].Root {
+			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, e.Epoch-1)
+		}
+	}
+	r.Epochs = audit.TimeEpochs(a, r.coverageEvidence(time.Time{}, time.Time{}, r.Observed.At))
+	for r.Archived < len(r.Epochs) && r.Epochs[r.Archived].Archived() {
+		r.Archived++
+	}
+	return nil
 }
 
 // mergeFindings gives r the findings of the last reading, and each further one that any replica listed. Of several

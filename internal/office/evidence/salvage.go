@@ -79,7 +79,7 @@ func (r *Reading) showsFailure(epoch uint64) bool {
 }
 
 func (r *Reading) countsFailure(epoch uint64) bool {
-	return epoch > 0 && epoch <= uint64(len(r.Epochs)) && r.Epochs[epoch-1].Failures() > 0
+	return r.Epoch(epoch) != nil && r.Epoch(epoch).Failures() > 0
 }
 
 // Failed returns, in order, the count of each epoch that has a failed verdict, whether it was read or salvaged.
@@ -98,10 +98,10 @@ func (r *Reading) Failed() (failed []*audit.Summary) {
 	return failed
 }
 
-// Judge makes a first reading, and judges a period by it. If the ledger cannot be read, that is an error, unless what the
+// Judge reads a period, and judges it. If the ledger cannot be read, that is an error, unless what the
 // replicas have saved outside it proves a violation.
 func (r *Reader) Judge(ctx context.Context, from, to time.Time) (audit.Standing, *Reading, error) {
-	reading, err := r.Next(ctx, new(Reading))
+	reading, err := r.Period(ctx, from, to)
 	if err != nil {
 		reading = new(Reading)
 	}

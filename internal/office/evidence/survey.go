@@ -24,6 +24,7 @@ type listing struct {
 	epochs   []audit.Summary
 	findings []audit.Finding
 	links    []ledger.Link
+	status   ledger.Status
 	cursor   uint64 // where the next listing of findings or observations resumes
 
 	observations ledger.Observations

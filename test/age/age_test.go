@@ -1,0 +1,162 @@
+package age
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sim"
+)
+
+const (
+	consoleURL = "http://127.0.0.1:7999"
+	token      = "a token that nobody could guess, for the console"
+	day        = 24 * time.Hour
+)
+
+// judge returns the standing of a period, by a reader with no cache.
+func (h *history) judge(t *testing.T, from, to time.Time) (audit.Standing, *evidence.Reading) {
+	t.Helper()
+	h.forgetReaders()
+	s, reading, err := evidence.NewReader(h.Self("office-0"), filepath.Join(t.TempDir(), "cache")).Judge(t.Context(), from, to)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, reading
+}
+
+func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		h, now := newHistory(t, 200, 2, 4, true), time.Now()
+		sealed := h.began.Add(failed * time.Hour)
+		for name, c := range map[string]struct {
+			from, to time.Time
+			bundles  int
+			want     audit.Compliance
+		}{
+			"the last hour":        {now.Add(-time.Hour), time.Time{}, 2, audit.Compliant},
+			"the last day":         {now.Add(-day), time.Time{}, 25, audit.Compliant},
+			"a day long ago":       {sealed.Add(30 * time.Minute), sealed.Add(day + 30*time.Minute), 27, audit.Compliant},
+			"the mismatch's epoch": {sealed.Add(-40 * time.Minute), sealed.Add(-20 * time.Minute), 3, audit.NotCompliant},
+		} {
+			s, reading := h.judge(t, c.from, c.to)
+			if s.Overall != c.want || len(h.fetched) > c.bundles {
+				t.Errorf("%s took %d bundles, and is %s: %s", name, len(h.fetched), s.Overall, s.Because)
+			}
+			if first := uint64(c.from.Sub(h.began) / time.Hour); h.oldest+3 < first {
+				t.Errorf("%s took the watches from epoch %d, and begins after epoch %d", name, h.oldest, first)
+			}
+			// The same reading cannot pass a period that it does not cover (P10).
+			for _, from := range []time.Time{{}, c.from.Add(-time.Hour)} {
+				s := reading.StandingBetween(h.Accord, from, c.to, "")
+				if s.UnreadThrough == 0 || s.Overall == audit.Compliant || s.Claims.Answers.State == audit.Holds || s.Claims.Coverage.State == audit.Holds {
+					t.Errorf("by a reading of %s, the time since %v is %s: %s", name, from, s.Overall, s.Because)
+				}
+			}
+		}
+		if s, _ := h.judge(t, time.Time{}, time.Time{}); s.Overall != audit.NotCompliant || len(h.fetched) != 200 {
+			t.Errorf("the whole life took %d bundles, and is %s", len(h.fetched), s.Overall)
+		}
+	})
+}
+
+func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t, 30, 2, 4, false)
+		s, _ := h.judge(t, time.Time{}, time.Time{})
+		if c := s.Claims.Coverage; s.Overall != audit.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12s") {
+			t.Errorf("the whole life is %s, with %g s unrecorded: %s", s.Overall, c.UnrecordedSeconds, c.Because)
+		}
+		if s, _ := h.judge(t, time.Time{}, h.began.Add(9*time.Hour+time.Minute)); s.Claims.Coverage.State != audit.Unconfirmed {
+			t.Errorf("a minute after the outage, coverage %s", s.Claims.Coverage.State)
+		}
+	})
+}
+
+// startConsole serves the console from an empty disk. It returns a function that gets a path.
+func (h *history) startConsole(t *testing.T) (get func(path string) (status int, body string)) {
+	self := h.Self("office-0")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { console.Serve(t.Context(), self, console.Options{Token: token}, func() error { return nil }) })
+	client := &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true}}
+	return func(path string) (int, string) {
+		request := must(http.NewRequest(http.MethodGet, consoleURL+path, nil))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := client.Do(request)
+		if err != nil {
+			return 0, ""
+		}
+		defer response.Body.Close()
+		return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	}
+}
+
+func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		h := newHistory(t, 200, 2, 4, true)
+		h.slow = 500 * time.Millisecond
+		get := h.startConsole(t)
+		standing := func(period string) (s audit.Standing) {
+			_, body := get("/api/v1/overview?period=" + period)
+			_ = json.Unmarshal([]byte(body), &s)
+			return s
+		}
+		nodetest.Eventually(t, "the last hour", func() bool { return standing("hour").Overall == audit.Compliant })
+		if s := standing("all"); s.Overall != audit.ComplianceUnconfirmed || s.UnreadThrough < 150 {
+			t.Errorf("with epochs up to %d unread, the whole life is %s", s.UnreadThrough, s.Overall)
+		}
+		for _, page := range []string{"/", "/?period=all", "/findings", "/epochs", "/epochs/200", "/links", "/links/tap-0", "/models", "/accord", "/report", "/search?q=200"} {
+			if status, body := get(page); status != http.StatusOK || !strings.Contains(body, "are not read yet") {
+				t.Errorf("%s has status %d, and must say that epochs are unread", page, status)
+			}
+		}
+		for _, path := range []string{"/epochs/20", "/api/v1/assurance", "/api/v1/epochs/20/bundle"} {
+			if status, _ := get(path); status != http.StatusServiceUnavailable {
+				t.Errorf("%s has status %d before it is read", path, status)
+			}
+		}
+		nodetest.Eventually(t, "the checkpoint", func() bool { status, _ := get("/checkpoints/200"); return status == http.StatusOK })
+		if standing("all").UnreadThrough == 0 {
+			t.Error("the checkpoint waited for all the bundles")
+		}
+		for standing("all").UnreadThrough > 0 {
+			if all, hour := standing("all").Overall, standing("hour").Overall; all == audit.Compliant || hour != audit.Compliant {
+				t.Fatalf("while the console reads back, the whole life is %s and the last hour %s", all, hour)
+			}
+			time.Sleep(time.Second)
+		}
+		if s := standing("all"); s.Overall != audit.NotCompliant || s.Claims.Answers.Requests != 200*2*answers || s.Claims.Coverage.UnrecordedSeconds != outage.Seconds() {
+			t.Errorf("at last, the whole life is %+v", s)
+		}
+	})
+}
+
+// This one runs in real time, and the reader shares its cores with the replicas.
+func TestAYearOldInspectionIsReadInSeconds(t *testing.T) {
+	longtest.Only(t)
+	h := newHistory(t, 8760, 64, 3000, false)
+	for epoch := h.last() - 25; epoch <= h.last(); epoch++ {
+		h.bundle(epoch)
+	}
+	for period, limit := range map[time.Duration]time.Duration{time.Hour: 5 * time.Second, day: time.Minute} {
+		started := time.Now()
+		s, _ := h.judge(t, started.Add(-period), time.Time{})
+		took := time.Since(started)
+		t.Logf("the last %v took %v, and %d bundles of %d bytes", period, took, len(h.fetched), len(h.bundle(h.last())))
+		if s.Overall != audit.Compliant || took > limit {
+			t.Errorf("after %v the last %v is %s: %s", took, period, s.Overall, s.Because)
+		}
+	}
+}

@@ -1,0 +1,241 @@
+package age
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+const (
+	answers = 32               // on each link in each epoch
+	outage  = 12 * time.Second // of the inspection, just before epoch 10
+	failed  = 20               // the epoch that has a mismatch, if any has
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A history is a signed past of hourly epochs, whose last seal was half an hour ago. It answers as every replica.
+type history struct {
+	pb.UnimplementedReplicaServer
+	*nodetest.Cluster
+	mismatch bool
+	began    time.Time
+
+	records      []audit.Record // every lane has the same
+	hashes       tree
+	seals        []*audit.Published // epoch n is at index n
+	summaries    [][]byte           // likewise
+	observations [][][]byte         // likewise
+
+	mu      sync.Mutex
+	bundles map[uint64][]byte // each is made when it is first needed
+	fetched map[uint64]bool   // the bundles that a reader has asked for
+	oldest  uint64            // the earliest epoch whose observations a reader has asked for
+	slow    time.Duration     // how long a bundle takes to send
+}
+
+type tree []tlog.Hash
+
+func (t tree) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
+	for _, i := range indexes {
+		hashes = append(hashes, t[i])
+	}
+	return hashes, nil
+}
+
+func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) *history {
+	h := &history{mismatch: mismatch, bundles: map[uint64][]byte{}, seals: []*audit.Published{nil}, summaries: [][]byte{nil}, observations: [][][]byte{nil}}
+	h.Cluster = nodetest.New(t, nodetest.Counts{audit.Replica: 4, audit.Tap: links}, func(t *audit.Terms) {
+		t.Policy = accord.DefaultPolicy(time.Hour, samples, 10*time.Minute)
+		t.Policy.Probe.Duration = time.Hour
+		t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Role == audit.Office })].Public = consoleURL
+	})
+	h.began = time.Now().Add(-time.Duration(epochs)*time.Hour - 30*time.Minute).Truncate(time.Second)
+	for epoch := range uint64(epochs) {
+		h.seal(epoch + 1)
+		h.observations = append(h.observations, h.observe(epoch+1, time.Hour))
+	}
+	h.forgetReaders()
+	access := rpc.Access{}
+	for _, method := range pb.Replica_ServiceDesc.Methods {
+		access["/"+pb.Replica_ServiceDesc.ServiceName+"/"+method.MethodName] = audit.Roles
+	}
+	access[pb.Replica_Bundle_FullMethodName] = audit.Roles
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, name := range h.Accord.Names(audit.Replica) {
+		self := h.Self(name)
+		server := self.RPC.Server(access)
+		pb.RegisterReplicaServer(server, h)
+		running.Go(func() { self.RPC.Serve(t.Context(), server) })
+	}
+	return h
+}
+
+func (h *history) last() uint64 { return uint64(len(h.seals) - 1) }
+
+func (h *history) forgetReaders() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.fetched, h.oldest = map[uint64]bool{}, h.last()
+}
+
+// seal adds an epoch's records, its seal and its summary.
+func (h *history) seal(epoch uint64) {
+	var from audit.Totals
+	fromSize, seal := uint64(len(h.records)), &audit.Seal{Epoch: 1, Previous: h.Accord.ID()}
+	var before *audit.Seal
+	if epoch > 1 {
+		before = &h.seals[epoch-1].Seal
+		from, seal = h.records[fromSize-1].Totals, before.Next()
+	}
+	totals := from
+	for i := range 2 * answers {
+		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Size: 100}
+		totals = totals.After(&r)
+		r.Totals = totals
+		h.hashes = append(h.hashes, must(tlog.StoredHashes(int64(len(h.records)), r.Append(nil), h.hashes))...)
+		h.records = append(h.records, r)
+	}
+	head := audit.Head{Size: uint64(len(h.records)), Root: audit.Hash(must(tlog.TreeHash(int64(len(h.records)), h.hashes)))}
+	head.Counters.Totals, head.Counters.Begun, head.Counters.Delivered = totals, totals.Exchanges, totals.Bytes
+	seal.Length, seal.UnixMilli, seal.Cut = time.Hour, uint64(h.began.Add(time.Duration(epoch)*time.Hour).UnixMilli()), nil
+	for _, tap := range slices.Sorted(slices.Values(h.Accord.Names(audit.Tap))) {
+		head.Lane = audit.LaneID{Tap: tap, Number: 1}
+		h.Sign(&head, tap)
+		seal.Cut = append(seal.Cut, audit.Entry{Head: head, FromSize: fromSize, From: from})
+	}
+	h.Justify(seal, before)
+	h.Sign(seal, "replica-0")
+	p := &audit.Published{Seal: *seal}
+	for _, replica := range h.Accord.Names(audit.Replica) {
+		cosignature := seal.Cosignature()
+		h.Sign(cosignature, replica)
+		p.Cosignatures = append(p.Cosignatures, *cosignature)
+	}
+	summary := p.Summary() // A reader takes no count from it.
+	summary.Drawn, summary.Bundle = true, sha256.Sum256(summary.Root[:])
+	h.Sign(summary, "replica-0")
+	h.seals, h.summaries = append(h.seals, p), append(h.summaries, audit.Marshal(summary))
+}
+
+// observe returns the watches and the probe reports of the first part of an epoch.
+func (h *history) observe(epoch uint64, length time.Duration) (facts [][]byte) {
+	from := time.Duration(epoch-1) * time.Hour
+	if epoch == 9 {
+		length -= outage
+	}
+	for _, replica := range h.Accord.Names(audit.Replica) {
+		w := &audit.Watch{Epoch: epoch, From: from, To: from + length, Length: length, Start: h.began.Add(from), End: h.began.Add(from + length)}
+		h.Sign(w, replica)
+		facts = append(facts, audit.Marshal(w))
+	}
+	links := len(h.Accord.Names(audit.Tap))
+	for _, checker := range h.Accord.Names(audit.Checker) {
+		r := &audit.ProbeReport{Epoch: epoch, Delivered: uint32(links), Links: slices.Repeat([]audit.LinkProbes{{Sent: 1, Receipted: 1}}, links)}
+		h.Sign(r, checker)
+		facts = append(facts, audit.Marshal(r))
+	}
+	return facts
+}
+
+// bundle returns an epoch's encoded evidence.
+func (h *history) bundle(epoch uint64) []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.bundles[epoch] != nil {
+		return h.bundles[epoch]
+	}
+	b := &audit.Bundle{Previous: h.seals[epoch-1], Published: *h.seals[epoch]}
+	seal := &b.Published.Seal
+	b.Draw = *must(audit.NewDraw(h.Accord, seal, h.Secrets["office-0"].Draw, h.Secrets["checker-0"].CheckersDraw()))
+	h.Sign(&b.Draw, "replica-0")
+	e := &seal.Cut[0]
+	for _, sample := range must(b.Draw.Samples(h.Accord, seal)) {
+		at := e.FromSize + uint64(slices.IndexFunc(h.records[e.FromSize:], func(r audit.Record) bool { return sample.Holds(&r) }))
+		ch := audit.Challenge{Proof: audit.Proof{Index: at, Record: h.records[at]}, Reveal: &audit.Reveal{Epoch: epoch, Index: sample.Index, Blob: audit.Hash{1}}}
+		for _, hash := range must(tlog.ProveRecord(int64(e.Head.Size), int64(at), h.hashes)) {
+			ch.Proof.Path = append(ch.Proof.Path, audit.Hash(hash))
+		}
+		h.Sign(ch.Reveal, "tap-0")
+		for _, checker := range h.Accord.Names(audit.Checker) {
+			vote := audit.Vote{Epoch: epoch, Index: sample.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
+			if h.mismatch && epoch == failed && sample.Index == 0 {
+				vote.Reason = audit.TextDiffers
+			}
+			h.Sign(&vote, checker)
+			ch.Votes = append(ch.Votes, vote)
+		}
+		b.Challenges = append(b.Challenges, ch)
+	}
+	h.Sign(b, "replica-0")
+	h.bundles[epoch] = audit.Marshal(b)
+	return h.bundles[epoch]
+}
+
+func (h *history) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
+	n := h.last()
+	return ledger.Status{Time: time.Since(h.began), Sealed: n, Published: n, Drawn: n, Settled: n, Frozen: n}.Message(), nil
+}
+
+func (h *history) Findings(context.Context, *pb.Cursor) (*pb.Facts, error) { return new(pb.Facts), nil }
+func (h *history) Links(context.Context, *pb.Empty) (*pb.LinkList, error) {
+	return new(pb.LinkList), nil
+}
+
+func (h *history) Epochs(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	rest := h.summaries[min(req.After, h.last())+1:]
+	return &pb.Facts{Facts: rest[:min(len(rest), int(req.Limit))]}, nil
+}
+
+// Observations has an epoch for its cursor. It ends a listing with the open epoch's, which are new each time.
+func (h *history) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	h.mu.Lock()
+	h.oldest = min(h.oldest, req.Skip+1)
+	h.mu.Unlock()
+	epochs, open := ledger.EpochRange{Skip: req.Skip, Through: req.Through}, h.last()+1
+	reply := &pb.Facts{Cursor: max(req.After, req.Skip)}
+	if reply.Cursor == open {
+		return &pb.Facts{Cursor: open - 1}, nil
+	}
+	for reply.Cursor < open && epochs.Has(reply.Cursor+1) && len(reply.Facts) < ledger.MaxBatch {
+		reply.Cursor++
+		if reply.Cursor < open {
+			reply.Facts = append(reply.Facts, h.observations[reply.Cursor]...)
+		} else {
+			reply.Facts = append(reply.Facts, h.observe(open, time.Since(h.began)-time.Duration(h.last())*time.Hour)...)
+		}
+	}
+	return reply, nil
+}
+
+func (h *history) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	h.mu.Lock()
+	h.fetched[req.Epoch] = true
+	h.mu.Unlock()
+	time.Sleep(h.slow)
+	for chunk := range slices.Chunk(h.bundle(req.Epoch), 1<<20) {
+		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
