@@ -37,6 +37,18 @@ func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*audit.Published
 	})
 }
 
+// PreferTapOf makes the client turn to an epoch's own tap, if that tap answers promptly. Each tap that holds openings posts them
+// several times a second, and each post costs every replica a few syncs. So it is cheaper if all vaults use the same tap.
+func (c *Client) PreferTapOf(ctx context.Context, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, checkEvery)
+	defer cancel()
+	taps := c.servers()
+	i := epoch % uint64(len(taps))
+	if _, err := replicapb.NewRelayClient(c.self.RPC.Dial(taps[i])).Open(ctx, &replicapb.Openings{Epoch: epoch}); err == nil {
+		c.preferred.Store(uint32(i))
+	}
+}
+
 // Revealed returns the challenges of an epoch whose reveals a majority of the replicas holds, as far as a tap knows.
 func (c *Client) Revealed(ctx context.Context, epoch uint64) (audit.ChallengeSet, error) {
 	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (audit.ChallengeSet, error) {

@@ -35,7 +35,7 @@ type VaultClient interface {
 	// whenever it becomes or stops being nearly full. It ends the call if it cannot store.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Shards, Ack], error)
 	// Read returns, for each requested block, the vault's shards of the segment that
-	// holds the block, from the segment's start through that block.
+	// holds the block.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Shards], error)
 	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
@@ -102,7 +102,7 @@ type VaultServer interface {
 	// whenever it becomes or stops being nearly full. It ends the call if it cannot store.
 	Write(grpc.BidiStreamingServer[Shards, Ack]) error
 	// Read returns, for each requested block, the vault's shards of the segment that
-	// holds the block, from the segment's start through that block.
+	// holds the block.
 	Read(*ReadRequest, grpc.ServerStreamingServer[Shards]) error
 	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)

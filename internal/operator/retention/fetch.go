@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -16,23 +17,27 @@ import (
 // twinDelay is how long a reader waits for a segment before it looks for a twin too. Few segments have one.
 const twinDelay = 100 * time.Millisecond
 
-// A blockRun is the decrypted blocks of a segment, joined, from the block start through some later one.
+// A blockRun is the decrypted blocks of a segment from start through last, joined.
 type blockRun struct {
-	data  []byte
-	start uint64
-	err   error
+	data        []byte
+	start, last uint64
+	err         error
 }
 
-// fetch returns the segment that holds a block, through that block.
+// wholeSegment is a block number beyond the end of every segment.
+const wholeSegment = math.MaxUint64
+
+// fetch returns the segment that holds a block, through that block and as many later ones as came with it. Those cost
+// little more, and other samples may need them.
 func (r *reader) fetch(ctx context.Context, stream shard.Stream, block uint64) blockRun {
 	if stream.Kind == shard.Copies || !everWide(r.self.Accord()) {
-		return r.fetchSide(ctx, stream, block)
+		return r.fetchSide(ctx, stream, block, wholeSegment)
 	}
 	// The search for the original does not end while a vault hangs, so the other must not wait for that.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runs := make(chan blockRun, 2)
-	go func() { runs <- r.fetchSide(ctx, stream, block) }()
+	go func() { runs <- r.fetchSide(ctx, stream, block, wholeSegment) }()
 	var failure error
 	searches := 2
 	select {
@@ -62,7 +67,7 @@ func everWide(a *audit.Accord) bool {
 
 // fetchWithTwin is like fetch, but takes from the original only the blocks that come before the twin.
 func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block uint64) blockRun {
-	twin := r.fetchSide(ctx, stream.Twin(), block)
+	twin := r.fetchSide(ctx, stream.Twin(), block, wholeSegment)
 	if twin.err != nil {
 		return twin
 	}
@@ -72,25 +77,38 @@ func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block u
 	}
 	run := blockRun{start: start}
 	if start < twin.start {
-		run = r.fetchSide(ctx, stream, twin.start-1)
+		run = r.fetchSide(ctx, stream, twin.start-1, twin.start-1)
 	}
-	run.data = append(run.data, rest...)
+	run.data, run.last = append(run.data, rest...), twin.last
 	return run
 }
 
-// fetchSide is like fetch, but reads only the given stream.
-func (r *reader) fetchSide(ctx context.Context, stream shard.Stream, block uint64) blockRun {
-	stripes := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
+// fetchSide is like fetch, but reads only the given stream, and returns no block after atMost.
+func (r *reader) fetchSide(ctx context.Context, stream shard.Stream, block, atMost uint64) blockRun {
+	search := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }, sources: &r.Cache.sources}
+	stripes := search.Gather(ctx, r.self)
 	if !stripes.readable(block) {
 		return blockRun{err: shard.ErrTooFew}
 	}
 	run := blockRun{start: stripes[block][0].Segment.Start}
 	coder := coderFor(r.self.Secrets, stripes[run.start])
-	for b := run.start; b <= block && run.err == nil; b++ {
+	size := len(lastBlock)
+	for _, stripe := range stripes {
+		size += len(stripe[0].Data) * stripe[0].Shape.Data
+	}
+	run.data = make([]byte, 0, size)
+	for b := run.start; b <= atMost; b++ {
+		data := run.data
 		if stream.Kind == shard.Copies && b > run.start {
-			run.data = append(run.data, lastBlock...) // Each block of a copy is a zstd stream of its own.
+			data = append(data, lastBlock...) // Each block of a copy is a zstd stream of its own.
 		}
-		run.data, run.err = coder.Join(run.data, stripes[b])
+		data, err := coder.Join(data, stripes[b])
+		if err != nil && b <= block {
+			return blockRun{err: err}
+		} else if err != nil {
+			break
+		}
+		run.data, run.last = data, b
 	}
 	return run
 }

@@ -3,6 +3,8 @@ package retention
 import (
 	"context"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -18,68 +20,111 @@ import (
 // Stripes holds the intact shards that have been found of one stream, by block number.
 type Stripes map[uint64][]shard.Shard
 
-// A Search asks the vaults for some blocks of a stream, each with the earlier blocks of its segment.
+// A Search asks the vaults for the segments that hold some blocks of a stream.
 type Search struct {
 	Stream shard.Stream
 	Blocks []uint64
 	// Enough reports whether the shards found so far suffice, so that the search can stop.
 	Enough func(Stripes) bool
+
+	// sources, if set, remembers the vaults that supplied the last search that had enough. Neighbouring segments
+	// usually lie on the same vaults, and those that were quickest are likely to be well, so they are asked first.
+	sources *atomic.Pointer[[]string]
 }
+
+// askAllAfter is how long the vaults that a search asks first have to answer, before it asks the others too.
+const askAllAfter = 50 * time.Millisecond
 
 // retryDelay is the wait before a vault that failed, or had nothing, is asked again. Retries go on for as long as
 // some other vault has not answered. A vault whose disk hangs never answers, and without retries the search would
 // wait for it even after the vaults that were down had come back.
 const retryDelay = 500 * time.Millisecond
 
-// Gather asks every vault, even one that is retiring, so that nobody needs to remember where a segment went. It returns as soon as it has
-// enough shards, without waiting for slow vaults. Otherwise it returns what it has once every vault has answered or
-// failed at least once, or when ctx ends.
+// Gather returns as soon as it has enough shards, without waiting for slow vaults. Unless the last search's sources
+// suffice, it asks every vault, even one that is retiring, so that nobody needs to remember where a segment went.
+// If that gives too few, it returns what it has once every vault has answered or failed at least once, or when ctx ends.
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
-	names := self.Admitted(audit.Vault)
-	type answer struct {
-		shards []shard.Shard
-		first  bool // this is the vault's first answer, and not that of a retry
-	}
-	answers := make(chan answer)
-	for _, name := range names {
-		go func() {
-			for first := true; ctx.Err() == nil; first = false {
-				shards, err := readVault(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), request)
-				select {
-				case answers <- answer{shards, first}:
-				case <-ctx.Done():
-				}
-				gaveShards := err == io.EOF && len(shards) > 0
-				if gaveShards || !sleep.For(ctx, retryDelay) {
-					return
-				}
+	names, answers := self.Admitted(audit.Vault), make(chan answer)
+	var asked, sources []string
+	ask := func(wanted []string) {
+		for _, name := range names {
+			if slices.Contains(wanted, name) && !slices.Contains(asked, name) {
+				asked = append(asked, name)
+				go s.keepAsking(ctx, self, name, answers)
 			}
-		}()
+		}
 	}
-	stripes := Stripes{}
-	for answered := 0; answered < len(names); {
-		var a answer
+	if s.sources != nil && s.sources.Load() != nil {
+		ask(*s.sources.Load())
+	}
+	stripes, late := Stripes{}, time.After(askAllAfter)
+	for answered, short := 0, false; answered < len(names); {
+		if short || answered == len(asked) {
+			ask(names)
+		}
 		select {
-		case a = <-answers:
 		case <-ctx.Done():
 			return stripes
-		}
-		if a.first {
-			answered++
-		}
-		for _, found := range a.shards {
-			if found.Segment.Stream == s.Stream {
-				stripes[found.Block] = append(stripes[found.Block], found)
+		case <-late:
+			short = true
+		case a := <-answers:
+			if a.first {
+				answered++
 			}
-		}
-		if s.Enough(stripes) {
-			break
+			if !stripes.add(s.Stream, a.shards) {
+				short = true
+				continue
+			}
+			sources = append(sources, a.vault)
+			if s.Enough(stripes) {
+				if s.sources != nil {
+					s.sources.Store(&sources)
+				}
+				return stripes
+			}
 		}
 	}
 	return stripes
+}
+
+// An answer is the intact shards that one vault sent.
+type answer struct {
+	vault  string
+	shards []shard.Shard
+	first  bool // this is the vault's first answer, and not that of a retry
+}
+
+// keepAsking asks one vault until it has sent some shards or ctx ends, and passes on each answer.
+func (s Search) keepAsking(ctx context.Context, self *node.Self, vault string, answers chan<- answer) {
+	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
+	for first := true; ctx.Err() == nil; first = false {
+		shards, err := readVault(ctx, vaultpb.NewVaultClient(self.RPC.Dial(vault)), request)
+		select {
+		case answers <- answer{vault, shards, first}:
+		case <-ctx.Done():
+		}
+		gaveShards := err == io.EOF && len(shards) > 0
+		if gaveShards || !sleep.For(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// add adds those of some shards that belong to a stream, and reports whether there were any.
+func (s Stripes) add(stream shard.Stream, shards []shard.Shard) (added bool) {
+	for _, found := range shards {
+		if found.Segment.Stream != stream {
+			continue
+		}
+		stripe := s[found.Block]
+		if stripe == nil {
+			stripe = make([]shard.Shard, 0, found.Shape.Data)
+		}
+		s[found.Block], added = append(stripe, found), true
+	}
+	return added
 }
 
 // readVault returns the intact shards that one vault sends. The error is io.EOF if the vault sent all that it has.
@@ -88,6 +133,7 @@ func readVault(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.
 	for err == nil {
 		var m *vaultpb.Shards
 		m, err = call.Recv()
+		shards = slices.Grow(shards, len(m.GetShards()))
 		for _, b := range m.GetShards() {
 			if s, _, damaged := shard.Parse(b); damaged == nil && len(s.Data) > 0 {
 				shards = append(shards, s)

@@ -16,8 +16,7 @@ import (
 // record is the record of the frame that holds the sampled byte. Locate reads one segment of frames and no request.
 // It does not verify the frame against the record; Open does that.
 func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (exchange uint64, first bool, err error) {
-	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
-	defer func() { r.clearCachesAfter(err) }()
+	r := op.reader(ctx, self, sample, record)
 	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return 0, false, err
@@ -41,9 +40,8 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 // OpenFrom is like Open for a sample that falls in the source's exchange. For a sample by byte, it reads what it
 // needs to compute the Merkle leaves of the sampled frame. For a sample by request, it reads nothing. The result
 // shares the source's request and answer.
-func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (_ *link.Opening, err error) {
-	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
-	defer func() { r.clearCachesAfter(err) }()
+func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+	r := op.reader(ctx, self, sample, record)
 	if sample.By != audit.ByByte {
 		if source.hashes == nil {
 			source.hashes = new(source.opening.Hashes(self.Accord()))

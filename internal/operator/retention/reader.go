@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/node"
@@ -27,10 +25,6 @@ import (
 
 // An Opener reads sampled exchanges from the vaults. The zero value is ready to use. It is not safe for concurrent
 // use.
-//
-// It caches the segments that it read last. In a small epoch many samples share a segment. A segment is read only
-// as far as the wanted block, so opening samples in descending order of lane, connection and frame reads each
-// segment about once.
 type Opener struct {
 	// Timeout, if set, limits the time to fetch one segment. There is deliberately no limit on a whole opening:
 	// starting over would lose the work done so far, and on an overloaded machine no long opening would ever
@@ -38,10 +32,8 @@ type Opener struct {
 	Timeout time.Duration
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
-
-	decoder       *zstd.Decoder         // made at its first use
-	cache         []*decodedSegment     // the most recently used last
-	requestHashes map[exchangeID][]byte // the encoded transcripts of large requests, before any of the answer was added
+	// Cache may be shared with other openers. If it is nil, the opener makes one of its own.
+	Cache *Cache
 }
 
 // A Cost counts what openings have fetched from the vaults.
@@ -58,66 +50,19 @@ func (c Cost) TotalBytes() (total int) {
 	return total
 }
 
-// These bound an Opener's cache. It keeps cachedSegments segments, or up to maxCachedSegments if they fit in
-// cachedBytes, because on a quiet link the samples of one epoch fall in dozens of small segments.
-const (
-	cachedSegments    = 16
-	maxCachedSegments = 256
-	cachedBytes       = 4 << 20
-	maxCachedBytes    = 20 << 20 // applies however few the segments are, since one can hold a prompt of 8 MiB
-)
-
-// To compute a frame's leaves, a reader must hash the request of each of its exchanges that has no saved
-// transcript. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
-// for each sampled frame.
-const (
-	largeRequest      = 64 << 10
-	maxCachedRequests = 4096
-)
-
-type exchangeID struct {
-	lane   audit.LaneID
-	number uint64
-}
-
-// A decodedSegment is the plaintext of a segment's blocks from first through last. Depending on the stream's kind,
-// it has either frames or requests.
-type decodedSegment struct {
-	stream      shard.Stream
-	first, last uint64
-	size        int // of its plaintext
-	frames      []columns
-	requests    []link.Exchange
-}
-
 // Open returns the opening of a sample, given the record that holds the sample. The opening has been verified
 // against the record.
 //
 // Open reads a few segments of frames, the request and, if the answer was long, the answer's copy. So its cost
 // depends neither on how much else is retained nor on how long the answer lasted.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
-	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
-	o, err := r.open(sample, record)
-	r.clearCachesAfter(err)
-	return o, err
-}
-
-// clearCachesAfter empties the opener's caches after a failure, so that a retry fetches everything afresh. A
-// cancellation says nothing about the cached data, and leaves it alone.
-func (r *reader) clearCachesAfter(err error) {
-	if err != nil && r.ctx.Err() == nil {
-		r.cache, r.requestHashes = nil, nil
-	}
-}
-
-// open does the work of Open. For a sample by byte, the frame's leaves say which exchange the sample falls in.
-func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+	r := op.reader(ctx, self, sample, record)
 	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return nil, err
 	}
 	o, number := new(link.Opening), record.Number
-	if sample.By == audit.ByByte {
+	if sample.By == audit.ByByte { // The frame's leaves say which exchange the sample falls in.
 		var sampled position
 		o.Leaves, sampled, err = r.leaves(frames, sample, record)
 		if err != nil {
@@ -144,9 +89,20 @@ type reader struct {
 	conn link.ConnID
 }
 
-// read fetches the segment that holds a block, from its start through that block. It returns the plaintext and the
-// number of the segment's first block.
-func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start uint64, err error) {
+// reader returns the reader of a sample's connection.
+func (op *Opener) reader(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) *reader {
+	if op.Cache == nil {
+		op.Cache = new(Cache)
+	}
+	return &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
+}
+
+// lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
+// a segment can be read up to any block. The reader appends lastBlock wherever it stops.
+var lastBlock = []byte{1, 0, 0}
+
+// read fetches and decompresses the segment that holds a block, from its start through at least that block.
+func (r *reader) read(stream shard.Stream, block uint64) (blockRun, error) {
 	ctx := r.ctx
 	if r.Timeout > 0 {
 		var cancel context.CancelFunc
@@ -156,74 +112,40 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 	run := r.fetch(ctx, stream, block)
 	if run.err == shard.ErrTooFew {
 		r.Cost.Failed++
-		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, run.err))
+		return run, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, run.err))
 	} else if run.err != nil {
-		return nil, 0, run.err
+		return run, run.err
 	}
 	r.Cost.Segments[stream.Kind]++
 	r.Cost.Bytes[stream.Kind] += len(run.data)
-	plain, err = r.decompress(run.data)
-	return plain, run.start, err
-}
-
-// lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
-// a segment can be read up to any block. The reader appends lastBlock wherever it stops.
-var lastBlock = []byte{1, 0, 0}
-
-func (o *Opener) decompress(compressed []byte) (plain []byte, err error) {
-	if o.decoder == nil {
-		o.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
-		if err != nil {
-			panic(err) // only bad options fail here
-		}
-	}
-	plain, err = o.decoder.DecodeAll(append(compressed, lastBlock...), make([]byte, 0, 3*len(compressed)))
+	plain, err := r.Cache.decompressor().DecodeAll(append(run.data, lastBlock...), make([]byte, 0, 4*len(run.data)))
 	if err != nil {
-		return nil, errMalformed
+		return run, errMalformed
 	}
-	return plain, nil
+	run.data = plain
+	return run, nil
 }
 
 // segment returns the segment that holds a block, at least through that block, from the cache or from the vaults.
 func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error) {
 	stream := shard.Stream{Conn: r.conn, Kind: kind}
-	for i, s := range r.cache {
-		if s.stream == stream && s.first <= block && block <= s.last {
-			r.cache = append(slices.Delete(r.cache, i, i+1), s)
-			return s, nil
-		}
+	if s := r.Cache.find(stream, block); s != nil {
+		return s, nil
 	}
-	plain, start, err := r.read(stream, block)
+	run, err := r.read(stream, block)
 	if err != nil {
 		return nil, err
 	}
-	s := &decodedSegment{stream: stream, first: start, last: block, size: len(plain)}
+	s := &decodedSegment{stream: stream, first: run.start, last: run.last, size: cap(run.data)}
 	if kind == shard.Frames || kind == shard.Copies {
-		if s.frames, err = splitFrames(plain); err != nil || uint64(len(s.frames)) != block-start+1 {
+		if s.frames, err = splitFrames(run.data); err != nil || uint64(len(s.frames)) != run.last-run.start+1 {
 			return nil, errMalformed
 		}
-	} else if s.requests, err = splitRequests(plain); err != nil {
+	} else if s.requests, err = splitRequests(run.data); err != nil {
 		return nil, err
 	}
-	r.addToCache(s)
+	r.Cache.add(s)
 	return s, nil
-}
-
-// addToCache caches a segment, and evicts the least recently used ones that no longer fit.
-func (op *Opener) addToCache(s *decodedSegment) {
-	op.cache = append(op.cache, s)
-	size := 0
-	for _, s := range op.cache {
-		size += s.size
-	}
-	overfull := func() bool {
-		overUsualSize := len(op.cache) > cachedSegments && size > cachedBytes
-		return overUsualSize || len(op.cache) > maxCachedSegments || size > maxCachedBytes
-	}
-	for overfull() {
-		size -= op.cache[0].size
-		op.cache = slices.Delete(op.cache, 0, 1)
-	}
 }
 
 // frames returns the frames of a segment, from its first through the given one.
@@ -238,7 +160,7 @@ func (r *reader) blocks(kind shard.Kind, last uint64) ([]columns, error) {
 	return s.frames[:last-s.first+1], nil
 }
 
-// request returns an exchange's request. Asking in descending order of block reads each segment once.
+// request returns an exchange's request.
 func (r *reader) request(number uint64, at origin) (*link.Exchange, error) {
 	s, err := r.segment(at.Kind, at.Block)
 	if err != nil {
@@ -407,7 +329,7 @@ func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Rec
 		return nil, position{}, err
 	}
 
-	// Read the requests in descending order of block, so that each segment of requests is fetched once.
+	// Read the requests in order of block, so that each segment of them is fetched once even if the cache is too small.
 	slices.SortFunc(parts, func(a, b part) int {
 		return cmp.Or(cmp.Compare(b.from.Kind, a.from.Kind), cmp.Compare(b.from.Block, a.from.Block))
 	})
@@ -433,7 +355,7 @@ func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	if p.from.Kind == shard.Frames || p.from.Transcript != nil {
 		return t, canon.Decode(p.from.Transcript, t.Code)
 	}
-	if state, ok := r.requestHashes[id]; ok {
+	if state := r.Cache.requestHash(id); state != nil {
 		return t, canon.Decode(state, t.Code)
 	}
 	x, err := r.request(p.pieces.Exchange, p.from)
@@ -442,10 +364,7 @@ func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	}
 	t = link.NewTranscript(r.self.Accord(), x)
 	if len(x.Prompt) >= largeRequest {
-		if r.requestHashes == nil || len(r.requestHashes) == maxCachedRequests {
-			r.requestHashes = map[exchangeID][]byte{}
-		}
-		r.requestHashes[id] = canon.Encode(t.Code)
+		r.Cache.addRequestHash(id, canon.Encode(t.Code))
 	}
 	return t, nil
 }

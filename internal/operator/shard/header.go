@@ -91,17 +91,17 @@ func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 	return s, p.size, nil
 }
 
-// RestoreHeader returns the full encoding of a shard that a file holds in either form. It is for reading from the
+// RestoreHeader appends to dst the full encoding of a shard that a file holds in either form. It is for reading from the
 // middle of a file, where the caller knows the header, except for the padding, from the file's index. It checks
 // nothing: a damaged shard fails its checksum when the result is parsed.
-func RestoreHeader(b []byte, header Shard) []byte {
+func RestoreHeader(dst, b []byte, header Shard) []byte {
 	p, ok := parseShortForm(b)
 	if !ok {
-		return b
+		return append(dst, b...)
 	}
 	header.Padding, header.Data = p.padding, p.data
-	whole := header.Append(make([]byte, 0, len(b)+32))
-	copy(whole[1:5], p.checksum)
+	whole := header.Append(dst)
+	copy(whole[len(dst)+1:], p.checksum)
 	return whole
 }
 

@@ -110,7 +110,7 @@ func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 			for at := 0; at < len(file); {
 				s, size, err := reader.Parse(file[at:])
 				if err == nil {
-					found = append(found, RestoreHeader(file[at:at+size], s))
+					found = append(found, RestoreHeader(nil, file[at:at+size], s))
 				}
 				at += max(size, 1)
 			}

@@ -14,8 +14,8 @@ import (
 // This file hands an epoch's openings to the taps, which are the only way out of the operator's site. Any tap will do.
 
 const (
-	// deliverEvery is how long openings are gathered for one call.
-	deliverEvery = 50 * time.Millisecond
+	// deliverEvery is how long openings are gathered for one call. A tap posts only every 250 ms anyway.
+	deliverEvery = 100 * time.Millisecond
 	// callBytes limits the openings in one call. One that is larger goes by itself.
 	callBytes = 4 << 20
 	// leastPatience is the shortest time that a tap gets to take some openings, and then to post them.

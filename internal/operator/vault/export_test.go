@@ -12,7 +12,7 @@ func Attempts(ctx context.Context, self *node.Self, c Challenge, times int, step
 	r := &revealer{self: self, retries: make(chan struct{}, openers)}
 	for range times {
 		w := &epochWork{revealer: r, epoch: c.Epoch, step: step, window: window, ready: make(chan posting, 1)}
-		w.open(ctx, []*task{newTask(ctx, c)}, r.queue.enqueue(c.Epoch), time.Time{})
+		w.open(ctx, []*task{newTask(ctx, c)}, r.queue.enqueue(c.Epoch))
 	}
 	return r.failed.Load()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -26,6 +27,9 @@ type epochWork struct {
 	step, window time.Duration // the time between looks at the other vaults, and from the draw to the deadline
 	ready        chan posting  // never blocks, as its capacity is the number of challenges; unposted bounds the bytes
 	running      sync.WaitGroup
+
+	lastStart time.Time    // by when every opening should have been started
+	unstarted atomic.Int64 // about how many samples of this vault's shares have yet to be started
 }
 
 // A posting is a blob that is ready for a tap, with the challenges that it answers.
@@ -64,18 +68,24 @@ func (w *epochWork) noteFailure(t *task, attempt int, err error) {
 	}
 }
 
-// gather starts an opening for each exchange of some shares, and spreads those openings over at most the given time.
-// A sample by byte must first be located, which means finding out which exchange it falls in. Samples that cannot be
-// located are retried in the background, since missing shards may come back.
-func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Duration) {
-	began, samples, started := time.Now(), 0, 0
-	for _, s := range shares {
-		samples += s.size()
+// newOpener returns the opener for an attempt. First attempts share the vault's cache. A retry fetches everything afresh.
+func (w *epochWork) newOpener(attempt int) *retention.Opener {
+	opener := &retention.Opener{Timeout: w.timeout(attempt)}
+	if attempt == 0 {
+		opener.Cache = &w.cache
 	}
-	lastStarted := began
+	return opener
+}
+
+// gather starts an opening for each exchange of some shares, and rests after each. A sample by byte must first be
+// located, which means finding out which exchange it falls in. Samples that cannot be located are retried in the
+// background, since missing shards may come back.
+func (w *epochWork) gather(ctx context.Context, shares []*share) {
+	lastStarted := time.Now()
 	start := func(tasks []*task) {
-		started, lastStarted = min(started+1, samples), time.Now()
-		w.start(ctx, tasks, began.Add(spread*time.Duration(started)/time.Duration(samples)))
+		w.start(ctx, tasks)
+		w.rest(ctx, len(tasks))
+		lastStarted = time.Now()
 	}
 	for _, s := range shares {
 		emit, flush := s.stagger(start, func() bool { return time.Since(lastStarted) > w.step })
@@ -87,16 +97,25 @@ func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Dur
 		w.running.Go(func() {
 			for attempt := 1; len(unlocated) > 0 && sleep.For(ctx, w.step/2); attempt++ {
 				w.retries <- struct{}{}
-				unlocated = w.group(s, unlocated, attempt, func(tasks []*task) { w.start(ctx, tasks, time.Time{}) })
+				unlocated = w.group(s, unlocated, attempt, func(tasks []*task) { w.start(ctx, tasks) })
 				<-w.retries
 			}
 		})
 	}
 }
 
+// rest is called when the opening of some samples has been started. It waits for their part of the time until
+// w.lastStart, which spreads the vault's work evenly, and makes it speed up if it takes over more shares or falls behind.
+// No rest is longer than a step, or the other vaults would take this one for dead.
+func (w *epochWork) rest(ctx context.Context, started int) {
+	if left := w.unstarted.Add(-int64(started)); left > 0 {
+		sleep.For(ctx, min(time.Until(w.lastStart)/time.Duration(left), w.step))
+	}
+}
+
 // group makes one attempt at [share.group], reading frames from the vaults to locate the samples by byte.
 func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*task)) (unlocated []*task) {
-	opener, lastEmitted := new(retention.Opener), time.Now()
+	opener, lastEmitted := w.newOpener(attempt), time.Now()
 	locate := func(t *task) error {
 		w.pending.Add(1)
 		defer w.pending.Add(-1)
@@ -122,27 +141,25 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 	})
 }
 
-// start queues the opening of one exchange. The opening borrows one of the vault's few openers (see [openerQueue]),
-// and afterwards keeps it idle until restUntil. That is how a draw's openings are spread over time.
-func (w *epochWork) start(ctx context.Context, tasks []*task, restUntil time.Time) {
+// start queues the opening of one exchange, and does not wait for it.
+func (w *epochWork) start(ctx context.Context, tasks []*task) {
 	first := w.queue.enqueue(w.epoch)
-	w.running.Go(func() { w.open(ctx, tasks, first, restUntil) })
+	w.running.Go(func() { w.open(ctx, tasks, first) })
 }
 
 // open answers the challenges on one exchange, with one blob if it can. The tasks must be in their share's order,
-// which is from the last frame to the first. The first attempt gets its opener through the given ticket. It retries
+// which is from the last frame to the first. The first attempt gets its turn through the given ticket. It retries
 // until each task has a blob or is settled, since missing shards may come back.
-func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restUntil time.Time) {
+func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket) {
 	w.pending.Add(int64(len(tasks)))
 	defer w.pending.Add(-int64(len(tasks)))
 	for attempt := 0; len(tasks) > 0; attempt++ {
-		opener, giveBack := w.acquireOpener(ctx, attempt, first, restUntil)
-		opener.Timeout = w.timeout(attempt)
+		endTurn := w.awaitTurn(ctx, attempt, first)
 		// A first attempt that fails in part is dropped whole, as its short timeout may be to blame. A retry keeps
 		// what it could open, so that a lost frame costs the operator only the samples that need that frame.
-		opened, err := w.read(opener, tasks, attempt > 0)
+		opened, err := w.read(w.newOpener(attempt), tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
-		giveBack()
+		endTurn()
 		w.join(ctx, opened, release)
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {
@@ -152,28 +169,26 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restU
 	}
 }
 
-// acquireOpener waits for an opener, which the caller must give back. A first attempt gets one through its ticket.
+// awaitTurn waits for a turn to read, which the caller must end. A first attempt gets one through its ticket.
 // A retry waits for one of the slots in w.retries instead.
 //
 // It also waits while too many bytes of openings have been read and not yet posted (see [unposted]). It holds no
-// opener during that wait. The bytes may be stuck until an earlier epoch is finished, and that epoch needs an opener,
+// turn during that wait. The bytes may be stuck until an earlier epoch is finished, and that epoch needs a turn,
 // so holding one could deadlock.
-func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket, restUntil time.Time) (opener *retention.Opener, giveBack func()) {
+func (w *epochWork) awaitTurn(ctx context.Context, attempt int, first ticket) (endTurn func()) {
 	for {
 		if attempt > 0 {
 			w.retries <- struct{}{}
-			opener, giveBack = new(retention.Opener), func() { <-w.retries }
+			endTurn = func() { <-w.retries }
 		} else {
-			borrowed := <-first
-			opener = borrowed
-			giveBack = func() { time.AfterFunc(time.Until(restUntil), func() { w.queue.giveBack(borrowed) }) }
+			<-first
+			endTurn = w.queue.endTurn
 		}
 		freed := w.unposted.full(w.epoch)
 		if freed == nil || ctx.Err() != nil {
-			return opener, giveBack
+			return endTurn
 		}
-		restUntil = time.Time{}
-		giveBack()
+		endTurn()
 		select {
 		case <-freed:
 		case <-ctx.Done():

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -51,9 +52,10 @@ type revealer struct {
 	ledger      *ledger.Client
 	courier     *ledger.Client // for openings; unlike ledger, it stays with one tap for as long as that works
 	options     Options
-	queue       openerQueue   // for first attempts
-	retries     chan struct{} // a semaphore for retries, which are kept apart so that lost data delays no other sample
-	attemptTime atomic.Int64  // in nanoseconds: the last attempt's duration, or half the previous value if that is more
+	queue       turnQueue       // for first attempts
+	cache       retention.Cache // likewise
+	retries     chan struct{}   // a semaphore for retries, which are kept apart so that lost data delays no other sample
+	attemptTime atomic.Int64    // in nanoseconds: the last attempt's duration, or half the previous value if that is more
 
 	activeUntil atomic.Pointer[time.Time] // until when the vault says that it is revealing
 
@@ -139,9 +141,12 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	}
 
 	w := &epochWork{revealer: r, epoch: epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
+	w.lastStart = began.Add(spread - age)
+	defer r.cache.Clear() // An idle vault holds no plaintext.
 	defer w.running.Wait()
 	w.running.Go(func() { w.deliver(ctx) })
 	r.pollReveals(ctx, epoch, tasks)
+	w.running.Go(func() { r.courier.PreferTapOf(ctx, epoch) })
 	// Asking a tap about the draw runs the deadline. So a vault that may be unable to read the samples asks only while
 	// it has openings to hand in. The taps then stop serving, and nothing is missed for want of shards that still exist.
 	var cutOff atomic.Bool
@@ -154,11 +159,11 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	})
 	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
 	// that it takes over.
-	gathering := make(chan func(), len(untaken))
+	gathering := make(chan []*share, len(untaken))
 	defer close(gathering)
 	w.running.Go(func() {
-		for gather := range gathering {
-			gather()
+		for shares := range gathering {
+			w.gather(ctx, shares)
 		}
 	})
 	for first := true; ; first = false {
@@ -173,8 +178,10 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := schedule.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
-			until := time.Now().Add(spread - elapsed)
-			gathering <- func() { w.gather(ctx, mine, time.Until(until)) }
+			for _, s := range mine {
+				w.unstarted.Add(int64(s.size()))
+			}
+			gathering <- mine
 		}
 		if !sleep.For(ctx, schedule.step()) {
 			return

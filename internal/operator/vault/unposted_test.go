@@ -23,9 +23,9 @@ func TestOpeningsThatCannotBePostedHoldUpOnlyTheirOwnEpochAndLaterOnes(t *testin
 				first = r.queue.enqueue(epoch)
 			}
 			go func() {
-				_, giveBack := w.acquireOpener(t.Context(), attempt, first, time.Time{})
+				endTurn := w.awaitTurn(t.Context(), attempt, first)
 				read <- epoch
-				giveBack()
+				endTurn()
 			}()
 		}
 		want := func(n int, when string) {

@@ -173,8 +173,8 @@ func (p *Planner) sources(header shard.Shard, turn int) []string {
 	return sources
 }
 
-// Request returns what to ask the sources. It names only the last block that is needed of each segment, because a
-// vault answers with its shards from the segment's start through that block.
+// Request returns what to ask the sources. It names one block of each segment, because a vault answers with all
+// its shards of that block's segment.
 func (b *Batch) Request() *vaultpb.ReadRequest {
 	request := &vaultpb.ReadRequest{Stream: b.items[0].header.Segment.Stream.Append(nil)}
 	for _, item := range b.items {

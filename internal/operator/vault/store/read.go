@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -17,36 +18,20 @@ import (
 // segment can have entries in several files.
 
 // entriesSince returns the entries in a section of a file that have a shard at or after the offset from.
-// The caller may change the entries, but not the contents of their slices. If the saved
-// index cannot be read, entriesSince scans the file and tries again.
-func (s *Store) entriesSince(f *file, name sectionName, from uint32) ([]*vaultpb.IndexEntry, error) {
-	for {
-		s.mu.Lock()
-		x := f.index
-		sec := x.sections[name]
-		if sec == nil || sec.newest < from {
-			s.mu.Unlock()
-			return nil, nil
-		}
-		if !x.saved {
-			var found []*vaultpb.IndexEntry
-			for _, h := range sec.entries {
-				if h.Newest >= from {
-					found = append(found, cloneEntry(h))
-				}
-			}
-			s.mu.Unlock()
-			return found, nil
-		}
-		s.mu.Unlock()
-
-		if found, err := readSection(s.disk, f, name, *sec); err == nil {
-			return slices.DeleteFunc(found, func(h *vaultpb.IndexEntry) bool { return h.Newest < from }), nil
-		}
-		if err := s.replaceIndex(f, x); err != nil {
-			return nil, err
+// The caller may change the entries, but not the contents of their slices.
+func (s *Store) entriesSince(f *file, name sectionName, from uint32) (found []*vaultpb.IndexEntry, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sec := f.index.sections[name]; sec == nil || sec.newest < from {
+		return nil, nil
+	}
+	entries, err := s.section(f, name)
+	for _, h := range entries {
+		if h.Newest >= from {
+			found = append(found, cloneEntry(h))
 		}
 	}
+	return found, err
 }
 
 // A fileEntry is an index entry together with the file that it describes.
@@ -89,46 +74,59 @@ func unlessGone(err error) error {
 }
 
 // section returns the entries in a section of a file. The caller holds mu, and may use the entries only
-// while it does. section releases mu while it reads from the disk.
-func (s *Store) section(f *file, name sectionName) (found []*vaultpb.IndexEntry, err error) {
-	sec := f.index.sections[name]
-	if sec == nil {
-		return nil, nil
-	} else if !f.index.saved {
-		return sec.entries, nil
-	}
-	found, ok := s.cache.sections[sec]
-	if !ok {
+// while it does. section releases mu while it reads from the disk. If the saved index cannot be read, it scans the
+// file and tries again.
+func (s *Store) section(f *file, name sectionName) ([]*vaultpb.IndexEntry, error) {
+	for {
+		x := f.index
+		sec := x.sections[name]
+		if sec == nil {
+			return nil, nil
+		} else if !x.saved {
+			return sec.entries, nil
+		} else if found, ok := s.cache.sections[sec]; ok {
+			return found, nil
+		}
 		s.mu.Unlock()
-		found, err = s.entriesSince(f, name, 0)
+		found, err := readSection(s.disk, f, name, *sec)
+		if err != nil {
+			err = s.replaceIndex(f, x)
+		}
 		s.mu.Lock()
-		if len(found) > 0 {
+		if found != nil {
 			s.cache.add(sec, found)
 		}
+		if found != nil || err != nil {
+			return found, err
+		}
 	}
-	return found, err
 }
 
-// A sectionCache holds saved sections that were read recently. Repair asks for each section many times in a row, and
-// the samples of a small epoch ask for the same few sections thousands of times. The samples of a large epoch rarely
-// share a section, so no eviction policy would help them, and the cache is simply emptied when it is full.
+// A sectionCache holds saved sections that were read recently. Each peer asks for the inventory of the same file,
+// repair asks for each section many times in a row, and the samples of a small epoch ask for the same few sections
+// thousands of times. The samples of a large epoch rarely share a section, so no eviction policy would help them, and
+// the cache is simply emptied when it is full.
 type sectionCache struct {
 	sections map[*section][]*vaultpb.IndexEntry
-	entries  int
+	size     int // about how many bytes they take
 }
 
-const maxCachedEntries = 8192
+const maxCachedSize = 4 << 20
 
 func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
-	if r.sections == nil || r.entries > maxCachedEntries {
+	const perEntry, perShard = 200, 12
+	if r.sections == nil || r.size > maxCachedSize {
 		*r = sectionCache{sections: map[*section][]*vaultpb.IndexEntry{}}
 	}
-	r.sections[sec], r.entries = entries, r.entries+len(entries)
+	r.sections[sec] = entries
+	for _, h := range entries {
+		r.size += perEntry + perShard*len(h.Blocks)
+	}
 }
 
-// Read yields, for each of the blocks, the encoded shards that the store has of that block's segment, from the
-// segment's start through the block. It does not verify their checksums: the caller must. If the store has nothing of
-// that segment, it may yield the shards of an earlier one.
+// Read yields, for each of the blocks, the encoded shards that the store has of that block's segment. It does not
+// verify their checksums: the caller must. If the store has nothing of that segment, it may yield the shards of an
+// earlier one.
 //
 // When a read from the disk fails, Read yields the error and goes on with the other shards. After an error,
 // a shard that was not yielded must not be taken for one that the store lacks.
@@ -140,7 +138,7 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, er
 				return
 			}
 			for _, h := range entries {
-				if !s.readShards(stream, h, block, yield) {
+				if !s.readShards(stream, h, yield) {
 					return
 				}
 			}
@@ -167,46 +165,49 @@ func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry, er
 	return found, err
 }
 
-// readShards yields an entry's shards up to and including the block through. It returns false if yield did.
-func (s *Store) readShards(stream shard.Stream, h fileEntry, through uint64, yield func([]byte, error) bool) bool {
+// readShards yields an entry's shards. It returns false if yield did.
+func (s *Store) readShards(stream shard.Stream, h fileEntry, yield func([]byte, error) bool) bool {
 	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
 	if err != nil {
 		return unlessGone(err) == nil || yield(nil, err)
 	}
 	defer handle.Close()
-	return h.read(handle, stream, through, yield)
+	return h.read(handle, stream, yield)
 }
 
 // read is readShards on an open file. In place of a shard that the disk fails to return, it yields the error.
-func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, yield func([]byte, error) bool) bool {
+func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, yield func([]byte, error) bool) bool {
 	header := shard.Shard{
 		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
 		Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
-	var last int64 // where the last wanted shard ends
-	for i, block := range h.Blocks {
-		if h.Start+uint64(block) <= through {
-			last = h.end(i)
-		}
-	}
+	buffer := runBuffers.Get().(*[]byte)
+	defer runBuffers.Put(buffer)
 	var run []byte // the bytes of the last read, which began at runAt
 	var runAt int64
+	var restored []byte // the shards that have been yielded, which the caller may keep
 	for i, block := range h.Blocks {
 		header.Block = h.Start + uint64(block)
-		if header.Block > through {
-			continue
-		}
 		at, end := int64(h.Offsets[i]), h.end(i)
 		if at < runAt || end > runAt+int64(len(run)) {
-			run, runAt = make([]byte, max(min(h.runEnd(i), last), end)-at), at
-			n, err := file.ReadAt(run, at) // a bad sector shortens the run, and the next shard starts a new one
-			run = run[:n]
+			size := int(h.runEnd(i) - at)
+			*buffer = slices.Grow((*buffer)[:0], size)[:size]
+			n, err := file.ReadAt(*buffer, at) // a bad sector shortens the run, and the next shard starts a new one
+			run, runAt = (*buffer)[:n], at
 			if end > runAt+int64(n) && unlessGone(err) != nil && !yield(nil, err) {
 				return false
 			}
 		}
-		if end <= runAt+int64(len(run)) && !yield(shard.RestoreHeader(run[at-runAt:end-runAt:end-runAt], header), nil) {
+		if end > runAt+int64(len(run)) {
+			continue
+		}
+		if size := int(end-at) + usualHeader; cap(restored)-len(restored) < size {
+			restored = make([]byte, 0, max(size, min(size*(len(h.Blocks)-i), maxRun)))
+		}
+		before := len(restored)
+		restored = shard.RestoreHeader(restored, run[at-runAt:end-runAt], header)
+		if !yield(slices.Clip(restored[before:]), nil) {
 			return false
 		}
 	}
@@ -218,8 +219,15 @@ func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, y
 // are fetched with one read of at most maxRun bytes, together with whatever lies between them.
 const (
 	maxRunGap = 8 << 10
-	maxRun    = 1 << 20
+	maxRun    = 256 << 10
 )
+
+// runBuffers holds the buffers for those reads. Most of what they read is other segments' shards, so allocating one for
+// each would keep the garbage collector busy.
+var runBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// usualHeader is about how much longer a small shard becomes when its header is restored.
+const usualHeader = 24
 
 // end returns the offset just after the entry's i-th shard.
 func (h fileEntry) end(i int) int64 {

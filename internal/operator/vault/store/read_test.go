@@ -42,7 +42,7 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, disk := fileEntry{IndexEntry: new(vaultpb.IndexEntry)}, new(countingReader)
-			for block := range 9 {
+			for block := range 6 {
 				b := sample(uint64(block), 200)
 				if block == c.bad {
 					disk.bad, disk.end = int64(len(disk.file)+1), int64(len(disk.file)+len(b))
@@ -52,7 +52,7 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 			}
 			var got []uint64
 			var failed int
-			h.read(disk, stream, 5, func(b []byte, err error) bool {
+			h.read(disk, stream, func(b []byte, err error) bool {
 				if err != nil {
 					failed++
 					return true

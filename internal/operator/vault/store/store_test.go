@@ -76,9 +76,9 @@ func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
 	return file, ends
 }
 
-// blocks returns the intact blocks that a read gives.
-func blocks(s *Store, through uint64) (found []uint64) {
-	for b := range s.Read(stream, through) {
+// blocks returns the intact blocks of a block's segment.
+func blocks(s *Store, block uint64) (found []uint64) {
+	for b := range s.Read(stream, block) {
 		if parsed, _, err := shard.Parse(b); err == nil {
 			found = append(found, parsed.Block)
 		}
@@ -115,8 +115,8 @@ func TestMemoryKeepsNoSavedIndexAndPruningFreesWholeFiles(t *testing.T) {
 	s = open(t, dir)
 	defer s.Close()
 	for block := uint64(2); block < 300; block += 10 {
-		if got := blocks(s, block); !slices.Equal(got, []uint64{block - 2, block - 1, block}) {
-			t.Fatalf("reading through %d gave %v", block, got)
+		if got := blocks(s, block); !slices.Equal(got, []uint64{block - 2, block - 1, block, block + 1, block + 2, block + 3, block + 4, block + 5, block + 6, block + 7}) {
+			t.Fatalf("reading the segment of %d gave %v", block, got)
 		}
 	}
 	for name, files := range s.filesBySection {
@@ -423,12 +423,15 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 			var want []uint64
 			block := r.Uint64N(21 * sectionBlocks)
 			if i := slices.IndexFunc(stored, func(s shard.Shard) bool { return s.Block == block }); i >= 0 {
-				for b := stored[i].Segment.Start; b <= block; b++ {
-					want = append(want, b)
+				for _, other := range stored {
+					if other.Segment == stored[i].Segment && len(other.Data) > 0 {
+						want = append(want, other.Block)
+					}
 				}
+				slices.Sort(want)
 			}
 			if got := blocks(s, block); !slices.Equal(got, want) {
-				t.Fatalf("%s, reading through %d gave %v", from, block, got)
+				t.Fatalf("%s, the segment of %d gave %d blocks, want %d", from, block, len(got), len(want))
 			}
 		}
 		s.Close()

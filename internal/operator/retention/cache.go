@@ -1,0 +1,118 @@
+package retention
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/link"
+)
+
+// A Cache holds what openings have lately read. In a short epoch nearly every segment of a connection is needed by
+// several samples, so with a cache in common they fetch and decompress it once. It holds plaintext, and should be
+// cleared when there is nothing more to open. The zero value is ready to use, and it is safe for concurrent use.
+type Cache struct {
+	sources atomic.Pointer[[]string] // the vaults that supplied the last segment; see Search
+
+	mu            sync.Mutex
+	segments      []*decodedSegment // the most recently used last
+	size          int               // of all the segments
+	requestHashes map[exchangeID][]byte
+	decoder       *zstd.Decoder // made at its first use
+}
+
+// These bound a cache. An answer at a real model's pace is spread over about three segments of frames, and on the
+// busiest links each of those has 9 MB.
+const (
+	maxCachedBytes    = 40 << 20
+	maxCachedSegments = 512
+)
+
+// To compute a frame's leaves, a reader must hash the request of each of its exchanges that has no saved
+// transcript. A cache keeps the encoded transcript after each large request, which would otherwise be read and hashed
+// again for each sampled frame.
+const (
+	largeRequest      = 64 << 10
+	maxCachedRequests = 4096
+)
+
+type exchangeID struct {
+	lane   audit.LaneID
+	number uint64
+}
+
+// A decodedSegment is the plaintext of a segment's blocks from first through last. Depending on the stream's kind,
+// it has either frames or requests. It never changes.
+type decodedSegment struct {
+	stream      shard.Stream
+	first, last uint64
+	size        int // of the memory that its plaintext takes
+	frames      []columns
+	requests    []link.Exchange
+}
+
+// Clear empties the cache.
+func (c *Cache) Clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.segments, c.size, c.requestHashes, c.decoder = nil, 0, nil, nil
+}
+
+// find returns the cached segment that has a block, or nil.
+func (c *Cache) find(stream shard.Stream, block uint64) *decodedSegment {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, s := range slices.Backward(c.segments) {
+		if s.first <= block && block <= s.last && s.stream == stream {
+			c.segments = append(slices.Delete(c.segments, i, i+1), s)
+			return s
+		}
+	}
+	return nil
+}
+
+// add caches a segment, and evicts the least recently used ones that no longer fit.
+func (c *Cache) add(s *decodedSegment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.segments, c.size = append(c.segments, s), c.size+s.size
+	for len(c.segments) > maxCachedSegments || c.size > maxCachedBytes {
+		c.size -= c.segments[0].size
+		c.segments = slices.Delete(c.segments, 0, 1)
+	}
+}
+
+// requestHash returns the encoded transcript after a large request, or nil if it is not cached.
+func (c *Cache) requestHash(id exchangeID) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.requestHashes[id]
+}
+
+func (c *Cache) addRequestHash(id exchangeID, transcript []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.requestHashes == nil || len(c.requestHashes) == maxCachedRequests {
+		c.requestHashes = map[exchangeID][]byte{}
+	}
+	c.requestHashes[id] = transcript
+}
+
+// decompressor returns the decoder that all of the cache's users share. It decodes one segment at a time, so that a
+// vault's openings take only one of its threads for that.
+func (c *Cache) decompressor() *zstd.Decoder {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.decoder == nil {
+		var err error
+		c.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
+		if err != nil {
+			panic(err) // only bad options fail here
+		}
+	}
+	return c.decoder
+}
