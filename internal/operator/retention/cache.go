@@ -22,7 +22,10 @@ type Cache struct {
 	segments      []*decodedSegment // the most recently used last
 	size          int               // of all the segments
 	requestHashes map[exchangeID][]byte
-	decoder       *zstd.Decoder // made at its first use
+
+	decoding sync.Mutex    // guards the fields below
+	decoder  *zstd.Decoder // made at its first use
+	scratch  []byte
 }
 
 // These bound a cache. An answer at a real model's pace is spread over about three segments of frames, and on the
@@ -50,7 +53,7 @@ type exchangeID struct {
 type decodedSegment struct {
 	stream      shard.Stream
 	first, last uint64
-	size        int // of the memory that its plaintext takes
+	size        int // of its plaintext
 	frames      []columns
 	requests    []link.Exchange
 }
@@ -58,8 +61,11 @@ type decodedSegment struct {
 // Clear empties the cache.
 func (c *Cache) Clear() {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.segments, c.size, c.requestHashes, c.decoder = nil, 0, nil, nil
+	c.segments, c.size, c.requestHashes = nil, 0, nil
+	c.mu.Unlock()
+	c.decoding.Lock()
+	c.decoder, c.scratch = nil, nil
+	c.decoding.Unlock()
 }
 
 // find returns the cached segment that has a block, or nil.
@@ -102,17 +108,24 @@ func (c *Cache) addRequestHash(id exchangeID, transcript []byte) {
 	c.requestHashes[id] = transcript
 }
 
-// decompressor returns the decoder that all of the cache's users share. It decodes one segment at a time, so that a
-// vault's openings take only one of its threads for that.
-func (c *Cache) decompressor() *zstd.Decoder {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
+// a segment can be read up to any block. The reader appends lastBlock wherever it stops.
+var lastBlock = []byte{1, 0, 0}
+
+// decompress returns the plaintext of a segment's blocks, in no more memory than it needs. It works on one segment at a
+// time, so that a vault's openings take only one of its threads for their longest step.
+func (c *Cache) decompress(compressed []byte) (plain []byte, err error) {
+	c.decoding.Lock()
+	defer c.decoding.Unlock()
 	if c.decoder == nil {
-		var err error
 		c.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
 		if err != nil {
 			panic(err) // only bad options fail here
 		}
 	}
-	return c.decoder
+	c.scratch, err = c.decoder.DecodeAll(append(compressed, lastBlock...), slices.Grow(c.scratch[:0], 3*len(compressed)))
+	if err != nil {
+		return nil, errMalformed
+	}
+	return slices.Clone(c.scratch), nil
 }

@@ -162,9 +162,41 @@ func splitFrames(b []byte) ([]columns, error) {
 	return frames, nil
 }
 
-// each calls visit for each piece of the frame whose exchange is wanted. It calls wanted once for every piece, in
-// order. The piece and its origin, which may be nil, are valid only during the call of visit.
-func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece, *origin)) error {
+// A filter is a set of exchanges that is quick to test. It goes by the low bits of their numbers, so it may have others too.
+// A nil filter has every exchange.
+type filter [512]uint64
+
+func (f *filter) add(exchange uint64) { f[exchange/64%uint64(len(f))] |= 1 << (exchange % 64) }
+
+func (f *filter) has(exchange uint64) bool {
+	return f == nil || f[exchange/64%uint64(len(f))]>>(exchange%64)&1 != 0
+}
+
+// skipPlain passes over the leading pieces in a column of heads that have a shape of one byte, a small difference in
+// exchange number, and are not wanted. It returns the rest of the column, the exchange of the last piece that it passed,
+// and the total lengths of their text and metadata.
+//
+// At a real model's pace an opening passes over a million pieces, of which nearly all are like that.
+func skipPlain(heads []byte, exchange uint64, wanted *filter) (rest []byte, last, text, metadata uint64) {
+	const more = 0x80 // in a byte of a varint
+	for len(heads) > 3 { // so it never passes the last piece
+		difference, size := uint64(heads[0]), 1
+		if difference >= more {
+			difference, size = difference-more+uint64(heads[1])<<7, 2
+		}
+		s, next := uint64(heads[size]), exchange+unzigzag(difference)
+		if heads[size-1] >= more || s >= more || s%(1<<shortMetadataBits) == 0 || wanted.has(next) {
+			break
+		}
+		heads, exchange = heads[size+1:], next
+		text, metadata = text+s>>shortMetadataBits, metadata+s%(1<<shortMetadataBits)
+	}
+	return heads, exchange, text, metadata
+}
+
+// each calls visit for each piece of the frame whose exchange is wanted, in order. The piece and its origin, which may
+// be nil, are valid only during the call.
+func (f *columns) each(wanted *filter, visit func(*link.Piece, *origin)) error {
 	var c [columnCount]shard.Cursor
 	for i := range c {
 		c[i].Rest = f[i]
@@ -176,14 +208,14 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		from     origin
 	)
 	for len(heads.Rest) > 0 {
+		var skippedText, skippedMetadata uint64
+		heads.Rest, exchange, skippedText, skippedMetadata = skipPlain(heads.Rest, exchange, wanted)
+		c[textColumn].Take(skippedText)
+		c[metadataColumn].Take(skippedMetadata)
+
 		exchange += unzigzag(heads.Number())
 		s := readShape(heads)
-		flags, want := s.flags, wanted(exchange)
-		text, metadata := c[textColumn].Take(s.text), c[metadataColumn].Take(s.metadata)
-		if !want && flags == 0 {
-			continue // An unwanted piece with no flags has nothing more to skip. At a real model's pace, most are like that.
-		}
-
+		flags, text, metadata := s.flags, c[textColumn].Take(s.text), c[metadataColumn].Take(s.metadata)
 		p = link.Piece{Exchange: exchange, Text: text, Metadata: metadata, Finish: audit.FinishReason(flags & 15)}
 		if flags&15 == workedFlags {
 			p.Finish = audit.Worked
@@ -211,7 +243,7 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		default:
 			return errMalformed
 		}
-		if want {
+		if wanted.has(exchange) {
 			visit(&p, at)
 		}
 	}

@@ -55,13 +55,21 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 	var e frameEncoder
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		wanted := func(exchange uint64) bool { return exchange%3 != 0 }
+		wanted := new(filter)
+		for exchange := range uint64(64 * len(wanted)) {
+			if exchange%3 == 0 {
+				wanted.add(exchange)
+			}
+		}
 		var want, got []entry
 		e.reset()
 		for range 1 + random.IntN(20) {
 			p, from := randomEntry(random)
+			if random.IntN(2) == 0 { // one token, as at a real model's pace
+				p, from = link.Piece{Exchange: random.Uint64N(1 << random.IntN(16)), Text: []byte("token")[:random.IntN(6)], Metadata: []byte{byte(seed)}}, nil
+			}
 			e.add(&p, from)
-			if wanted(p.Exchange) {
+			if wanted.has(p.Exchange) {
 				want = append(want, entry{canon.Encode(p.Code), from})
 			}
 		}
@@ -90,7 +98,8 @@ func FuzzSegment(f *testing.F) {
 		_, _ = splitRequests(b)
 		frames, _ := splitFrames(b)
 		for i := range frames {
-			_ = frames[i].each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
+			_ = frames[i].each(new(filter), func(*link.Piece, *origin) { t.Fatal("an empty filter has an exchange") })
+			_ = frames[i].each(nil, func(p *link.Piece, _ *origin) {
 				if !bytes.Contains(b, p.Text) {
 					t.Fatal("a piece has text that the segment lacks")
 				}

@@ -97,10 +97,6 @@ func (op *Opener) reader(ctx context.Context, self *node.Self, sample audit.Samp
 	return &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 }
 
-// lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
-// a segment can be read up to any block. The reader appends lastBlock wherever it stops.
-var lastBlock = []byte{1, 0, 0}
-
 // read fetches and decompresses the segment that holds a block, from its start through at least that block.
 func (r *reader) read(stream shard.Stream, block uint64) (blockRun, error) {
 	ctx := r.ctx
@@ -118,12 +114,8 @@ func (r *reader) read(stream shard.Stream, block uint64) (blockRun, error) {
 	}
 	r.Cost.Segments[stream.Kind]++
 	r.Cost.Bytes[stream.Kind] += len(run.data)
-	plain, err := r.Cache.decompressor().DecodeAll(append(run.data, lastBlock...), make([]byte, 0, 4*len(run.data)))
-	if err != nil {
-		return run, errMalformed
-	}
-	run.data = plain
-	return run, nil
+	run.data, run.err = r.Cache.decompress(run.data)
+	return run, run.err
 }
 
 // segment returns the segment that holds a block, at least through that block, from the cache or from the vaults.
@@ -136,7 +128,7 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &decodedSegment{stream: stream, first: run.start, last: run.last, size: cap(run.data)}
+	s := &decodedSegment{stream: stream, first: run.start, last: run.last, size: len(run.data)}
 	if kind == shard.Frames || kind == shard.Copies {
 		if s.frames, err = splitFrames(run.data); err != nil || uint64(len(s.frames)) != run.last-run.start+1 {
 			return nil, errMalformed
@@ -194,12 +186,30 @@ type part struct {
 	found  bool       // a piece with an origin has been added, so from is valid
 }
 
-func (p *part) add(piece *link.Piece, from *origin) {
-	if from != nil {
-		p.from, p.found = *from, true
+// collect returns the part of each of some exchanges in a run of frames.
+func collect(frames []columns, exchanges []uint64) ([]part, error) {
+	var wanted filter
+	parts, partOf := make([]part, len(exchanges)), make(map[uint64]*part, len(exchanges))
+	for i, number := range exchanges {
+		wanted.add(number)
+		parts[i].pieces.Exchange, partOf[number] = number, &parts[i]
 	}
-	p.pieces.Exchange = piece.Exchange
-	p.pieces.Extend(piece)
+	add := func(piece *link.Piece, from *origin) {
+		p := partOf[piece.Exchange]
+		if p == nil {
+			return
+		}
+		if from != nil {
+			p.from, p.found = *from, true
+		}
+		p.pieces.Extend(piece)
+	}
+	for i := range frames {
+		if err := frames[i].each(&wanted, add); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
 }
 
 // part returns an exchange's pieces in the segment that holds a block of frames or of a copy, through that block.
@@ -208,12 +218,11 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 	if err != nil {
 		return nil, err
 	}
-	p := new(part)
-	for i := range frames {
-		if err := frames[i].each(func(n uint64) bool { return n == number }, p.add); err != nil {
-			return nil, err
-		}
+	parts, err := collect(frames, []uint64{number})
+	if err != nil {
+		return nil, err
 	}
+	p := &parts[0]
 	if !p.found {
 		return nil, errNotRecorded
 	}
@@ -281,7 +290,7 @@ type position struct {
 // arrange returns the pieces of a frame, without their text, and the slots of its tree as the tap arranged them. It also
 // returns which of the pieces holds a sampled byte. The record is the frame's.
 func (f *columns) arrange(sample audit.Sample, record *audit.Record) (pieces []pieceHead, slots []link.Slot, sampled int, err error) {
-	err = f.each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
+	err = f.each(nil, func(p *link.Piece, _ *origin) {
 		slots = append(slots, link.Slot{Piece: uint32(len(pieces)), Size: p.Size()})
 		pieces = append(pieces, pieceHead{p.Exchange, p.Profile != audit.Hash{}})
 	})
@@ -315,16 +324,12 @@ func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Rec
 	}
 	sampled := position{exchange: pieces[drawn].exchange}
 	leaves, leafOf := make([]audit.Leaf, len(slots)), make(map[uint64]int, len(slots))
+	exchanges := make([]uint64, len(slots))
 	for i, s := range slots {
-		leaves[i].Size, leafOf[pieces[s.Piece].exchange] = s.Size, i
+		exchanges[i] = pieces[s.Piece].exchange
+		leaves[i].Size, leafOf[exchanges[i]] = s.Size, i
 	}
-	parts := make([]part, len(leaves))
-	var leaf int // of the piece that is being visited
-	for i := 0; i < len(frames) && err == nil; i++ {
-		err = frames[i].each(
-			func(n uint64) (ok bool) { leaf, ok = leafOf[n]; return ok },
-			func(p *link.Piece, from *origin) { parts[leaf].add(p, from) })
-	}
+	parts, err := collect(frames, exchanges)
 	if err != nil {
 		return nil, position{}, err
 	}

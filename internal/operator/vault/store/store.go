@@ -259,6 +259,9 @@ func (s *Store) SaveIndexes() error {
 			return err
 		}
 		s.mu.Lock()
+		for _, sec := range f.index.sections {
+			s.cache.add(sec, sec.entries) // The peers are about to ask for the file's inventory.
+		}
 		f.index.unload()
 		s.mu.Unlock()
 	}
