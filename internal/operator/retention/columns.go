@@ -178,7 +178,7 @@ func (f *filter) has(exchange uint64) bool {
 //
 // At a real model's pace an opening passes over a million pieces, of which nearly all are like that.
 func skipPlain(heads []byte, exchange uint64, wanted *filter) (rest []byte, last, text, metadata uint64) {
-	const more = 0x80 // in a byte of a varint
+	const more = 0x80    // in a byte of a varint
 	for len(heads) > 3 { // so it never passes the last piece
 		difference, size := uint64(heads[0]), 1
 		if difference >= more {
