@@ -117,13 +117,15 @@ var lastBlock = []byte{1, 0, 0}
 func (c *Cache) decompress(compressed []byte) (plain []byte, err error) {
 	c.decoding.Lock()
 	defer c.decoding.Unlock()
-	if c.decoder == nil {
-		c.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
-		if err != nil {
-			panic(err) // only bad options fail here
+	c.scratch = slices.Grow(c.scratch[:0], 3*len(compressed))
+	if isZstd(compressed) {
+		if c.decoder == nil {
+			c.decoder = must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize)))
 		}
+		c.scratch, err = c.decoder.DecodeAll(append(compressed, lastBlock...), c.scratch)
+	} else {
+		c.scratch, err = inflate(c.scratch, compressed)
 	}
-	c.scratch, err = c.decoder.DecodeAll(append(compressed, lastBlock...), slices.Grow(c.scratch[:0], 3*len(compressed)))
 	if err != nil {
 		return nil, errMalformed
 	}

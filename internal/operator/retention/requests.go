@@ -6,7 +6,7 @@ import (
 )
 
 // handOverSize is how many bytes of requests gather before they are handed to the compressing goroutine. It is one
-// zstd block. A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
+// of the encoder's blocks. A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
 const handOverSize = 64 << 10
 
 // A requestSegment wraps a [segment] of ordinary requests, so that it is compressed on a goroutine of its own.

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -26,24 +24,6 @@ const (
 	// ends. A vault prunes whole files, and cannot prune any file that holds a shard of an unfinished segment.
 	segmentAge = 10 * time.Second
 )
-
-// A quiet gateway (see quietRate) uses the thorough encoders. It has processor time to spare, and better compression
-// makes up for the overhead of its small blocks.
-var fastEncoders, thoroughEncoders = encoders(zstd.SpeedFastest), encoders(zstd.SpeedDefault)
-
-// quietRate is the bytes of text a second below which a gateway is quiet: about 700 requests a second.
-const quietRate = 4 << 20
-
-func encoders(level zstd.EncoderLevel) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(segmentSize), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
-		if err != nil {
-			panic(err) // only bad options fail here
-		}
-		return e
-	}}
-}
 
 // segmentState is what a writer needs to decide when a segment should end.
 type segmentState struct {
@@ -74,7 +54,7 @@ func (e *segmentState) full() bool {
 	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
 }
 
-// A segment is a segment that is being written. It is one zstd stream, flushed at the end of each block, so even a
+// A segment is a segment that is being written. It is one compressed stream, flushed at the end of each block, so even a
 // block of a few bytes is compressed against everything earlier in the segment. Its methods cannot fail, because
 // the encoder writes to memory. It is not safe for concurrent use.
 type segment struct {
@@ -83,7 +63,7 @@ type segment struct {
 	header  shard.Shard   // of the block being filled
 	last    *Confirmation // of the latest block, which succeeds only if the earlier ones did
 	coder   *shard.Coder
-	encoder *zstd.Encoder
+	encoder compressor
 	pool    *sync.Pool   // where the encoder is returned to
 	block   bytes.Buffer // the compressed bytes of the block being filled
 	encoded []byte       // scratch
@@ -120,10 +100,10 @@ func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *
 		segmentState: segmentState{placement: p, began: time.Now(), limit: limit},
 		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
-	if c.busy.Load() || name.Stream.Kind == shard.Bulk {
+	if kind := name.Stream.Kind; kind == shard.Bulk || c.busy.Load() && kind != shard.Copies { // readers join the blocks of a copy as zstd
 		s.pool = fastEncoders
 	}
-	s.encoder = s.pool.Get().(*zstd.Encoder)
+	s.encoder = s.pool.Get().(compressor)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
 	if c.ring.Load().wide() && name.Stream.Kind != shard.Copies {
 		s.hedge = c.newHedge(s.header, p)
@@ -153,7 +133,7 @@ func (s *segment) frame(f *columns) {
 	}
 }
 
-// flushEncoder ends the current zstd block, so that the following bytes get entropy tables of their own.
+// flushEncoder ends the encoder's current block, so that the following bytes get entropy tables of their own.
 func (s *segment) flushEncoder() { _ = s.encoder.Flush() }
 
 // flushBlock ends the current block and queues its shards for the vaults. conf is resolved with the outcome.

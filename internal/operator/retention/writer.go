@@ -31,7 +31,7 @@ const (
 	// saved, so most quick answers are never hashed here, and nor are their requests. The limit keeps the first frames of a
 	// segment from having to hash all that the last segment held.
 	hashEvery = 32
-	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth zstd entropy tables of its
+	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth entropy tables of its
 	// own.
 	ownTablesSize = 512
 )
