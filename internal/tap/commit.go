@@ -49,11 +49,12 @@ type commit struct {
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	digest  audit.Hash         // of its exchange, up to the piece
-	ending  audit.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
-	blinded audit.Hash         // the metadata's half of digest, for the receipt
-	leaf    uint32             // the digest's position in the frame's tree
-	finish  audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
+	digest       audit.Hash         // of its exchange, up to the piece
+	ending       audit.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
+	blinded      audit.Hash         // the metadata's half of digest, for the receipt
+	leaf         uint32             // the digest's position in the frame's tree
+	finish       audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
+	wantsReceipt bool               // set by handOver
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is

@@ -45,6 +45,9 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	}
 	failpoint.At("release")
 	defer s.released(time.Now())
+	for i, x := range m.exchanges { // in a tight loop, the cache misses for each exchange and its call overlap
+		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
+	}
 	var r receipts
 	var delivered uint64
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
@@ -60,7 +63,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 				continue
 			}
 			var receipt []byte
-			if x.wantsReceipt(p) {
+			if m.pieces[i].wantsReceipt {
 				receipt = r.of(s, m, i)
 			}
 			if x.call.Release(p, receipt) {

@@ -67,7 +67,12 @@ type session struct {
 // An exchange is one request and its answer. It is open from its admission until its record is
 // appended to the lane, even if its client has gone.
 type exchange struct {
-	call     *openai.Call
+	// Releasing a piece reads only these four, so they are kept in one cache line.
+	call      *openai.Call
+	scheduled *scheduled // nil unless the accord sets a release schedule
+	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
+	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
+
 	number   uint64 // unique in the lane, counting from 1
 	session  *session
 	conn     *conn
@@ -75,9 +80,6 @@ type exchange struct {
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
 	earns    *audit.Profile // what its tokens are worth; nil if the answer could come from a cache
-	unitWork uint64         // only for a seed: the multiply-adds in each of its units
-
-	scheduled *scheduled // nil unless the accord sets a release schedule
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
@@ -85,14 +87,11 @@ type exchange struct {
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the goroutine that runs conn.receive.
-	transcript  link.Transcript
 	validator   link.Validator
 	size        uint32 // bytes of output so far; written under session.mu
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
-
-	// Owned by the goroutine that runs session.handOver.
-	failed bool // the client got an error in place of a piece, so no later piece may be released
+	transcript  link.Transcript
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
