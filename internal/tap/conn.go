@@ -23,6 +23,7 @@ const (
 	batchInterval = 500 * time.Microsecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
+	keptBatch     = 1 << 20  // bytes in the largest buffer that is kept for the next batch of them
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 )
 
@@ -120,10 +121,13 @@ func (c *conn) send(ctx context.Context) error {
 			return nil
 		}
 		c.session.mu.Lock()
-		batch, size := c.batch, c.queued
+		batch := c.batch
 		c.batch, c.queued = link.RequestBatch{}, 0
 		c.session.mu.Unlock()
-		data = canon.Append(make([]byte, 0, size+256*len(batch.Start)), batch.Code)
+		if cap(data) > keptBatch {
+			data = nil
+		}
+		data = canon.Append(data[:0], batch.Code)
 	}
 }
 
