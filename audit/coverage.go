@@ -110,9 +110,10 @@ type CoverageGap struct {
 type GapCause uint8
 
 const (
-	LinkSilent     GapCause = iota // the replicas were watching, and no majority got records from the tap
+	LinkSilent     GapCause = iota // no majority got records from the tap, and two replicas say that it was away
 	InspectionDown                 // no majority of replicas was watching
 	LinkUndeclared                 // the accord did not have the link, so this time counts neither way
+	LinkHeldUp                     // no majority got records from the tap, but it was not away, so this time is the inspection's
 )
 
 func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
@@ -267,6 +268,8 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 			g.Cause = LinkUndeclared
 		case !s.watched:
 			g.Cause = InspectionDown
+		case slices.Contains(s.heldUp, tap):
+			g.Cause = LinkHeldUp
 		default:
 			g.Cause, recorded = LinkSilent, !slices.Contains(s.silent, tap)
 		}
@@ -345,7 +348,7 @@ func (l *LinkCoverage) overBudget(causes ...GapCause) bool {
 
 // gapDoubts returns a sentence for each way in which the links' gaps leave the claim unconfirmed.
 func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
-	var silent, over []string
+	var silent, heldUp, over []string
 	var downNow time.Duration
 	oftenDown := false
 	for _, l := range c.Links {
@@ -353,13 +356,15 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 			switch {
 			case g.Cause == LinkSilent && g.Ongoing && g.length() > restartGrace:
 				silent = append(silent, l.Tap)
+			case g.Cause == LinkHeldUp && g.Ongoing && g.length() > restartGrace:
+				heldUp = append(heldUp, l.Tap)
 			case g.Cause == InspectionDown && g.Ongoing:
 				downNow = g.length()
 			}
 		}
 		if l.overBudget(LinkSilent) {
 			over = append(over, l.Tap)
-		} else if l.overBudget(LinkSilent, InspectionDown) {
+		} else if l.overBudget(LinkSilent, LinkHeldUp, InspectionDown) {
 			oftenDown = true
 		}
 	}
@@ -369,10 +374,13 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
 		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundDuration(longest)))
 	} else if oftenDown && downNow == 0 {
-		doubts = append(doubts, "Counting short outages of the inspection itself, more time went unrecorded than the gap budget allows.")
+		doubts = append(doubts, "Counting the time for which the inspection itself was down or kept taps waiting, more time went unrecorded than the gap budget allows.")
 	}
 	if len(silent) > 0 {
 		doubts = append(doubts, "Nothing is being heard from "+listNames(silent)+". Any traffic there is not being recorded.")
+	}
+	if len(heldUp) > 0 {
+		doubts = append(doubts, "The replicas hear from "+listNames(heldUp)+", but no majority is taking records there. That is not held against the link, but nothing is being recorded.")
 	}
 	if len(over) > 0 {
 		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", listNames(over), a.Policy.GapBudget.Duration))
@@ -416,10 +424,10 @@ func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concea
 		{ReceiptUnproven, "A receipt from %s is not in the record, but it is not proved who is to blame."},
 		{FalseSeal, "The audit has stopped, because %s signed a false seal."},
 		{TapSilent, "Nothing yet shows whether traffic went around %s during a gap."},
-		{GapsOverBudget, "The replicas found %s over the budget for gaps."},
-		{RestartsOverBudget, "The replicas found %s over the budget for restarts."},
-		{InputOverBudget, "The replicas found %s over the budget for refused requests."},
-		{AbortsOverBudget, "The replicas found %s over the budget for aborted answers."},
+		{GapsOverBudget, "The evidence puts %s over the budget for gaps."},
+		{RestartsOverBudget, "The evidence puts %s over the budget for restarts."},
+		{InputOverBudget, "The evidence puts %s over the budget for refused requests."},
+		{AbortsOverBudget, "The evidence puts %s over the budget for aborted answers."},
 	} {
 		if taps := subjects[kind.cause]; len(taps) > 0 {
 			doubts = append(doubts, fmt.Sprintf(kind.format, listNames(taps)))

@@ -8,7 +8,7 @@ import (
 // This file has the evidence that a replica has lied. Each kind rests on the replica's own signature, so
 // no replica can frame another.
 
-// SealFault returns the evidence that the signer of seal has lied, for a [Finding] of [FalseSeal], or nil
+// SealFault returns the evidence that the signer of seal has lied, for an [Exhibit] of [FalseSeal], or nil
 // if there is none. prev is the seal before it, or nil.
 func SealFault(a *Accord, prev, seal *Seal) []Seal {
 	candidates := [][]Seal{{*seal}}
@@ -55,7 +55,7 @@ var outcomes = [...]Outcome{Match, Mismatch, RevealMissed}
 
 func (v Verdicts) counts() [len(outcomes)]uint32 { return [...]uint32{v.Match, v.Mismatch, v.Missed} }
 
-// Miscount returns votes that contradict a summary of the bundle's epoch, for a [Finding] of [Miscounted], or nil
+// Miscount returns votes that contradict a summary of the bundle's epoch, for an [Exhibit] of [Miscounted], or nil
 // if it finds none. The bundle must have been verified.
 //
 // For example, if the summary says that 198 of 200 challenges matched, the votes of three mismatches disprove it.

@@ -10,11 +10,11 @@ import (
 func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 	p := newParties(t)
 	bundle := p.closeEpoch()
-	verifies := func(f audit.Finding) bool {
-		f.Epoch = 1
+	verifies := func(f audit.Exhibit) bool {
+		f.Number = 1
 		p.Sign(&f, "replica-1")
-		var decoded audit.Finding
-		return audit.Unmarshal(audit.Marshal(&f), &decoded) == nil && decoded.VerifyDraft(p.Accord) == nil
+		var decoded audit.Exhibit
+		return audit.Unmarshal(audit.Marshal(&f), &decoded) == nil && decoded.Verify(p.Accord) == nil
 	}
 
 	honest := bundle.Published.Seal
@@ -37,21 +37,21 @@ func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 		t.Error("there is evidence against an honest replica")
 	}
 
-	seal := func(subject string, s audit.Seal) audit.Finding {
-		return audit.Finding{Cause: audit.FalseSeal, Subject: subject, Seals: []audit.Seal{s}}
+	seal := func(subject string, s audit.Seal) audit.Exhibit {
+		return audit.Exhibit{Topic: audit.Topic{Cause: audit.FalseSeal, Subject: subject}, Seals: []audit.Seal{s}}
 	}
-	count := func(subject string, s *audit.Summary, votes ...audit.Vote) audit.Finding {
-		return audit.Finding{Cause: audit.Miscounted, Subject: subject, Summary: s, Votes: votes}
+	count := func(subject string, s *audit.Summary, votes ...audit.Vote) audit.Exhibit {
+		return audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted, Subject: subject}, Summary: s, Votes: votes}
 	}
 	for name, c := range map[string]struct {
-		finding audit.Finding
+		exhibit audit.Exhibit
 		want    bool
 	}{
 		"a seal that hides":         {seal("replica-0", hiding), true},
 		"a true seal":               {seal("replica-0", honest), false},
 		"another replica's seal":    {seal("replica-2", hiding), false},
 		"a seal that was altered":   {seal("replica-0", altered), false},
-		"a false predecessor":       {audit.Finding{Cause: audit.FalseSeal, Subject: "replica-0", Seals: []audit.Seal{hiding, honest}}, false},
+		"a false predecessor":       {audit.Exhibit{Topic: audit.Topic{Cause: audit.FalseSeal, Subject: "replica-0"}, Seals: []audit.Seal{hiding, honest}}, false},
 		"a false count":             {count("replica-0", green, votes...), true},
 		"a count that is not final": {count("replica-0", &provisional, votes...), false},
 		"a true count":              {count("replica-0", counted, votes...), false},
@@ -59,8 +59,8 @@ func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 		"one verdict counted twice": {count("replica-0", counted, slices.Concat(votes, votes)...), false},
 		"one checker counted twice": {count("replica-0", green, votes[0], votes[0]), false},
 	} {
-		if got := verifies(c.finding); got != c.want {
-			t.Errorf("%s: the finding verifies: %v", name, got)
+		if got := verifies(c.exhibit); got != c.want {
+			t.Errorf("%s: the exhibit verifies: %v", name, got)
 		}
 	}
 }

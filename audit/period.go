@@ -80,7 +80,7 @@ func (c *CoverageClaim) Includes(epoch uint64, date time.Time) bool {
 }
 
 func (c *CoverageClaim) foundBefore(epoch uint64, date time.Time) bool {
-	epoch = max(epoch, 1) // a replica may put any epoch on a finding, even 0
+	epoch = max(epoch, 1)
 	misdated := epoch < c.justBefore && !date.After(c.fastest.Add(FindingLag))
 	return epoch < c.firstCounted && (misdated || !date.After(c.start))
 }

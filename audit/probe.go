@@ -63,3 +63,23 @@ func (p *Probe) Verify(a *Accord) error {
 	}
 	return errors.New("the probe names no tap of the accord")
 }
+
+// checkBypass verifies that two different checkers each signed a probe of the lane's tap with the given
+// outcome. One of them must name the lane, or a liar could fill the keys of later findings with old probes.
+func checkBypass(a *Accord, lane LaneID, probes []Probe, outcome ProbeOutcome) error {
+	if len(probes) != 2 || probes[0].Signer == probes[1].Signer {
+		return errors.New("a bypass needs the probes of two checkers")
+	}
+	for _, p := range probes {
+		if p.Lane.Tap != lane.Tap || p.Outcome != outcome {
+			return fmt.Errorf("%s saw no bypass of %s", p.Signer, lane.Tap)
+		}
+		if err := p.Verify(a); err != nil {
+			return err
+		}
+	}
+	if probes[0].Lane != lane && probes[1].Lane != lane {
+		return fmt.Errorf("neither probe names lane %s", lane)
+	}
+	return nil
+}

@@ -33,9 +33,9 @@ type Statement interface {
 	signed() *Signed
 }
 
-// A Fact is a statement that the ledger, the replicas' key-value store, keeps under the fact's Key. Once
-// written, a fact never changes. The exceptions are a [Watch], a [ProbeReport] and an [Attestation], whose
-// signer may replace them with a later version.
+// A Fact is a statement that the replicas keep under the fact's Key. Once
+// written, a fact never changes. The exceptions are a [Watch], a [ProbeReport], a [Measurement] and an
+// [Attestation], whose signer may replace them with a later version.
 type Fact interface {
 	Statement
 	Key() string
@@ -54,7 +54,8 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Probe) },
 	func() Fact { return new(ProbeReport) },
 	func() Fact { return new(Watch) },
-	func() Fact { return new(Finding) },
+	func() Fact { return new(Measurement) },
+	func() Fact { return new(Exhibit) },
 	func() Fact { return new(Summary) },
 	func() Fact { return new(Attestation) },
 }

@@ -146,6 +146,9 @@ type Summary struct {
 	// Breakdown is neither encoded nor signed. It is nil unless a reader has made it, from evidence that it verified.
 	Breakdown *Breakdown
 
+	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
+	Findings []*Finding
+
 	// Unverified is neither encoded nor signed. A reader sets it if it could not get the epoch's seal. Time, Length and
 	// Totals are then one replica's word, which may be shown, but must not decide what a period includes.
 	Unverified bool
@@ -244,14 +247,14 @@ func (p *Published) Summary() *Summary {
 }
 
 // Count returns an unsigned summary of the bundle's epoch, with the verdicts
-// counted from the checkers' votes. The bundle must have been verified.
+// counted from the checkers' votes, and its findings. The bundle must have been verified.
 func (b *Bundle) Count(a *Accord) *Summary {
 	s := b.Published.Summary()
 	var prev *Seal
 	if b.Previous != nil {
 		prev = &b.Previous.Seal
 	}
-	s.Drawn, s.Service = true, b.Published.Seal.Service(prev)
+	s.Drawn, s.Service, s.Findings = true, b.Published.Seal.Service(prev), b.Findings(a)
 	for _, name := range a.At(s.Epoch).Names(Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}

@@ -3,8 +3,6 @@ package audit
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tapseal/tapseal/internal/canon"
@@ -74,23 +72,4 @@ func LazyVoters(votes []Vote) (names []string) {
 		}
 	}
 	return names
-}
-
-// checkLazy verifies that the votes are the three checkers' on one challenge, and that they show the named one to be lazy.
-func checkLazy(a *Accord, checker string, epoch uint64, votes []Vote) error {
-	for i, v := range votes {
-		if v.Epoch != epoch || v.Index != votes[0].Index || v.Blob != votes[0].Blob {
-			return errors.New("the votes are on different challenges")
-		}
-		if i > 0 && votes[i-1].Signer >= v.Signer {
-			return errors.New("the votes are repeated or out of order")
-		}
-		if err := v.Verify(a); err != nil {
-			return err
-		}
-	}
-	if !slices.Contains(LazyVoters(votes), checker) {
-		return fmt.Errorf("the votes do not show that %s skipped a replay", checker)
-	}
-	return nil
 }

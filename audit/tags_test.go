@@ -50,20 +50,20 @@ func TestAReplicaCannotCallAnHonestCheckerLazy(t *testing.T) {
 	p := newParties(t)
 	for want, change := range map[string]func(f *audit.Finding){
 		"":                        func(*audit.Finding) {},
-		"that checker-0 skipped":  func(f *audit.Finding) { f.Subject = "checker-0" },
-		"that checker-2 skipped":  func(f *audit.Finding) { f.Votes = f.Votes[1:] },
+		"do not give":             func(f *audit.Finding) { f.Subject = "checker-0" },
+		"do not give this":        func(f *audit.Finding) { f.Votes = f.Votes[1:] },
 		"lacks a valid signature": func(f *audit.Finding) { f.Votes[2].Tags[2][0]++ },
 		"repeated":                func(f *audit.Finding) { f.Votes[1] = f.Votes[0] },
 		"different challenges":    func(f *audit.Finding) { f.Votes[2].Index++; p.Sign(&f.Votes[2], "checker-2") },
 	} {
-		f := &audit.Finding{Cause: audit.SkippedReplay, Subject: "checker-2", Epoch: 1, Votes: p.taggedVotes()}
-		f.Votes[2].Tags = audit.Tags{}
-		for i := range f.Votes {
-			p.Sign(&f.Votes[i], f.Votes[i].Signer)
+		votes := p.taggedVotes()
+		votes[2].Tags = audit.Tags{}
+		for i := range votes {
+			p.Sign(&votes[i], votes[i].Signer)
 		}
+		f := p.voted(votes)
 		change(f)
-		p.Sign(f, "replica-0")
-		if err := f.VerifyDraft(p.Accord); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if err := f.Verify(p.Accord); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

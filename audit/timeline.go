@@ -39,6 +39,7 @@ type span struct {
 	terms   *Accord       // the terms in force, which say which taps had to be recording
 	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
 	silent  []string      // if watched, the taps that no majority saw recording
+	heldUp  []string      // those of them that no two replicas say were away
 
 	first, last uint64        // the epochs that may have been open; they differ only near a seal, or if nobody watched
 	doubtful    time.Duration // the part of length that only one replica's clock shows
@@ -196,14 +197,19 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	}
 	majority := a.Majority()
 	for _, tap := range s.terms.Names(Tap) {
-		saw := 0
+		saw, away := 0, 0
 		for _, w := range watches {
 			if n, _ := a.At(w.Epoch).Node(tap); n.Role == Tap && !slices.Contains(w.Silent, tap) {
 				saw++
+			} else if !slices.Contains(w.Heard, tap) {
+				away++
 			}
 		}
 		if saw < majority {
 			s.silent, s.length = append(s.silent, tap), upperMedian(lengths)
+		}
+		if saw < majority && away < 2 {
+			s.heldUp = append(s.heldUp, tap)
 		}
 	}
 	return s
@@ -229,7 +235,7 @@ func (all replicaWatches) spans(a *Accord, wholeLife bool) (spans []span) {
 			spans = append(spans, down)
 		}
 		watchedTo = edge
-		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].first == s.first && spans[n-1].last == s.last && slices.Equal(spans[n-1].silent, s.silent) {
+		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].first == s.first && spans[n-1].last == s.last && slices.Equal(spans[n-1].silent, s.silent) && slices.Equal(spans[n-1].heldUp, s.heldUp) {
 			spans[n-1].length = saturatingAdd(spans[n-1].length, s.length)
 		} else {
 			spans = append(spans, s)

@@ -17,7 +17,7 @@ import (
 // replicas agree on ledger time, but it stands still while they cannot write. So a watch pairs ledger
 // time with the replica's own clocks, from which a reader can work out real time (timeline.go).
 //
-// A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent
+// A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent or Heard
 // changes, at each seal, and after any interruption. Time that is not covered by a majority's watches
 // counts as not recorded.
 type Watch struct {
@@ -26,6 +26,7 @@ type Watch struct {
 	Length     time.Duration // from From to To, by the replica's monotonic clock
 	Start, End time.Time     // From and To, by the replica's wall clock
 	Silent     []string      // in the accord's order
+	Heard      []string      // those of Silent that kept calling, and so were not away but could not commit
 	Signed
 }
 
@@ -42,6 +43,7 @@ func (w *Watch) body(c *canon.Coder) {
 	codeTime(c, &w.Start)
 	codeTime(c, &w.End)
 	canon.List(c, &w.Silent, func(tap *string, c *canon.Coder) { c.Name(tap) })
+	canon.List(c, &w.Heard, func(tap *string, c *canon.Coder) { c.Name(tap) })
 }
 
 func (w *Watch) Verify(a *Accord) error {

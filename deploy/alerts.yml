@@ -87,7 +87,7 @@ groups:
           summary: "{{ $labels.instance }} cannot use its new HTTPS certificate, and still serves the old one"
           runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
       - alert: TapsealNewFinding
-        expr: delta(tapseal_replica_findings[10m]) > 0
+        expr: tapseal_console_findings > min_over_time(tapseal_console_findings[1h])
         labels: {severity: ticket}
         annotations:
           summary: "There is a new finding; run tapseal findings"

@@ -97,12 +97,15 @@ func (c verifyCmd) Run() error {
 	if body, ok := bytes.CutPrefix(data, []byte("\x06bundle")); ok && len(body) > 0 && (body[0] == 1 || body[0] == 2) {
 		return fmt.Errorf("%s is a bundle of format version %d: verify it with the release that wrote it", c.File, body[0])
 	}
+	if bytes.HasPrefix(data, []byte("\x07finding")) {
+		return fmt.Errorf("%s is a finding that replicas signed, which is an older format: verify it with the release that wrote it", c.File)
+	}
 	// Nor must a download from the console.
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
 		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
 	}
 	var finding audit.Finding
-	if audit.Unmarshal(data, &finding) == nil {
+	if finding.Unmarshal(data) == nil {
 		return c.verifyFinding(a, &finding)
 	}
 	var bundle audit.Bundle
@@ -119,7 +122,7 @@ func (c verifyCmd) unsound(err error) error {
 
 func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
 	if err := f.Verify(a); err != nil {
-		// A finding may have only one signature, so damage cannot be told from another accord.
+		// A finding may have few signatures, so damage cannot be told from another accord.
 		return c.unsound(fmt.Errorf("%w; before you suspect forgery, check that it is from the inspection %q, and that this accord file has the latest amendments", err, a.Name))
 	}
 	if f.Kind() == "concealment" {

@@ -11,9 +11,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// findingsCmd lists the findings: the replicas' signed reports of things such as outages and concealment (see
+// findingsCmd lists the findings: things such as outages and concealment, which it derives from signed facts (see
 // docs/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
-// which are not findings in the ledger, but are counted from the checkers' votes.
+// which are counted from the checkers' votes.
 type findingsCmd struct {
 	clientFlags
 	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
@@ -27,6 +27,8 @@ type findingRow struct {
 	Cause      string    `json:"cause"`
 	Epoch      uint64    `json:"epoch"`
 	Time       time.Time `json:"time"`
+	Number     uint64    `json:"number"`               // with the cause and the subject, the finding's stable name
+	Seconds    float64   `json:"seconds,omitempty"`    // the length that the detail gives, if any
 	Challenges uint32    `json:"challenges,omitempty"` // for the kinds mismatch and reveal-missed: how many challenges have that verdict so far
 }
 
@@ -42,10 +44,10 @@ func (c findingsCmd) Run(ctx context.Context) error {
 	}
 	rows := failedVerdicts(reading.Epochs)
 	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
-		rows = append(rows, findingRow{audit.UnexplainedCompute, "operator", over.Detail(), audit.UnexplainedCompute, over.LastEpoch, over.Through, 0})
+		rows = append(rows, findingRow{audit.UnexplainedCompute, "operator", over.Detail(), audit.UnexplainedCompute, over.LastEpoch, over.Through, over.LastEpoch, 0, 0})
 	}
 	for _, f := range reading.Findings {
-		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, 0})
+		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, f.Number(), f.Length.Seconds(), 0})
 	}
 	err = printRows(c.outputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
 		if r.Challenges > 0 {
@@ -70,7 +72,7 @@ func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
 		add := func(outcome audit.Outcome, n uint32, what string) {
 			if n > 0 {
 				detail := fmt.Sprintf("challenges of epoch %d %s", e.Epoch, what)
-				rows = append(rows, findingRow{outcome.String(), "operator", detail, outcome.String(), e.Epoch, e.Time, n})
+				rows = append(rows, findingRow{outcome.String(), "operator", detail, outcome.String(), e.Epoch, e.Time, e.Epoch, 0, n})
 			}
 		}
 		add(audit.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
@@ -79,15 +81,14 @@ func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
 	return rows
 }
 
-// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER after its key in the
-// ledger.
+// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER.
 func writeFindings(dir string, findings []*audit.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, f := range findings {
-		name := strings.ReplaceAll(strings.TrimPrefix(f.Key(), "finding/"), "/", "-")
-		if err := os.WriteFile(filepath.Join(dir, name), audit.Marshal(f), 0o644); err != nil {
+		name := strings.ReplaceAll(f.Key(), "/", "-")
+		if err := os.WriteFile(filepath.Join(dir, name), f.Marshal(), 0o644); err != nil {
 			return err
 		}
 	}

@@ -141,8 +141,8 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	wg.Wait()
 
 	s := progress.Status
-	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen; %d findings",
-		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen, s.Findings)}
+	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen",
+		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen)}
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
 	}

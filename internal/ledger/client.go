@@ -67,6 +67,8 @@ const (
 	checkEvery = 400 * time.Millisecond
 	// After stuckAfter the client also asks the next replica, even if this one passes its checks.
 	stuckAfter = 5 * time.Second
+	// A wary client begins its next call with another replica, if this one took slowAfter.
+	slowAfter = checkEvery
 
 	// retryDelay separates further attempts, once every replica has been asked.
 	retryDelay = 50 * time.Millisecond
@@ -97,8 +99,8 @@ func New(self *node.Self) *Client {
 	return c
 }
 
-// NewWary is like [New], but the client believes a refusal, such as ErrFrozen, only once two replicas have given it. It is
-// for a checker, which one replica could otherwise talk out of voting.
+// NewWary is like [New], but the client believes a refusal, such as ErrFrozen, only once two replicas have given it, and
+// does not stay with a slow replica. It is for a checker, which one replica could otherwise talk out of voting, or make late.
 func NewWary(self *node.Self) *Client {
 	c := New(self)
 	c.wary = true
@@ -181,6 +183,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		next      = int(c.preferred.Load() % uint32(n))
 		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
 		askNext   = time.NewTimer(0)
+		began     = time.Now()
 	)
 	defer askNext.Stop()
 	lastAlive.Store(new(time.Now()))
@@ -220,6 +223,9 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 			}
 			if a.err == nil || refusal != nil {
 				c.preferred.Store(uint32(a.replica))
+				if c.wary && time.Since(began) > slowAfter {
+					c.AskAnother()
+				}
 				return a.value, refusal
 			}
 			busy[a.replica] = false

@@ -30,7 +30,6 @@ type Status struct {
 	Frozen    uint64 // no more votes are taken
 
 	Amendments uint64 // the number of amendments
-	Findings   uint64 // the number of findings
 }
 
 // Status returns the ledger's status.
@@ -71,7 +70,7 @@ func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*repl
 func (s Status) Message() *replicapb.Progress {
 	return &replicapb.Progress{
 		Time: int64(s.Time), Sealed: s.Sealed, Published: s.Published, Drawn: s.Drawn,
-		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments, Findings: s.Findings,
+		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments,
 	}
 }
 
@@ -79,7 +78,7 @@ func statusOf(p *replicapb.Progress) Status {
 	if p == nil {
 		return Status{}
 	}
-	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Findings}
+	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments}
 }
 
 // Seal returns an epoch's published seal, however old, or ErrNotYet.

@@ -143,28 +143,21 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
-// Findings returns the findings that were made after a cursor, oldest first, and the cursor for the
-// next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists all the
-// findings again. One call lists one version of each (see [audit.Finding.Precedes]).
-func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
-	listed := map[string]int{} // from a key to its index in findings
-	for {
-		p, err := fetch[audit.Finding](ctx, c, replicapb.ReplicaClient.Findings, after)
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, f := range p.facts {
-			if i, known := listed[f.Key()]; !known {
-				listed[f.Key()], findings = len(findings), append(findings, f)
-			} else if f.Precedes(&findings[i]) {
-				findings[i] = f
-			}
-		}
-		after = p.cursor
-		if len(p.facts) == 0 {
-			return findings, after, nil
-		}
-	}
+// Incidents returns the measurements and exhibits that a replica saved after a cursor, and the cursor for the next call.
+// Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists everything again.
+func (c *Client) Incidents(ctx context.Context, after uint64) (facts []audit.Fact, cursor uint64, err error) {
+	return c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f audit.Fact) bool {
+		_, measurement := f.(*audit.Measurement)
+		_, exhibit := f.(*audit.Exhibit)
+		return measurement || exhibit
+	})
+}
+
+// Findings returns the findings that one replica's incidents give. Those that follow from an epoch's own evidence are
+// not among them: package evidence has all.
+func (c *Client) Findings(ctx context.Context) ([]*audit.Finding, error) {
+	facts, _, err := c.Incidents(ctx, 0)
+	return audit.Findings(audit.Incidents{}.With(facts...), nil), err
 }
 
 // A page is part of a listing, with the cursor that leads to the next.
@@ -186,4 +179,47 @@ func fetch[T any, F fact[T]](ctx context.Context, c *Client, list listing, after
 		facts, err := verified[T, F](ctx, c, r, reply)
 		return page[T]{facts, reply.Cursor}, err
 	})
+}
+
+// list returns the verified facts of a listing that follow a cursor, and the cursor after them. It is an error if
+// a replica lists one that is not wanted.
+func (c *Client) list(ctx context.Context, method listing, epochs EpochRange, after uint64, wanted func(audit.Fact) bool) (facts []audit.Fact, cursor uint64, _ error) {
+	for {
+		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {
+			return c.factsPage(ctx, r, method, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through}, wanted)
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		facts, after = append(facts, p.facts...), p.cursor
+		if len(p.facts) == 0 {
+			return facts, after, nil
+		}
+	}
+}
+
+func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, method listing, cursor *replicapb.Cursor, wanted func(audit.Fact) bool) (p page[audit.Fact], _ error) {
+	reply, err := method(r, ctx, cursor)
+	if err != nil {
+		return p, err
+	}
+	a, err := c.accord(ctx, r, reply.Amendments)
+	if err != nil {
+		return p, err
+	}
+	for _, data := range reply.Facts {
+		f, err := audit.ParseFact(data)
+		if err != nil {
+			return p, err
+		}
+		if !wanted(f) {
+			return p, fmt.Errorf("%s is not among what was asked for", f.Key())
+		}
+		if err := c.verify(a, data, f.Verify); err != nil {
+			return p, err
+		}
+		p.facts = append(p.facts, f)
+	}
+	p.cursor = reply.Cursor
+	return p, nil
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/proto/replicapb"
@@ -40,52 +39,16 @@ func (r EpochRange) HasObservation(f audit.Fact) bool {
 // for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again. An observation that is replaced during the call may be listed twice.
 func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
-	for {
-		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {
-			return c.observationsPage(ctx, r, epochs, after)
-		})
-		if err != nil {
-			return Observations{}, 0, err
-		}
-		for _, f := range p.facts {
-			switch f := f.(type) {
-			case *audit.Watch:
-				o.Watches = append(o.Watches, f)
-			case *audit.ProbeReport:
-				o.Reports = append(o.Reports, f)
-			}
-		}
-		after = p.cursor
-		if len(p.facts) == 0 {
-			return o, after, nil
+	facts, cursor, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.HasObservation)
+	for _, f := range facts {
+		switch f := f.(type) {
+		case *audit.Watch:
+			o.Watches = append(o.Watches, f)
+		case *audit.ProbeReport:
+			o.Reports = append(o.Reports, f)
 		}
 	}
-}
-
-func (c *Client) observationsPage(ctx context.Context, r replicapb.ReplicaClient, epochs EpochRange, after uint64) (p page[audit.Fact], _ error) {
-	reply, err := r.Observations(ctx, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through})
-	if err != nil {
-		return p, err
-	}
-	a, err := c.accord(ctx, r, reply.Amendments)
-	if err != nil {
-		return p, err
-	}
-	for _, data := range reply.Facts {
-		f, err := audit.ParseFact(data)
-		if err != nil {
-			return p, err
-		}
-		if !epochs.HasObservation(f) {
-			return p, fmt.Errorf("%s is not an observation of the epochs that were asked for", f.Key())
-		}
-		if err := c.verify(a, data, f.Verify); err != nil {
-			return p, err
-		}
-		p.facts = append(p.facts, f)
-	}
-	p.cursor = reply.Cursor
-	return p, nil
+	return o, cursor, err
 }
 
 // ProbeReports returns the latest probe report of each checker that has made one. The operator's nodes may not ask.

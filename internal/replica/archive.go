@@ -34,7 +34,7 @@ func (r *replica) archive(ctx context.Context, state rules.State) error {
 			return err
 		}
 		failpoint.At("archive")
-		if err := r.commit(ctx, state.Archive(epoch, sha256.Sum256(data), stored)...); err != nil {
+		if err := r.commit(ctx, state.Archive(epoch, sha256.Sum256(data), stored)); err != nil {
 			return err
 		}
 	}

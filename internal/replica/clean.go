@@ -85,7 +85,7 @@ func (c *cleaner) proveArchives(ctx context.Context, state rules.State, proved *
 	return nil
 }
 
-// verifyArchive checks that an archived epoch's bundle has a verdict for every challenge. It makes a finding if the
+// verifyArchive checks that an archived epoch's bundle has a verdict for every challenge. It saves an exhibit if the
 // epoch's summary miscounts them.
 func (r *replica) verifyArchive(ctx context.Context, state rules.State, epoch uint64) error {
 	chunks, _ := state.BundleChunks(epoch)
@@ -107,10 +107,7 @@ func (r *replica) verifyArchive(ctx context.Context, state rules.State, epoch ui
 	if err := bundle.Verify(state.Accord); err != nil {
 		return err
 	}
-	if txns := state.ReportMiscount(bundle); len(txns) > 0 {
-		return r.commit(ctx, txns...)
-	}
-	return nil
+	return r.saveExhibit(state.MiscountExhibit(bundle))
 }
 
 // clean closes, prunes and deletes as far as has been proved.

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
@@ -140,18 +141,37 @@ func (c *cluster) pass(d time.Duration) {
 	c.await(func(s ledger.Status) bool { return s.Time >= from+d })
 }
 
-// finding waits for a finding of the given cause. The client has verified its evidence.
-func (c *cluster) finding(cause audit.Cause, subject string) (found audit.Finding) {
+// findings returns what a new reader derives, or nil if it cannot read the ledger.
+func (c *cluster) findings() []*audit.Finding {
+	reading, err := evidence.NewReader(c.Self("office-0"), "").Next(c.ctx, new(evidence.Reading))
+	if err != nil {
+		return nil
+	}
+	return reading.Findings
+}
+
+// finding waits for a finding of the given cause, and checks that it verifies.
+func (c *cluster) finding(cause audit.Cause, subject string) (found *audit.Finding) {
 	c.t.Helper()
 	c.eventually(fmt.Sprint("there is a finding of ", cause), func() bool {
-		findings, _, _ := c.office.Findings(c.ctx, 0)
-		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		findings, _ := c.office.Findings(c.ctx)
+		if cause == audit.Dissented || cause == audit.RestartsOverBudget {
+			findings = c.findings()
+		}
+		i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
 		if i >= 0 {
 			found = findings[i]
 		}
 		return i >= 0
 	})
+	must(c.t, found.Verify(c.Accord))
 	return found
+}
+
+// hasFinding reports whether a replica's own evidence gives a finding about a lane.
+func (c *cluster) hasFinding(replica string, cause audit.Cause, id audit.LaneID) bool {
+	topic := audit.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
+	return c.replicas[replica].evidence.view().Count("measurement/"+topic.String()) >= 2
 }
 
 // A tap plays a real tap's part: it writes made-up records to one lane.

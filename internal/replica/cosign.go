@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -42,19 +43,13 @@ func (r *replica) cosign() task {
 		r.refusal.Store(&refusal)
 		switch {
 		case refusal != nil:
-			if err := r.commit(ctx, state.ReportFalseSeal(seal)...); err != nil {
-				return err
-			}
-			return refusal
+			return errors.Join(refusal, r.saveExhibit(state.FalseSealExhibit(seal)))
 		case seal == nil:
 			r.await(ctx, state, func(later rules.State) bool { return later.LastSealed() != state.LastSealed() })
 			return nil
 		}
 		if err := r.holdRecords(ctx, seal, state.Seal(seal.Epoch-1)); err != nil {
 			return fmt.Errorf("the records of epoch %d: %w", seal.Epoch, err)
-		}
-		if err := r.reportBudgets(ctx, state, seal); err != nil {
-			return fmt.Errorf("the budget findings of epoch %d: %w", seal.Epoch, err)
 		}
 		// Memory changes first, because a save that fails may still have reached the disk.
 		last = last.After(seal)
@@ -77,17 +72,6 @@ func (r *replica) lastCosigned() (rules.Cosigned, error) {
 		r.cosigned.CompareAndSwap(nil, &loaded)
 	}
 	return *r.cosigned.Load(), nil
-}
-
-// reportBudgets returns nil once the saved evidence has the findings that a seal's counters call for, or drafts of them,
-// which a lying coordinator may have left out. They need not be synced yet, so that a full disk does not stop the audit.
-func (r *replica) reportBudgets(ctx context.Context, state rules.State, seal *audit.Seal) error {
-	found := state.BudgetFindings(seal)
-	err := r.reportMissing(ctx, state, found)
-	if slices.ContainsFunc(found, func(f *audit.Finding) bool { return !r.local().HasSavedOrDrafted(f.Key()) }) {
-		return err
-	}
-	return nil
 }
 
 // holdRecords returns nil once this replica has synced every record that seal covers, and has checked that they extend

@@ -43,6 +43,7 @@ type snapshot struct {
 	epoch  uint64        // the open epoch
 	terms  *audit.Accord // of that epoch
 	lanes  map[string]laneSize
+	heard  map[string]bool // the taps that are calling this replica
 }
 
 // A laneSize is how many records this replica holds of a tap's latest lane.
@@ -65,6 +66,20 @@ type tapActivity struct {
 	grewBy   time.Duration // the uptime of the latest snapshot that showed growth
 	unproven time.Duration // the time counted as recorded since the snapshot before that one, when the gap may have begun
 	owed     time.Duration // how much longer the tap counts as silent, though it is back
+
+	awayAt time.Duration // the uptime of the latest snapshot at which it was not calling
+	heldUp bool          // the latest time in which it was not growing is not the tap's own
+}
+
+// noteCalls says whose time a silence is. It is the inspection's once the tap has been calling for quietAfter, which leaves a tap
+// that starts the time to open a lane. What is owed after a gap goes to whoever had the gap's end.
+func (p *tapActivity) noteCalls(heard bool, uptime time.Duration) {
+	if !heard {
+		p.awayAt = uptime
+	}
+	if p.lane == 0 || uptime-p.grewBy > snapshotEvery*2 {
+		p.heldUp = uptime-p.awayAt > quietAfter
+	}
 }
 
 // recording notes a lane's size, and reports whether its tap counts as recording since the previous snapshot.
@@ -113,8 +128,8 @@ func (w *watcher) observe(s snapshot) {
 		w.silent(&s)
 		return
 	}
-	silent := w.silent(&s)
-	if w.open == nil || !slices.Equal(silent, w.open.Silent) || s.epoch != previous.epoch || w.open.Length >= longestWatch {
+	silent, heard := w.silent(&s)
+	if w.open == nil || !slices.Equal(silent, w.open.Silent) || !slices.Equal(heard, w.open.Heard) || s.epoch != previous.epoch || w.open.Length >= longestWatch {
 		from := previous.ledger
 		if w.open == nil && from > 0 {
 			// Ledger time may have stood at this very value throughout an outage, and another replica's watch may
@@ -122,7 +137,7 @@ func (w *watcher) observe(s snapshot) {
 			// that nanosecond, and one lying replica cannot hide the outage by bridging the others' watches.
 			from += time.Nanosecond
 		}
-		w.open = &audit.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent}
+		w.open = &audit.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent, Heard: heard}
 	}
 	w.open.To, w.open.End = s.ledger, s.wall
 	w.open.Length += s.uptime - previous.uptime
@@ -144,17 +159,23 @@ func (w *watcher) interrupted(previous, s *snapshot) bool {
 	return false
 }
 
-// silent returns the taps that do not count as recording at a snapshot.
-func (w *watcher) silent(s *snapshot) (taps []string) {
+// silent returns the taps that do not count as recording at a snapshot, and those of them that are not to blame.
+func (w *watcher) silent(s *snapshot) (taps, heard []string) {
 	for _, tap := range s.terms.Names(audit.Tap) {
 		if w.taps[tap] == nil {
-			w.taps[tap] = &tapActivity{last: s.lanes[tap], seen: s.uptime}
+			w.taps[tap] = &tapActivity{last: s.lanes[tap], seen: s.uptime, awayAt: s.uptime}
 		}
-		if !w.taps[tap].recording(s.lanes[tap], s.uptime) {
-			taps = append(taps, tap)
+		p := w.taps[tap]
+		p.noteCalls(s.heard[tap], s.uptime)
+		if p.recording(s.lanes[tap], s.uptime) {
+			continue
+		}
+		taps = append(taps, tap)
+		if p.heldUp {
+			heard = append(heard, tap)
 		}
 	}
-	return taps
+	return taps, heard
 }
 
 // recordCoverage returns the task that takes snapshots of the lanes, and writes this replica's watches to the ledger.
@@ -171,9 +192,10 @@ func (r *replica) recordCoverage() task {
 		now, epoch := time.Now(), state.LastSealed()+1
 		s := snapshot{
 			ledger: state.Now(), uptime: now.Sub(started), wall: r.self.Machine.Now().Round(0),
-			epoch: epoch, terms: state.Accord.At(epoch), lanes: map[string]laneSize{},
+			epoch: epoch, terms: state.Accord.At(epoch), lanes: map[string]laneSize{}, heard: map[string]bool{},
 		}
 		for _, tap := range s.terms.Names(audit.Tap) {
+			s.heard[tap] = !r.observer.IsAway(tap, time.Since(r.started))
 			if id := (audit.LaneID{Tap: tap, Number: state.LatestLane(tap)}); id.Number > 0 {
 				size, err := r.lanes.Size(id)
 				if err != nil {

@@ -20,7 +20,7 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// The liar asks for a fence, with a true receipt and a forged finding as its grounds (P9).
+// The liar asks for a fence, with a true receipt and a forged exhibit as its grounds (P9).
 func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}, nil)
@@ -32,7 +32,8 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 		forged := release
 		forged.Index += 100
 		c.tamper(liar.local().Complain(&release)...)
-		c.tamper(liar.local().Report(&audit.Finding{Cause: audit.LaneForked, Subject: tap.id.Tap, Lane: tap.id.Number, Fork: new(audit.Fork)})...)
+		must(t, liar.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: tap.id.Tap, Number: tap.id.Number}, Fork: new(audit.Fork)}))
+		c.pass(2 * safeguardEvery)
 		for _, shown := range []*audit.Release{nil, &release, &forged} {
 			_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: audit.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
 			want(t, err, lanes.ErrNoMajority)
@@ -131,7 +132,7 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 			return err == nil && results[0] == nil
 		})
 		c.eventually("the gap has a finding", func() bool {
-			return c.replicas["replica-1"].local().HasSavedFinding(claim.Lane, audit.TapSilent)
+			return c.hasFinding("replica-1", audit.TapSilent, claim.Lane)
 		})
 	})
 }
@@ -164,7 +165,7 @@ func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 		c.Sign(spoiled, eraser)
 		c.tamper(kv.Txn{Put: []kv.Entry{{Key: spoiled.Key(), Value: audit.Marshal(spoiled)}}})
 		c.eventually("the gap has a finding", func() bool {
-			return c.replicas["replica-1"].local().HasSavedFinding(id, audit.TapSilent)
+			return c.hasFinding("replica-1", audit.TapSilent, id)
 		})
 	})
 }

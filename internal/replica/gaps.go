@@ -19,7 +19,7 @@ import (
 // that does so. rules/gaps.go has the decisions.
 
 // watchLanes returns the task that listens for silent lanes. Every replica listens, so that any can take over
-// as coordinator, and so that each has its own measure of a gap. The coordinator explains gaps and fences lanes. If it leaves
+// as coordinator, and so that each has its own measure of a gap. The coordinator clears gaps and fences lanes. If it leaves
 // a lane unfenced, as a liar might, the others fence that lane too.
 //
 // A replica fences a lane first, and records the gap second. If it crashes in between, the fenced lane stays
@@ -34,7 +34,7 @@ func (r *replica) watchLanes() task {
 		}
 		edges, coordinating := state.LanesToFence(heard), r.isCoordinator(state)
 		if coordinating {
-			if err := r.commit(ctx, append(state.ReportBypasses(), state.ExplainGaps(heard)...)...); err != nil {
+			if err := r.commit(ctx, state.ClearGaps(heard)...); err != nil {
 				return err
 			}
 		}
@@ -109,8 +109,7 @@ func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Ed
 	var txns []kv.Txn
 	for _, head := range heads {
 		r.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)
-		r.observer.NoteEnd(head)
-		txns = append(txns, state.OpenGap(head, heard[head.Lane]))
+		txns = append(txns, state.OpenGap(head.Lane, heard[head.Lane]))
 	}
 	return r.commit(ctx, txns...)
 }

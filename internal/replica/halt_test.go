@@ -44,8 +44,8 @@ func TestReplicasHaltOnAWreckedLedgerAndStillServeTheirEvidence(t *testing.T) {
 					}
 					c.eventually(name+" serves the bundle", func() bool { return exported(name) })
 					c.eventually(name+" lists the finding", func() bool {
-						findings, _, _ := c.office.Pinned(name).Findings(c.ctx, 0)
-						return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.Bypassed })
+						findings, _ := c.office.Pinned(name).Findings(c.ctx)
+						return slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Cause == audit.Bypassed })
 					})
 				}
 				for _, name := range honestReplicas {

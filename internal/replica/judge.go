@@ -35,20 +35,18 @@ func (r *replica) watchReveals() task {
 	}
 }
 
-// judge returns the coordinator's task that enforces deadlines, makes findings from votes, and freezes finished epochs.
+// judge returns the coordinator's task that enforces deadlines and freezes finished epochs.
 func (r *replica) judge() task {
 	// decidedAt holds the ledger time at which each epoch was first seen to have all its verdicts. From then on, the
 	// third checker has the policy's grace period to finish voting. The map is not stored, so a new coordinator starts
 	// the grace period again, which only costs time.
 	decidedAt := map[uint64]time.Duration{}
 	return func(ctx context.Context, state rules.State) error {
-		state.Unattended, state.Unrecorded = r.stopwatch.Unattended, r.stopwatch.Unrecorded
-		txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
+		txns := state.EnforceDeadlines()
 		next := state.LastFrozen() + 1
 		maps.DeleteFunc(decidedAt, func(epoch uint64, _ time.Duration) bool { return epoch < next })
 		for epoch, drawn := next, state.LastDrawn(); epoch <= drawn; epoch++ {
 			c := r.counts.Get(state, epoch)
-			txns = append(txns, state.JudgeVotes(epoch, c)...)
 			if _, ok := decidedAt[epoch]; !ok && c.Pending() == 0 {
 				decidedAt[epoch] = state.Now()
 			}

@@ -3,7 +3,6 @@ package replica
 import (
 	"reflect"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -106,18 +105,12 @@ func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
 	}
 }
 
-// Whichever replica seals the epoch is the first to sign the finding, and writes another in its place (P9).
-func TestABudgetFindingThatTheSealerLeavesOutIsMadeByTheCosigners(t *testing.T) {
+// No replica has a say in it, and it does not wait for the epoch's draw (P9).
+func TestABudgetFindingFollowsFromTheSealsAlone(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
 			terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration, terms.Policy.RestartBudget = 500*time.Millisecond, time.Minute, 0
 		}))
-		var once sync.Once
-		c.options.BeforeSigning = func(s audit.Statement) {
-			if f, ok := s.(*audit.Finding); ok && f.Cause == audit.RestartsOverBudget {
-				once.Do(func() { f.Subject = "tap-9" })
-			}
-		}
 		for _, name := range c.Accord.Names(audit.Replica) {
 			must(t, Create(c.Self(name)))
 			c.start(name)
@@ -142,9 +135,9 @@ func TestAnEarlyFreezeMakesNoCheckerAbsent(t *testing.T) {
 		c.pass(3 * safeguardEvery)
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
-		findings, _, err := c.office.Findings(c.ctx, 0)
+		findings, err := c.office.Findings(c.ctx)
 		must(t, err)
-		if slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
+		if slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
 			t.Error("checker-2 is called absent")
 		}
 	})

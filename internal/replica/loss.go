@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -56,6 +57,7 @@ func (r *replica) lost() (err error) {
 // is one, and lets this replica cosign if they agree. The office cannot stop the replicas on its own word: the seal
 // must bear a replica's signature.
 func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
+	s.observer.Called(rpc.Caller(ctx).Name, time.Since(s.started))
 	return answerNow(ctx, s, func(state rules.State) (*pb.Empty, error) {
 		if len(req.Data) > 0 {
 			if err := s.checkAccepted(ctx, state, req.Data); err != nil {
@@ -113,12 +115,4 @@ func (r *replica) logLoss(ctx context.Context) {
 		}
 		logged = err != nil
 	}
-}
-
-// reportPredecessor is the task that makes a finding if this accord replaces one whose history was lost.
-func (r *replica) reportPredecessor(ctx context.Context, state rules.State) error {
-	if txns := state.ReportPredecessor(); len(txns) > 0 {
-		return r.commit(ctx, txns...)
-	}
-	return nil
 }

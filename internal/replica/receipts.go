@@ -17,7 +17,7 @@ import (
 
 // This file checks clients' receipts against the lanes. A receipt holds a release: a tap's signed statement that a
 // certain record is at a certain index of its lane. If the record is not there, the tap let out text that the audit
-// cannot see, and the replicas make a finding. rules/receipts.go explains what counts as proof.
+// cannot see, and the replicas save the proof. rules/receipts.go explains what counts as proof.
 
 // A releaseLookup is the search for one release's record.
 type releaseLookup struct {
@@ -172,11 +172,11 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 	return nil
 }
 
-// complain turns a missing release into a finding. If the lane is still open and merely too short, there is no
+// complain turns a missing release into an exhibit. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
-	if state.HasSavedFinding(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
+	if state.HasExhibit(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
 		return nil
 	}
 	switch {
@@ -202,11 +202,11 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	if err := evidence.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.report(ctx, state, &audit.Finding{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})
+	return r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: evidence})
 }
 
 // tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. A liar can write
-// any finding or complaint to the ledger, so it checks the evidence.
+// any complaint to the ledger, so it checks the evidence.
 func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Release) bool {
 	defer r.haltOnPanic(nil)
 	state := r.local()
@@ -222,7 +222,7 @@ func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Rel
 }
 
 // pursueComplaints is the coordinator's task that looks each complaint up again once its lane is closed.
-// It deletes the complaint only after making the finding, so a crash in between loses nothing.
+// It deletes the complaint only after saving the exhibit, so a crash in between loses nothing.
 func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error {
 	for release := range state.ProvableComplaints() {
 		lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
@@ -241,12 +241,12 @@ func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error
 	return nil
 }
 
-// reportForks is the task that makes a finding of each fork that this replica's lane store has seen. A fork is a pair
+// saveForks is the task that makes an exhibit of each fork that this replica's lane store has seen. A fork is a pair
 // of heads, both signed by the tap, that give one lane two different histories.
-func (r *replica) reportForks(ctx context.Context, state rules.State) error {
+func (r *replica) saveForks(context.Context, rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(audit.LaneID), value.(*audit.Fork)
-		if err := r.report(ctx, state, &audit.Finding{Cause: audit.LaneForked, Subject: id.Tap, Lane: id.Number, Fork: fork}); err != nil {
+		if err := r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
 			return err
 		}
 		r.forks.Delete(id)

@@ -6,7 +6,7 @@
 //   - every committed record is in exactly one epoch;
 //   - each epoch has one root and one draw, made in that order;
 //   - every challenge is settled, and no outage of the replicas makes a reveal late;
-//   - every gap in a tap's recording ends as a finding.
+//   - every gap in a tap's recording is measured.
 //
 // The decisions are made in package [rules], which does no I/O. This package gathers each rule's inputs
 // and commits the transactions that it returns. Package raftkv stores the ledger, and package lanes
@@ -77,7 +77,7 @@ type replica struct {
 	observer    rules.Observer
 	counts      rules.VoteCountCache // of the ledger
 	savedCounts rules.VoteCountCache // of the saved evidence
-	forks       sync.Map             // from audit.LaneID to an *audit.Fork that is not yet reported
+	forks       sync.Map             // from audit.LaneID to an *audit.Fork that is not yet saved
 
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
@@ -97,6 +97,8 @@ type Options struct {
 	Hurry bool
 	// Tamper is called again and again with the ledger, and returns transactions that the replica commits unchecked.
 	Tamper func(rules.State) []kv.Txn
+	// Invent is called again and again, and returns signed facts that the replica saves unchecked.
+	Invent func(rules.State) []audit.Fact
 	// Forget makes the replica save no evidence for itself, and so tell readers of none.
 	Forget bool
 }
@@ -135,6 +137,7 @@ func (r *replica) handOver(ctx context.Context) {
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self), evidence: newSavedEvidence()}
 	r.notes = &savedNotes{self: self}
+	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
@@ -255,11 +258,7 @@ func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error
 	if err := cmp.Or(checkNotRolledBack(r.local()), r.halted()); err != nil {
 		return nil, err
 	}
-	results, err := r.ledger.Commit(ctx, txns...)
-	if err := r.saveOwnFindings(txns, results); err != nil {
-		r.self.Log.Warn("a new finding is only in the ledger", "error", err)
-	}
-	return results, err
+	return r.ledger.Commit(ctx, txns...)
 }
 
 var errUnopened = errors.New("this replica has not seen the lane opened")

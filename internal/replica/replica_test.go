@@ -111,8 +111,8 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 		paused.try(1)
 		c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanewriter.ErrFenced) })
 		c.tap("tap-0")
-		if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
-			t.Fatal(f.Head.Size, f.Detail())
+		if f := c.finding(audit.TapReturned, "tap-0"); f.Length < 3*time.Second {
+			t.Fatal(f.Detail())
 		}
 		c.sealed(release)
 		s, err := c.office.Complain(c.ctx, release)
@@ -120,7 +120,7 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 		if s.State != ledger.Sealed {
 			t.Fatal(s)
 		}
-		findings, _, err := c.office.Findings(c.ctx, 0)
+		findings, err := c.office.Findings(c.ctx)
 		must(t, err)
 		for _, f := range findings {
 			if f.Kind() == "concealment" {
@@ -138,7 +138,7 @@ func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 				s, _ := c.office.Complain(c.ctx, r)
 				return s.State == ledger.Missing
 			})
-			return c.finding(audit.ReceiptMissing, r.Lane.Tap).NonInclusion
+			return c.finding(audit.ReceiptMissing, r.Lane.Tap).Exhibit.NonInclusion
 		}
 		replaced, beyond := c.tap("tap-0"), c.tap("tap-1")
 		replaced.serve(2)
@@ -173,8 +173,8 @@ func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		unopened.Lane.Number = 1 << 60
 		c.Sign(&unopened, "tap-2")
 		complain(unopened)
-		findings, _, err := c.office.Findings(c.ctx, 0)
-		if err != nil || slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Lane == 1<<60 }) {
+		findings, err := c.office.Findings(c.ctx)
+		if err != nil || slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Lane == 1<<60 }) {
 			t.Errorf("each made-up lane gets a finding: %v", err)
 		}
 	})
@@ -216,7 +216,7 @@ func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
 			}
 			release = tap.serve(1)
 		}
-		if findings := c.status().Findings; findings > 0 || deaf.local().View.Count("gap/") > 0 {
+		if len(c.findings()) > 0 || deaf.local().View.Count("gap/") > 0 {
 			t.Fatal("a live lane was fenced")
 		}
 		c.sealed(release)

@@ -13,10 +13,6 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// The coordinator makes the findings that follow from probes, votes and complaints, but it may be a liar. So every replica
-// also makes them from its own saved evidence (saved.go), if they are still missing there. Among honest replicas that is
-// seldom needed, since the coordinator looks five times as often.
-
 // safeguardEvery is the pause between two rounds of the task.
 const safeguardEvery = time.Second
 
@@ -30,7 +26,7 @@ func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
 	return func(ctx context.Context, state rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(r.notePublished(state), r.copyObservations(), s.copyEvidence(ctx), s.saveFailures(ctx), s.reportProved(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(r.notePublished(state), r.copyObservations(), s.copyEvidence(ctx), s.saveFailures(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 
@@ -42,29 +38,7 @@ func (r *replica) saveAfterHalt(ctx context.Context, _ rules.State) error {
 	return errors.Join(r.copyEvidence(ctx), r.saveFailures(ctx), r.syncEvidence())
 }
 
-// reportProved makes the findings that the saved probes and votes prove.
-func (s *safeguard) reportProved(ctx context.Context) error {
-	state := s.local()
-	found := state.SavedBypasses()
-	for epoch := range state.SavedEpochs() {
-		if epoch > state.LastArchived() {
-			found = append(found, s.savedCounts.GetSaved(state, epoch).Findings(epoch)...)
-		}
-	}
-	return s.reportMissing(ctx, state, found)
-}
-
-// reportMissing makes each of the findings that is not saved yet.
-func (r *replica) reportMissing(ctx context.Context, state rules.State, found []*audit.Finding) (err error) {
-	for _, f := range found {
-		if !state.HasSaved(f.Key()) {
-			err = errors.Join(err, r.report(ctx, state, f))
-		}
-	}
-	return err
-}
-
-// pursue looks up each complaint that this replica has heard, until it is a finding or its record turns up.
+// pursue looks up each complaint that this replica has heard, until it is an exhibit or its record turns up.
 func (s *safeguard) pursue(ctx context.Context) error {
 	for release := range s.local().SavedComplaints() {
 		state, err := s.read(ctx)
@@ -75,7 +49,7 @@ func (s *safeguard) pursue(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if lookups[0].status.State == ledger.Missing && !state.HasSavedFinding(release.Lane, audit.ReceiptMissing, audit.ReceiptUnproven) {
+		if lookups[0].status.State == ledger.Missing && !state.HasExhibit(release.Lane, audit.ReceiptMissing, audit.ReceiptUnproven) {
 			err = s.complain(ctx, state, &lookups[0])
 		} else {
 			err = s.changeEvidence(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
@@ -118,12 +92,6 @@ func (s *safeguard) prune(ctx context.Context) error {
 		}
 		bundle, _, err := s.archivedBundle(ctx, epoch, stored)
 		if err != nil {
-			return err
-		}
-		whole := *bundle
-		whole.Challenges = slices.Clone(bundle.Challenges)
-		state.AddSaved(epoch, whole.Challenges)
-		if err := s.reportMissing(ctx, state, state.FindingsInBundle(epoch, &whole)); err != nil {
 			return err
 		}
 		err = s.changeEvidence(func(state rules.State) kv.Txn { return state.KeepBundle(epoch, bundle, stored) })

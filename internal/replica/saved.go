@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,8 +23,8 @@ import (
 
 // A lying replica can erase the ledger, so each replica saves evidence on its own disk as well. rules/saved.go says which.
 //
-// A vote, a probe or a finding counts as saved once a majority has it there. A checker submits its votes and probes to every
-// replica for that reason, and findings spread because replicas copy from each other. Before a replica answers a reader, it
+// A fact counts as saved once a majority has it there. A checker submits its votes and probes to every
+// replica for that reason, and measurements and exhibits spread because replicas copy from each other. Before a replica answers a reader, it
 // copies from a majority. Two majorities of four or six share an honest replica, so every honest answer has all that was
 // saved. That is also how a replica with an old or empty disk catches up.
 //
@@ -46,21 +44,8 @@ type savedEvidence struct {
 	observed  uint64
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
-	recent  sync.Map // the keys of the findings that were first saved less than agreeWithin ago
-	refused sync.Map // from the key of a finding that the ledger has not taken, to the ledger time at which it first did not
 
 	failures savedFailures
-	drafts   rules.Drafts // the other replicas' (see seconding.go)
-}
-
-// agreeWithin is for how long a replica gives up its version of a new finding for an earlier one, so that all end up with
-// the same. After that, a liar cannot rewrite the finding by signing an earlier date.
-const agreeWithin = 5 * time.Second
-
-// wants reports whether f should go into the store, provided that it verifies.
-func (e *savedEvidence) wants(state rules.State, f audit.Fact) bool {
-	_, recent := e.recent.Load(f.Key())
-	return state.Lacks(f) || recent && state.PrecedesSaved(f)
 }
 
 func newSavedEvidence() *savedEvidence { return &savedEvidence{run: rand.Uint32()} }
@@ -127,8 +112,7 @@ func (r *replica) syncEvidence() error {
 	return store.Sync()
 }
 
-// addEvidence adds the encoded facts that the store lacks, without syncing it. It skips any that are not valid evidence,
-// and passes drafts on to the task that seconds them.
+// addEvidence adds the encoded facts that the store lacks, without syncing it. It skips any that are not valid evidence.
 func (r *replica) addEvidence(encoded [][]byte) error {
 	if _, err := r.openEvidence(); err != nil {
 		return err
@@ -137,13 +121,9 @@ func (r *replica) addEvidence(encoded [][]byte) error {
 	var verifying errgroup.Group
 	verifying.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for i, data := range encoded {
-		if f, err := audit.ParseFact(data); err == nil && r.evidence.wants(state, f) {
+		if f, err := audit.ParseFact(data); err == nil && state.Lacks(f) {
 			verifying.Go(func() error {
-				if draft, ok := rules.AsDraft(f); ok {
-					if draft.Signer != r.self.Name && draft.VerifyDraft(state.Accord) == nil {
-						r.evidence.drafts.Add(draft)
-					}
-				} else if f.Verify(state.Accord) == nil {
+				if f.Verify(state.Accord) == nil {
 					valid[i] = f
 				}
 				return nil
@@ -165,12 +145,8 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 	store.Update(func(draft *kv.View) {
 		state.Saved = draft
 		for _, f := range facts {
-			if f == nil || !r.evidence.wants(state, f) || r.options.Forget {
+			if f == nil || !state.Lacks(f) || r.options.Forget {
 				continue
-			}
-			if key := f.Key(); rules.IsFinding(key) && state.Lacks(f) {
-				r.evidence.recent.Store(key, nil)
-				time.AfterFunc(agreeWithin, func() { r.evidence.recent.Delete(key) })
 			}
 			draft.Apply(rules.Save(f))
 			added = append(added, f)
@@ -322,48 +298,6 @@ func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results
 		return err
 	}
 	return errors.Join(r.syncEvidence(), r.saveProof(ctx, taken))
-}
-
-// saveOwnFindings adds the findings and drafts that this replica has just committed, which a liar may already have erased. It copies
-// the ledger first, so that findings are listed in the ledger's order.
-func (r *replica) saveOwnFindings(txns []kv.Txn, results []kv.Result) error {
-	var made [][]byte
-	for i, result := range results {
-		for _, e := range slices.Concat(txns[i].Create, txns[i].Put) {
-			if result.OK && rules.IsFinding(e.Key) {
-				made = append(made, e.Value)
-			}
-		}
-	}
-	if len(made) == 0 {
-		return nil
-	}
-	return errors.Join(r.copyLedger(), r.addEvidence(made), r.changeEvidence(func(state rules.State) kv.Txn { return state.SaveDrafts(made...) }))
-}
-
-// report suggests a finding that carries its own proof. It saves the suggestion first, because the other replicas fetch it from
-// there even if a liar keeps it out of the ledger. If the ledger does not take it, report returns an error all the same, and
-// the caller tries again.
-func (r *replica) report(ctx context.Context, state rules.State, f *audit.Finding) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*readLimit)
-	defer cancel()
-	err := r.changeEvidence(func(latest rules.State) kv.Txn {
-		if latest.HasSavedOrDrafted(f.Key()) {
-			return kv.Txn{}
-		}
-		state.SignFinding(f)
-		return latest.SaveDrafts(audit.Marshal(f))
-	})
-	state.Saved = r.evidence.view()
-	return errors.Join(err, r.commit(ctx, state.Report(f)...), r.syncEvidence())
-}
-
-// longRefused notes that the ledger has not taken a finding, and reports whether that has gone on for more than agreeWithin
-// of ledger time. Ledger time stands still for a replica that is cut off, and for all of them during an outage. So an
-// honest fault does not lead to a second version of a finding, and only a liar's refusals do.
-func (e *savedEvidence) longRefused(key string, now time.Duration) bool {
-	first, _ := e.refused.LoadOrStore(key, now)
-	return now-first.(time.Duration) > agreeWithin
 }
 
 // answerFromEvidence is like answerQueued, for a call whose answer must have all the evidence that was saved.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -81,14 +80,14 @@ func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 func (c *cluster) wantFindings(causes ...audit.Cause) {
 	c.t.Helper()
 	for _, name := range honestReplicas {
-		var findings []audit.Finding
+		var findings []*audit.Finding
 		c.eventually(name+" answers", func() bool {
 			var err error
-			findings, _, err = c.office.Pinned(name).Findings(c.ctx, 0)
+			findings, err = c.office.Pinned(name).Findings(c.ctx)
 			return err == nil
 		})
 		for _, cause := range causes {
-			if !slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == cause }) {
+			if !slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause }) {
 				c.t.Errorf("%s lists no finding of %s", name, cause)
 			}
 		}
@@ -115,12 +114,13 @@ func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 		epoch, n := c.mismatchedEpoch()
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
+		c.wantFindings(audit.Bypassed)
 		c.finding(audit.Dissented, "checker-2")
-		c.wantFindings(audit.Bypassed, audit.Dissented)
 
-		c.tamper(kv.Txn{DeletePrefix: []string{"finding/", "bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
+		c.tamper(kv.Txn{DeletePrefix: []string{"bypass/", audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
 		c.wantMismatches(epoch, n)
-		c.wantFindings(audit.Bypassed, audit.Dissented)
+		c.wantFindings(audit.Bypassed)
+		c.finding(audit.Dissented, "checker-2")
 
 		for _, stop := range c.stops {
 			stop()
@@ -130,7 +130,8 @@ func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 			c.start(name)
 		}
 		c.wantMismatches(epoch, n)
-		c.wantFindings(audit.Bypassed, audit.Dissented)
+		c.wantFindings(audit.Bypassed)
+		c.finding(audit.Dissented, "checker-2")
 	})
 }
 
@@ -148,16 +149,14 @@ func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
 	})
 }
 
-func TestAFindingIsMadeThoughItsKeyWasTaken(t *testing.T) {
+func TestABypassIsFoundThoughItsProbesKeysWereTaken(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newErasedCluster(t)
 		c.tap("tap-0").serve(1)
-		// The decoy is valid under its own key, so no reader refuses it. The second copy makes the coordinator skip the probes.
-		decoy := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Lane: 99, Epoch: 1}
-		c.Sign(decoy, eraser)
-		for _, lane := range []uint64{1, 99} {
-			taken := audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane}
-			c.tamper(kv.Txn{Put: []kv.Entry{{Key: taken.Key(), Value: audit.Marshal(decoy)}}})
+		for _, p := range c.bypassProbes(1) {
+			key := p.Key()
+			c.Sign(&p, eraser)
+			c.tamper(kv.Txn{Put: []kv.Entry{{Key: key, Value: audit.Marshal(&p)}}})
 		}
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
@@ -190,10 +189,10 @@ func (c *cluster) archiveWithout(whole audit.Bundle, checkers ...string) {
 	summary.Bundle = sha256.Sum256(data)
 	c.Sign(summary, eraser)
 	c.eventually("the bundle is stored", func() bool { _, err := liar.putChunks(c.ctx, lanes.Permanent, data); return err == nil })
-	// The entry that names the blobs holds a time, and then a list of one hash.
-	pointer := append([]byte{11: 1}, summary.Bundle[:]...)
+	// The entry that names the blobs holds a list of one hash.
+	pointer := append([]byte{3: 1}, summary.Bundle[:]...)
 	c.tamper(kv.Txn{
-		DeletePrefix: []string{audit.EpochPrefix(epoch), "finding/"},
+		DeletePrefix: []string{audit.EpochPrefix(epoch)},
 		Put:          []kv.Entry{{Key: summary.Key(), Value: audit.Marshal(summary)}, {Key: "bundle" + summary.Key()[len("archive"):], Value: pointer}},
 	})
 }
@@ -230,8 +229,7 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 		}
 		c.archiveWithout(*bundle, "checker-0")
 		c.wantMismatches(epoch, n)
-		c.finding(audit.Dissented, "checker-2") // It may still be waiting for its second signature.
-		c.wantFindings(audit.Dissented)
+		c.finding(audit.Dissented, "checker-2")
 	})
 }
 
@@ -258,82 +256,17 @@ func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
 	})
 }
 
-func TestABackdatedFindingOfConcealmentGetsItsTrueEpoch(t *testing.T) {
+func TestABackdatedConcealmentGetsItsTrueEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newErasedCluster(t)
-		c.await(func(s ledger.Status) bool { return s.Sealed >= 1 })
-		// The honest replicas must have looked once since epoch 1 ended. That takes a while, so the liar tries several lanes.
-		var lane uint64
-		c.eventually("a finding has a later date", func() bool {
-			lane++
-			backdated := &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: lane, Epoch: 1, Time: time.Unix(1, 0), Probes: c.bypassProbes(lane)}
-			c.Sign(backdated, eraser)
-			c.tamper(kv.Txn{Put: []kv.Entry{{Key: backdated.Key(), Value: audit.Marshal(backdated)}}})
-			c.pass(safeguardEvery)
-			findings, _, _ := c.office.Findings(c.ctx, 0)
-			return slices.ContainsFunc(findings, func(f audit.Finding) bool {
-				return f.Cause == audit.Bypassed && f.Epoch > 1 && f.Time.After(backdated.Time)
-			})
-		})
-	})
-}
-
-// A finding that is erased may be made again, with another time and length, and replicas may see either first.
-func TestReplicasAgreeOnTheEarliestVersionOfAFindingAndThenKeepIt(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := uncreated(t, nodetest.New(t, nil))
-		r := newReplica(c.Self("replica-1"))
-		offer := func(second int64) (kept int64) {
-			f := &audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1, Time: time.Unix(second, 0), Seen: true}
-			c.Sign(f, eraser)
-			f = f.Seconding()
-			c.Sign(f, "replica-2")
-			must(t, r.addVerified(f))
-			e, _ := r.local().Saved.Get(f.Key())
-			must(t, audit.Unmarshal(e.Value, f))
-			return f.Time.Unix()
-		}
-		started := time.Now()
-		if first, later, earlier := offer(5), offer(6), offer(4); first != 5 || later != 5 || earlier != 4 && time.Since(started) < agreeWithin {
-			t.Errorf("it kept the versions %d, %d and %d", first, later, earlier)
-		}
-		c.eventually("the finding is no longer new", func() bool {
-			_, recent := r.evidence.recent.Load((&audit.Finding{Cause: audit.DrawOverdue, Subject: "office-0", Epoch: 1}).Key())
-			return !recent
-		})
-		if offer(1) == 1 {
-			t.Error("the finding was rewritten")
-		}
-	})
-}
-
-// Replicas that each signed a version of their own during an outage would list different ones afterwards.
-func TestAFindingThatAnOutageKeepsFromTheLedgerIsNotSavedAlone(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
-		c.pass(time.Second)
-		c.ledgerDown.Store(true)
-		r, f := c.replicas["replica-1"], &audit.Finding{Cause: audit.Bypassed, Subject: "tap-0", Lane: 1, Probes: c.bypassProbes(1)}
-		confirmed := func() bool {
-			f.Epoch, f.Time, f.Seen = r.local().LastPublished()+1, time.Now(), true
-			c.Sign(f, eraser)
-			return r.observer.Confirms(r.local(), f)
-		}
-		second := func() error {
-			c.eventually("the replica has seen the same", confirmed)
-			ctx, cancel := context.WithTimeout(c.ctx, readLimit)
-			defer cancel()
-			return r.second(ctx, f)
-		}
-		if err := second(); err == nil || r.local().HasSaved(f.Key()) {
-			t.Fatalf("the report ended with %v, and saved: %t", err, r.local().HasSaved(f.Key()))
-		}
-
-		// It is as if the ledger had gone on, and a lying leader had dropped this replica's proposals.
-		r.evidence.refused.Store(f.Key(), r.local().Now()-2*agreeWithin)
-		_ = second()
-		if !r.local().HasSaved(f.Key()) {
-			t.Error("a finding that the ledger keeps refusing was not saved")
+		c.await(func(s ledger.Status) bool { return s.Published >= 2 })
+		exhibit := &audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed, Subject: "tap-0", Number: 1}, Probes: c.bypassProbes(1)}
+		backdated := &audit.Measurement{Topic: exhibit.Topic, Epoch: 1, Time: time.Unix(1, 0)}
+		c.Sign(exhibit, eraser)
+		c.Sign(backdated, eraser)
+		must(t, c.replicas[eraser].addVerified(exhibit, backdated))
+		if f := c.finding(audit.Bypassed, "tap-0"); f.Epoch == 1 || !f.Time.After(backdated.Time) {
+			t.Errorf("the finding is of epoch %d, at %v", f.Epoch, f.Time)
 		}
 	})
 }

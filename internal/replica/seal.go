@@ -71,7 +71,7 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 		return err
 	}
 	failpoint.At("seal")
-	t, err := state.NextSeal(cut, r.epochAge(state), r.epochStart.Load().previousAge)
+	t, err := state.NextSeal(cut)
 	if errors.Is(err, rules.ErrNotYet) { // the others saw the epoch begin a little later than this replica
 		sleep.For(ctx, rules.TickEvery/10)
 		return nil

@@ -38,7 +38,7 @@ var access = rpc.Access{
 	pb.Replica_Bundle_FullMethodName:     outside,
 	pb.Replica_Failures_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Failure_FullMethodName:    {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_Findings_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Incidents_FullMethodName:  {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Saved_FullMethodName:      {audit.Replica},
 	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
@@ -307,27 +307,6 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 		}
 		return factsReply(state, 0, summaries...), nil
 	})
-}
-
-func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	// Findings stand by themselves, so they are listed even if an epoch has been erased, or this replica has halted.
-	list := func(rules.State) (*pb.Facts, error) {
-		if err := errors.Join(s.copyEvidence(ctx), s.awaitSeconding(ctx)); err != nil {
-			return nil, err
-		}
-		page := s.evidence.page(s.forListing(), req.After, rules.State.SavedFindingsPage)
-		if len(page.Facts) > 0 {
-			// What a reader has seen should outlive a crash. But a full disk must not hide it, and the task safeguard
-			// logs the failure and tries again.
-			_ = s.syncEvidence()
-		}
-		return page, nil
-	}
-	if s.halted() != nil {
-		page, err := inQueue(ctx, &s.queue, rules.State{}, list)
-		return page, toStatus(err)
-	}
-	return answerQueued(ctx, s, list)
 }
 
 func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {

@@ -16,6 +16,7 @@ import (
 // replica holds. The tap believes only what a majority tells it.
 func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, error) {
 	state, tap := s.local(), rpc.Caller(ctx).Name
+	s.observer.Called(tap, time.Since(s.started))
 	if err := cmp.Or(s.lost(), s.ledger.Err(), checkNotRolledBack(state)); err != nil {
 		return nil, toStatus(err)
 	}

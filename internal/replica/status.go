@@ -20,7 +20,7 @@ func (r *replica) progress(state rules.State) ledger.Status {
 	}
 	next := &progress{revision: state.View.Revision(), Status: ledger.Status{
 		Time: state.Now(), Sealed: state.LastSealed(), Published: state.LastPublished(), Drawn: state.LastDrawn(),
-		Settled: state.LastSettled(last.Settled), Frozen: state.LastFrozen(), Amendments: state.AmendmentCount(), Findings: state.FindingCount(),
+		Settled: state.LastSettled(last.Settled), Frozen: state.LastFrozen(), Amendments: state.AmendmentCount(),
 	}}
 	r.latest.CompareAndSwap(last, next)
 	return next.Status
@@ -47,8 +47,6 @@ func (r *replica) registerMetrics() {
 	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(state rules.State) float64 { return state.Now().Seconds() })
 	gauge("epoch_age_seconds", "How long the unsealed epoch has lasted.", func(state rules.State) float64 { return r.epochAge(state).Seconds() })
 	gauge("open_lanes", "Lanes that no seal has closed.", func(state rules.State) float64 { return float64(len(state.OpenLanes())) })
-	// This is no counter: it is read from the ledger, so after a restart it climbs back, with no new finding.
-	gauge("findings", "Findings ever made.", func(state rules.State) float64 { return float64(r.progress(state).Findings) })
 	gauge("links_in_gap", "Taps that a majority does not hear.", func(state rules.State) (n float64) {
 		for _, l := range state.Links(*r.lastHeard.Load()) {
 			if l.Gap {

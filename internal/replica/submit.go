@@ -111,6 +111,11 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 		}
 	}
 	if err != nil {
+		for _, i := range admitted {
+			if vote, ok := facts[i].(*audit.Vote); ok {
+				r.observer.Thwarted(vote)
+			}
+		}
 		return results, err
 	}
 	return results, errors.Join(r.reserveLanes(facts, results), r.saveSubmitted(ctx, facts, results))

@@ -40,11 +40,10 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("watching lanes", rules.TickEvery, r.watchLanes())                           // gaps.go
 	repeat("recording coverage", snapshotEvery, r.recordCoverage())                     // coverage.go
 	repeat("watching reveals", rules.TickEvery, r.watchReveals())                       // judge.go
-	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
-	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
+	repeat("saving forks", rules.TickEvery, r.saveForks)                                // receipts.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go
 	repeat("safeguarding evidence", safeguardEvery, r.safeguard())                      // safeguard.go
-	repeat("seconding findings", rules.TickEvery, r.secondFindings)                     // seconding.go
+	repeat("measuring", rules.TickEvery, r.measure)                                     // incidents.go
 	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
 	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go

@@ -18,7 +18,7 @@ const Victim = "tap-1"
 // Silenced is the checker whose votes an erasing replica removes.
 const Silenced = "checker-2"
 
-// Slandered is the count in a slandering replica's false findings.
+// Slandered is the count in a slandering replica's false measurements.
 const Slandered = 987654
 
 // Replica returns a replica's hooks. A lying replica makes itself the coordinator, which is the one that seals and
@@ -33,15 +33,15 @@ func (s Set) Replica() replica.Options {
 		options.Tamper, options.Forget = erase, true
 	}
 	if s[SlanderingReplica] > 0 {
-		options.Tamper = slander
+		options.Invent = slander
 	}
 	return options
 }
 
-// erase deletes every finding, and every probe that saw a bypass. Of the votes it deletes those of Silenced, so that the
+// erase deletes every probe that saw a bypass. Of the votes it deletes those of Silenced, so that the
 // epochs are still archived, but without them.
 func erase(state rules.State) (txns []kv.Txn) {
-	for _, prefix := range []string{"finding/", "bypass/", "unproven/", "epoch/"} {
+	for _, prefix := range []string{"bypass/", "unproven/", "epoch/"} {
 		for e := range state.View.Range(prefix, "") {
 			if prefix != "epoch/" || strings.Contains(e.Key, "/vote/") && strings.HasSuffix(e.Key, "/"+Silenced) {
 				txns = append(txns, kv.Txn{DeletePrefix: []string{e.Key}})
@@ -51,33 +51,33 @@ func erase(state rules.State) (txns []kv.Txn) {
 	return txns
 }
 
-// slander signs a false finding of each cause that has no evidence, for the last published epoch or for the victim's lane, and
-// writes it over whatever has its key. It also signs each true finding of a bypass again, with the present date.
-func slander(state rules.State) (txns []kv.Txn) {
-	epoch, lane := state.LastPublished(), audit.LaneID{Tap: Victim, Number: state.LatestLane(Victim)}
+// slander signs a false measurement of each kind, for the last published epoch or for the victim's lane. It also dates each true
+// bypass in the present.
+func slander(state rules.State) (lies []audit.Fact) {
+	epoch, lane := state.LastPublished(), state.LatestLane(Victim)
 	if epoch == 0 {
 		return nil
 	}
-	lies := []*audit.Finding{{Cause: audit.TapSilent, Subject: Victim, Lane: lane.Number, Head: &audit.Head{Lane: lane}}}
+	topics := []audit.Topic{{Cause: audit.TapSilent, Subject: Victim, Number: lane}, {Cause: audit.TapReturned, Subject: Victim, Number: lane}}
 	for cause, subject := range map[audit.Cause]string{
-		audit.GapsOverBudget: Victim, audit.RestartsOverBudget: Victim, audit.InputOverBudget: Victim, audit.AbortsOverBudget: Victim,
-		audit.SignallingOverBudget: Victim, audit.RevealsOverdue: "vaults", audit.SealOverdue: "replicas", audit.DrawOverdue: "office-0",
+		audit.GapsOverBudget: Victim, audit.RevealsOverdue: "vaults", audit.SealOverdue: "replicas", audit.DrawOverdue: "office-0",
 		audit.VerdictOverdue: "checkers", audit.CheckerAbsent: Silenced,
 	} {
-		lies = append(lies, &audit.Finding{Cause: cause, Subject: subject, Epoch: epoch, Length: time.Hour, Count: Slandered})
+		topics = append(topics, audit.Topic{Cause: cause, Subject: subject, Number: epoch})
 	}
-	for e := range state.View.Range("finding/bypassed/", "") {
-		var f audit.Finding
-		if audit.Unmarshal(e.Value, &f) == nil && f.Epoch < epoch {
-			lies = append(lies, &audit.Finding{Cause: f.Cause, Subject: f.Subject, Lane: f.Lane, Probes: f.Probes})
+	for e := range state.Saved.Range("exhibit/bypassed/", "") {
+		var exhibit audit.Exhibit
+		if audit.Unmarshal(e.Value, &exhibit) == nil {
+			topics = append(topics, exhibit.Topic)
 		}
 	}
-	for _, f := range lies {
-		f.Seen = true
-		state.SignFinding(f)
-		txns = append(txns, kv.Txn{Put: []kv.Entry{{Key: f.Key(), Value: audit.Marshal(f)}}})
+	for _, topic := range topics {
+		// A longer measurement replaces the last.
+		m := &audit.Measurement{Topic: topic, Epoch: epoch, Time: state.Wall, Length: time.Hour + time.Duration(epoch), Count: Slandered}
+		state.Sign(m)
+		lies = append(lies, m)
 	}
-	return txns
+	return lies
 }
 
 type lyingReplica struct {

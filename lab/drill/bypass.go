@@ -35,7 +35,7 @@ func (d Drill) bypass(ctx context.Context, nodes []cluster.Node, client *ledger.
 
 	caught := map[string]bool{}
 	for began := time.Now(); len(caught) < n && time.Since(began) < auditTimeout; time.Sleep(200 * time.Millisecond) {
-		findings, _, err := client.Findings(ctx, 0)
+		findings, err := client.Findings(ctx)
 		if err != nil {
 			return nil, err
 		}

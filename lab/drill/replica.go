@@ -22,7 +22,7 @@ func (d Drill) lyingReplica(ctx context.Context, link string, client *ledger.Cli
 
 	r := &Result{Kind: d.Kind, Share: 1, Epochs: 1, Predicted: 1, Challenges: 1, PredictedFailed: 1, Reasons: map[string]int{}}
 	for began := time.Now(); r.Caught == 0 && time.Since(began) < auditTimeout; time.Sleep(200 * time.Millisecond) {
-		findings, _, err := client.Findings(ctx, 0)
+		findings, err := client.Findings(ctx)
 		if err != nil {
 			return nil, err
 		}

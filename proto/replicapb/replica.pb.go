@@ -573,7 +573,7 @@ func (x *Facts) GetAmendments() uint64 {
 	return 0
 }
 
-// Progress gives the last epoch to have passed each stage, and the numbers of amendments and findings.
+// Progress gives the last epoch to have passed each stage, and the number of amendments.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // ledger time, in nanoseconds
@@ -583,7 +583,6 @@ type Progress struct {
 	Settled       uint64                 `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	Frozen        uint64                 `protobuf:"varint,6,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	Amendments    uint64                 `protobuf:"varint,7,opt,name=amendments,proto3" json:"amendments,omitempty"`
-	Findings      uint64                 `protobuf:"varint,8,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,13 +662,6 @@ func (x *Progress) GetFrozen() uint64 {
 func (x *Progress) GetAmendments() uint64 {
 	if x != nil {
 		return x.Amendments
-	}
-	return 0
-}
-
-func (x *Progress) GetFindings() uint64 {
-	if x != nil {
-		return x.Findings
 	}
 	return 0
 }
@@ -1101,7 +1093,7 @@ func (x *OpeningReply) GetSize() uint32 {
 type ReleasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Releases      [][]byte               `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
-	Complain      bool                   `protobuf:"varint,2,opt,name=complain,proto3" json:"complain,omitempty"` // make a finding of each that is missing
+	Complain      bool                   `protobuf:"varint,2,opt,name=complain,proto3" json:"complain,omitempty"` // make an exhibit of each that is missing
 	Prove         bool                   `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`       // add a proof to each status that is SEALED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1305,7 +1297,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x03 \x01(\x04R\n" +
-	"amendments\"\xd8\x01\n" +
+	"amendments\"\xbc\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -1315,8 +1307,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06frozen\x18\x06 \x01(\x04R\x06frozen\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\a \x01(\x04R\n" +
-	"amendments\x12\x1a\n" +
-	"\bfindings\x18\b \x01(\x04R\bfindings\"@\n" +
+	"amendments\"@\n" +
 	"\rStatusRequest\x12/\n" +
 	"\x05known\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\x05known\"X\n" +
 	"\x04Link\x12\x10\n" +
@@ -1367,7 +1358,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xe6\v\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xe7\v\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1383,8 +1374,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
-	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
-	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
+	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12<\n" +
+	"\tIncidents\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
 	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\bFailures\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.EpochList\x12:\n" +
 	"\aFailure\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
@@ -1461,7 +1452,7 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	17, // 21: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
 	8,  // 22: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
 	4,  // 23: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	8,  // 24: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
+	8,  // 24: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
 	8,  // 25: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
 	2,  // 26: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
 	4,  // 27: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
@@ -1485,7 +1476,7 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	18, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
 	9,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
 	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	9,  // 48: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	9,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
 	9,  // 49: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
 	5,  // 50: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
 	3,  // 51: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data

@@ -33,7 +33,7 @@ const (
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
 	Replica_Bundle_FullMethodName       = "/tapseal.replica.Replica/Bundle"
-	Replica_Findings_FullMethodName     = "/tapseal.replica.Replica/Findings"
+	Replica_Incidents_FullMethodName    = "/tapseal.replica.Replica/Incidents"
 	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
 	Replica_Failures_FullMethodName     = "/tapseal.replica.Replica/Failures"
 	Replica_Failure_FullMethodName      = "/tapseal.replica.Replica/Failure"
@@ -86,10 +86,10 @@ type ReplicaClient interface {
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// Findings returns the audit.Finding facts that were made after the cursor, oldest first. Another replica's
+	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
-	Findings(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	Incidents(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Saved returns the incidents, bypass probes, reveals and votes that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
@@ -280,10 +280,10 @@ func (c *replicaClient) Bundle(ctx context.Context, in *Epoch, opts ...grpc.Call
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_BundleClient = grpc.ServerStreamingClient[Data]
 
-func (c *replicaClient) Findings(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+func (c *replicaClient) Incidents(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
-	err := c.cc.Invoke(ctx, Replica_Findings_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Replica_Incidents_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -430,10 +430,10 @@ type ReplicaServer interface {
 	Epochs(context.Context, *Cursor) (*Facts, error)
 	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// Findings returns the audit.Finding facts that were made after the cursor, oldest first. Another replica's
+	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
-	Findings(context.Context, *Cursor) (*Facts, error)
-	// Saved returns the findings, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	Incidents(context.Context, *Cursor) (*Facts, error)
+	// Saved returns the incidents, bypass probes, reveals and votes that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(context.Context, *Cursor) (*Facts, error)
 	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
@@ -508,8 +508,8 @@ func (UnimplementedReplicaServer) Epochs(context.Context, *Cursor) (*Facts, erro
 func (UnimplementedReplicaServer) Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error {
 	return status.Error(codes.Unimplemented, "method Bundle not implemented")
 }
-func (UnimplementedReplicaServer) Findings(context.Context, *Cursor) (*Facts, error) {
-	return nil, status.Error(codes.Unimplemented, "method Findings not implemented")
+func (UnimplementedReplicaServer) Incidents(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Incidents not implemented")
 }
 func (UnimplementedReplicaServer) Saved(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Saved not implemented")
@@ -797,20 +797,20 @@ func _Replica_Bundle_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_BundleServer = grpc.ServerStreamingServer[Data]
 
-func _Replica_Findings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Replica_Incidents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ReplicaServer).Findings(ctx, in)
+		return srv.(ReplicaServer).Incidents(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Replica_Findings_FullMethodName,
+		FullMethod: Replica_Incidents_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Findings(ctx, req.(*Cursor))
+		return srv.(ReplicaServer).Incidents(ctx, req.(*Cursor))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1026,8 +1026,8 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_Epochs_Handler,
 		},
 		{
-			MethodName: "Findings",
-			Handler:    _Replica_Findings_Handler,
+			MethodName: "Incidents",
+			Handler:    _Replica_Incidents_Handler,
 		},
 		{
 			MethodName: "Saved",

@@ -105,7 +105,7 @@ func (c *Cluster) Reading() *evidence.Reading {
 	})
 }
 
-// Findings returns the ledger's findings. Mismatches and missed reveals are not among them: see Settle.
+// Findings returns the findings. Mismatches and missed reveals are not among them: see Settle.
 func (c *Cluster) Findings() []*audit.Finding { c.t.Helper(); return c.Reading().Findings }
 
 // Standing returns what "tapseal standing" prints.

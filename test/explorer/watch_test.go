@@ -3,6 +3,7 @@
 package explorer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -151,11 +152,17 @@ func (r *run) readFindings(ctx context.Context) error {
 	}
 	r.tellAmendments()
 	var rows []map[string]any
-	for i, f := range reading.Findings {
-		rows = append(rows, map[string]any{"kind": f.Kind(), "subject": f.Subject, "cause": f.Cause.String(), "detail": f.Detail(), "time": f.Time, "epoch": f.Epoch})
-		if i >= len(r.reading.Findings) {
+	for _, f := range reading.Findings {
+		rows = append(rows, map[string]any{
+			"kind": f.Kind(), "subject": f.Subject, "cause": f.Cause.String(), "detail": f.Detail(), "time": f.Time, "epoch": f.Epoch,
+			"number": f.Number(), "seconds": f.Length.Seconds(),
+		})
+		same := func(known *audit.Finding) bool {
+			return known.Topic() == f.Topic() && bytes.Equal(known.Marshal(), f.Marshal())
+		}
+		if !slices.ContainsFunc(r.reading.Findings, same) {
 			r.Note("finding: %s, %s: %s", f.Cause, f.Subject, f.Detail())
-			r.checker.SawEvidence(f.Key(), audit.Marshal(f))
+			r.checker.SawEvidence(f.Key(), f.Marshal())
 			r.checkCause(f)
 		}
 	}

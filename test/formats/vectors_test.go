@@ -13,6 +13,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,6 +101,7 @@ func workedExample() *epoch {
 	e.seal(records)
 	e.judge(records)
 	e.observe()
+	e.find()
 	e.open()
 	e.lose()
 	e.schedule()
@@ -209,7 +211,7 @@ func (e *epoch) open() {
 // observe adds a replica's watch and a checker's probe report.
 func (e *epoch) observe() {
 	start := time.Unix(1_799_996_400, 0)
-	watch := &audit.Watch{Epoch: 1, From: time.Second, To: 20 * time.Second, Length: 21 * time.Second, Start: start, End: start.Add(21 * time.Second), Silent: []string{"tap-0"}}
+	watch := &audit.Watch{Epoch: 1, From: time.Second, To: 20 * time.Second, Length: 21 * time.Second, Start: start, End: start.Add(21 * time.Second), Silent: []string{"tap-0"}, Heard: []string{"tap-0"}}
 	report := &audit.ProbeReport{
 		Epoch: 1, Run: 7, Version: 120, Delivered: 55, Links: []audit.LinkProbes{{Sent: 60, Receipted: 50}},
 		Failures: []audit.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
@@ -217,6 +219,40 @@ func (e *epoch) observe() {
 	e.sign(watch, "replica-0")
 	e.sign(report, "checker-0")
 	e.vectors["watch"], e.vectors["probe_report"] = hex.EncodeToString(audit.Marshal(watch)), hex.EncodeToString(audit.Marshal(report))
+}
+
+// find adds findings, by cause: one that three replicas measured, one of dissent, and those of a seal that is over its budgets.
+func (e *epoch) find() {
+	var facts []audit.Fact
+	for i, seconds := range []int64{7, 3600, 6} {
+		topic := audit.Topic{Cause: audit.TapReturned, Subject: "tap-0", Number: 1}
+		m := &audit.Measurement{Topic: topic, Epoch: 1, Time: time.Unix(1_799_996_400-seconds, 0), Length: time.Duration(seconds) * time.Second, Count: 2}
+		e.sign(m, fmt.Sprint("replica-", i))
+		facts = append(facts, m)
+	}
+	votes := []audit.Vote{{Epoch: 1, Reason: audit.Replayed}, {Epoch: 1, Reason: audit.TextDiffers}, {Epoch: 1, Reason: audit.Replayed}}
+	for i := range votes {
+		e.sign(&votes[i], fmt.Sprint("checker-", i))
+	}
+	outvoted := audit.Bundle{Published: e.bundle.Published, Challenges: []audit.Challenge{{Votes: votes}}}
+
+	over := audit.Published{Seal: e.bundle.Published.Seal}
+	over.Seal.Cut = slices.Clone(over.Seal.Cut)
+	head := &over.Seal.Cut[0].Head
+	head.Counters.Unserved, head.Counters.AbortedBytes = time.Hour, 1<<40
+	e.sign(head, "tap-0")
+	e.sign(&over.Seal, "replica-0")
+	for _, name := range []string{"replica-0", "replica-1"} {
+		co := over.Seal.Cosignature()
+		e.sign(co, name)
+		over.Cosignatures = append(over.Cosignatures, *co)
+	}
+
+	vectors := object{}
+	for _, f := range audit.Findings(audit.Incidents{}.With(facts...), []*audit.Summary{{Findings: outvoted.Findings(e.accord)}, {Findings: over.Findings(e.accord, nil)}}) {
+		vectors[f.Cause.String()] = hex.EncodeToString(must(f, f.Verify(e.accord)).Marshal())
+	}
+	e.vectors["findings"] = vectors
 }
 
 // forgeries are bundles that a replica has signed, but that must not verify.

@@ -239,8 +239,10 @@ func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 			t.Fatalf("a forged receipt is %v", state)
 		}
 		nodetest.Eventually(t, "the finding", func() bool {
-			findings, _, _ := ledger.New(r.Self("office-0")).Findings(t.Context(), 0)
-			return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.ReceiptMissing && f.NonInclusion.Index() == 0 })
+			findings, _ := ledger.New(r.Self("office-0")).Findings(t.Context())
+			return slices.ContainsFunc(findings, func(f *audit.Finding) bool {
+				return f.Cause == audit.ReceiptMissing && f.Exhibit.NonInclusion.Index() == 0
+			})
 		})
 	})
 }

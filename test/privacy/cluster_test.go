@@ -47,7 +47,7 @@ func (c simulated) kept(epochs uint64) map[string][]byte {
 		kept[fmt.Sprint("bundle ", epoch)] = audit.Marshal(c.Bundle(epoch))
 	}
 	for _, f := range c.Findings() {
-		kept[f.Key()] = append(audit.Marshal(f), f.Detail()...)
+		kept[f.Key()] = append(f.Marshal(), f.Detail()...)
 	}
 	for _, name := range c.Names("office", "replica") {
 		kept[name+"'s metrics"] = []byte(must(c.Monitor(name, "/metrics")))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,7 @@ type history struct {
 	logRoots map[uint64]verify.Hash // by the epoch log's size
 	last     verify.Seal            // of the last bundle that was audited
 	lanes    map[verify.Lane]*lane
-	findings map[findingRow]time.Time
+	findings map[findingName]seenFinding
 	kept     []*exchange // some whole exchanges, to be asked about later
 
 	lyingReplica string     // once it has started to lie
@@ -89,14 +90,37 @@ type challengeRow struct {
 }
 
 type findingRow struct {
-	Kind, Subject, Cause, Detail, Time string
-	Epoch                              uint64
+	Kind, Subject, Cause, Detail string
+	Time                         time.Time
+	Epoch, Number                uint64
+	Seconds                      float64
 }
+
+type findingName struct {
+	cause, subject string
+	number         uint64
+}
+
+// A seenFinding is the fullest version of a finding so far, and when that was first seen.
+type seenFinding struct {
+	findingRow
+	first, changed time.Time
+}
+
+// keeps reports whether a row says all that an earlier version of its finding did. More facts can lengthen a finding and make its
+// date earlier, and can change nothing else but the numbers in its detail.
+func (f findingRow) keeps(earlier findingRow) bool {
+	words := func(f findingRow) string { return figures.ReplaceAllString(f.Detail, "") }
+	sameWords := words(f) == words(earlier) || f.Cause == "tap-returned" // That one's words depend on its count of probes.
+	return f.Kind == earlier.Kind && sameWords && f.Seconds >= earlier.Seconds && f.Epoch <= earlier.Epoch && !f.Time.After(earlier.Time)
+}
+
+var figures = regexp.MustCompile(`[0-9][0-9.hms]*`)
 
 func newHistory(r *recorder, accord verify.Hash) *history {
 	return &history{
 		recorder: r, last: verify.Seal{Root: accord}, logRoots: map[uint64]verify.Hash{},
-		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingRow]time.Time{},
+		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingName]seenFinding{},
 	}
 }
 
@@ -410,11 +434,17 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 	defer h.lock()()
 	missing := maps.Clone(h.findings)
 	for _, f := range rows {
-		delete(missing, f)
-		if !h.findings[f].IsZero() {
+		name := findingName{f.Cause, f.Subject, f.Number}
+		delete(missing, name)
+		if seen, known := h.findings[name]; known {
+			if !f.keeps(seen.findingRow) && seen.changed.Before(asked) {
+				h.violate("findings", "%+v was rewritten as %+v", seen.findingRow, f)
+			} else if f.keeps(seen.findingRow) && !seen.keeps(f) {
+				h.findings[name] = seenFinding{f, seen.first, time.Now()}
+			}
 			continue
 		}
-		h.findings[f] = time.Now()
+		h.findings[name] = seenFinding{f, time.Now(), time.Now()}
 		h.count("findings: "+f.Cause, 1)
 		h.note("finding: %s, %s, epoch %d: %s", f.Cause, f.Subject, f.Epoch, f.Detail)
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
@@ -428,10 +458,10 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)
 		}
 	}
-	for f, when := range missing {
-		if when.Before(asked) {
-			h.violate("findings", "this was rewritten or deleted: %+v", f)
-			delete(h.findings, f)
+	for name, seen := range missing {
+		if seen.first.Before(asked) {
+			h.violate("findings", "this was deleted: %+v", seen.findingRow)
+			delete(h.findings, name)
 		}
 	}
 }
@@ -448,7 +478,7 @@ func (h *history) unexplainedBut(retired []string) error {
 			gaps[id.Tap]++
 		}
 	}
-	for f := range h.findings {
+	for _, f := range h.findings {
 		if f.Kind == "outage" {
 			gaps[f.Subject]--
 		}

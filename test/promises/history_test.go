@@ -88,10 +88,13 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 			h.suspect("replica-0")
 			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-1"}})
 		}},
-		"a receipt in doubt":    {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
-		"a checker called lazy": {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
-		"an honest dissent":     {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
-		"a finding is deleted":  {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
+		"a receipt in doubt":     {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
+		"a checker called lazy":  {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
+		"an honest dissent":      {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
+		"a finding is postdated": {"findings", func(h *history) { h.sawFindings(time.Now(), []findingRow{{Kind: "outage", Epoch: 1}}) }},
+		"a finding is shortened": {"findings", func(h *history) { h.sawFindings(time.Now(), []findingRow{{Kind: "outage", Seconds: -1}}) }},
+		"a finding is reworded":  {"findings", func(h *history) { h.sawFindings(time.Now(), []findingRow{{Kind: "outage", Detail: "other"}}) }},
+		"a finding is deleted":   {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
 		"a cheat passes": {"cheats", func(h *history) {
 			second(h, verify.Challenge{Lane: lane, Record: verify.Record{Ending: 1}, Votes: agreed, Verdict: 1})
 		}},

@@ -232,7 +232,7 @@ func (r *run) checkLaneEnds(ctx context.Context) {
 	}
 }
 
-// checkFindings checks, in a calm, the signed evidence of every finding, and that none has changed.
+// checkFindings checks, in a calm, the signed evidence of every finding, again whenever more facts have changed it.
 func (r *run) checkFindings(ctx context.Context) {
 	folder := r.rig.Scratch("findings")
 	defer os.RemoveAll(folder)
@@ -243,11 +243,9 @@ func (r *run) checkFindings(ctx context.Context) {
 	files, _ := os.ReadDir(folder)
 	for _, file := range files {
 		data, _ := os.ReadFile(filepath.Join(folder, file.Name()))
-		was, known := r.evidence[file.Name()]
+		was := r.evidence[file.Name()]
 		r.evidence[file.Name()] = sha256.Sum256(data)
-		if known && was != r.evidence[file.Name()] {
-			r.violate("findings", "the evidence of %s was rewritten", file.Name())
-		} else if !known && !r.namesLiar(file.Name()) {
+		if was != r.evidence[file.Name()] && !r.namesLiar(file.Name()) {
 			r.count("findings whose evidence was checked", 1)
 			r.checkText(file.Name(), data)
 			if err := r.accord.Finding(data); err != nil {

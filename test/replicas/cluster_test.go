@@ -149,11 +149,11 @@ func (c *testCluster) wantNoGap() {
 }
 
 // waitFinding waits for a finding with the given cause and subject, and checks that readers accept it.
-func (c *testCluster) waitFinding(cause audit.Cause, subject string) audit.Finding {
+func (c *testCluster) waitFinding(cause audit.Cause, subject string) *audit.Finding {
 	c.t.Helper()
 	found := c.waitInLedger(cause, subject)
 	if !slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool {
-		return f.Cause == cause && f.Subject == subject && f.Detail() == found.Detail()
+		return f.Key() == found.Key() && f.Length >= found.Length && f.Count >= found.Count
 	}) {
 		c.t.Errorf("readers do not list the finding %s about %s: %s", cause, subject, found.Detail())
 	}

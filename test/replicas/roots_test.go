@@ -105,11 +105,11 @@ func (w *rootWatch) leaderBy(metric func(node, name string) float64) (leader str
 }
 
 // waitInLedger waits for a finding with the given cause and subject.
-func (w *rootWatch) waitInLedger(cause audit.Cause, subject string) (found audit.Finding) {
+func (w *rootWatch) waitInLedger(cause audit.Cause, subject string) (found *audit.Finding) {
 	w.t.Helper()
 	bubble.Eventually(w.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
-		findings, _, _ := w.ledger.Findings(w.t.Context(), 0)
-		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		findings, _ := w.ledger.Findings(w.t.Context())
+		i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
 		if i >= 0 {
 			found = findings[i]
 		}

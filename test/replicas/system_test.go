@@ -105,10 +105,9 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 			t.Errorf("true evidence: %+v", result)
 		}
 
-		// Not even a replica's signature can make the same evidence accuse another tap.
-		f.Subject = "tap-0"
-		c.As(f.Signer).Sign(&f)
-		c.must(os.WriteFile(path, audit.Marshal(&f), 0o644))
+		// Not even the replicas' signatures can make the same evidence accuse another tap.
+		redirect(f, "tap-0", func(s audit.Statement, signer string) { c.As(signer).Sign(s) })
+		c.must(os.WriteFile(path, f.Marshal(), 0o644))
 		if result := harness.Run(t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
 			t.Errorf("forged evidence: %+v", result)
 		}
@@ -167,7 +166,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 		kinds := map[audit.Cause]uint64{}
 		harness.Eventually(t, "an outage for every lane that ended", func() bool {
 			links, err := c.ledger.Links(t.Context())
-			findings, _, _ := c.ledger.Findings(t.Context(), 0)
+			findings, _ := c.ledger.Findings(t.Context())
 			ended := uint64(0)
 			for _, l := range links {
 				ended += l.Lane - 1
@@ -178,7 +177,8 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 			}
 			return err == nil && kinds[audit.TapReturned] == ended
 		})
-		if kinds[audit.TapReturned] < 20 || kinds[audit.RestartsOverBudget] == 0 || kinds[audit.Bypassed] > 0 {
+		overBudget := slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Cause == audit.RestartsOverBudget.String() })
+		if kinds[audit.TapReturned] < 20 || !overBudget || kinds[audit.Bypassed] > 0 {
 			t.Error("those are not the findings to expect")
 		}
 		t.Logf("%+v; %d challenges; findings %v", counts, sum.Challenges, kinds)

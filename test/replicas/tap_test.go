@@ -54,19 +54,28 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 	})
 }
 
+// redirect makes a finding of concealment name another tap, and has the replicas sign their part of it again.
+func redirect(f *audit.Finding, tap string, sign func(s audit.Statement, signer string)) {
+	f.Subject, f.Exhibit.Subject = tap, tap
+	sign(f.Exhibit, f.Exhibit.Signer)
+	for i, m := range f.Measurements {
+		f.Measurements[i].Subject = tap
+		sign(&f.Measurements[i], m.Signer)
+	}
+}
+
 // wantConcealment waits for the finding, and checks its evidence as an outsider would.
 func (c *testCluster) wantConcealment(cause audit.Cause, tap string) {
 	c.t.Helper()
 	found := c.waitFinding(cause, tap)
 	var f audit.Finding
-	c.must(audit.Unmarshal(audit.Marshal(&found), &f))
+	c.must(f.Unmarshal(found.Marshal()))
 	if err := f.Verify(c.Accord()); err != nil || f.Kind() != "concealment" {
 		c.t.Errorf("%s is reported as %s: %v", cause, f.Kind(), err)
 	}
 
-	// Not even a replica's signature can make the same evidence accuse another tap.
-	f.Subject = "tap-0"
-	c.As(f.Signer).Sign(&f)
+	// Not even the replicas' signatures can make the same evidence accuse another tap.
+	redirect(&f, "tap-0", func(s audit.Statement, signer string) { c.As(signer).Sign(s) })
 	if f.Verify(c.Accord()) == nil {
 		c.t.Error("forged evidence verifies")
 	}

@@ -71,7 +71,7 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 // the chunks that send gives it. If send is nil, it has saved none.
 func (c *Cluster) ServeSaved(name string, send iter.Seq[[]byte]) {
 	self, access := c.Self(name), rpc.Access{}
-	for _, method := range []string{pb.Replica_Status_FullMethodName, pb.Replica_Findings_FullMethodName, pb.Replica_Failures_FullMethodName, pb.Replica_Failure_FullMethodName} {
+	for _, method := range []string{pb.Replica_Status_FullMethodName, pb.Replica_Incidents_FullMethodName, pb.Replica_Failures_FullMethodName, pb.Replica_Failure_FullMethodName} {
 		access[method] = audit.Roles
 	}
 	server := self.RPC.Server(access)
@@ -97,8 +97,8 @@ func (savedOnly) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error
 	return new(pb.Progress), nil
 }
 
-// Findings fails with a code that readers do not retry, so that tests are quick.
-func (savedOnly) Findings(context.Context, *pb.Cursor) (*pb.Facts, error) {
+// Incidents fails with a code that readers do not retry, so that tests are quick.
+func (savedOnly) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
 	return nil, status.Error(codes.InvalidArgument, "the ledger cannot be read")
 }
 

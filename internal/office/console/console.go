@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -112,6 +113,12 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	// This is no counter: it is read from the ledger, so it does not start at 0 with the process.
 	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
 		return c.snapshot.Load().failed()
+	})
+	self.Gauge("console_findings", "Findings that the evidence gives, other than failed verdicts and unexplained compute.", func() float64 {
+		if s := c.snapshot.Load(); !s.Complete.IsZero() {
+			return float64(len(s.Findings))
+		}
+		return math.NaN()
 	})
 	self.Gauge("console_compute_budget_used", "Unexplained compute in the latest closed epoch, as a multiple of the accord's budget.", func() float64 {
 		account := c.snapshot.Load().latestAccount(self.Accord())

@@ -59,8 +59,11 @@ func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Du
 	head := audit.Head{Lane: audit.LaneID{Tap: subject, Number: lane}, Size: 1}
 	w.findings = append(w.findings, audit.Finding{
 		Cause: cause, Subject: subject, Lane: lane, Epoch: 1, Time: w.read.Add(-ago), Length: time.Minute,
-		Head: &head, Next: new(audit.LaneClaim), Probes: []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
-		NonInclusion: &audit.NonInclusionProof{Head: &head}, Fork: &audit.Fork{Short: head, Long: head}, Votes: make([]audit.Vote, 3),
+		Measurements: make([]audit.Measurement, 2), Votes: make([]audit.Vote, 3),
+		Exhibit: &audit.Exhibit{
+			Probes:       []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
+			NonInclusion: &audit.NonInclusionProof{Head: &head}, Fork: &audit.Fork{Short: head, Long: head},
+		},
 	})
 }
 
@@ -253,7 +256,7 @@ func TestEachConcealmentOnALaneThatWasNeverOpenedHasItsOwnReport(t *testing.T) {
 	w := newWorld(1)
 	for lane := range uint64(2) { // both in epoch 1
 		w.find(audit.ReceiptMissing, "tap-0", lane, time.Hour)
-		w.findings[lane].NonInclusion.Head = nil
+		w.findings[lane].Exhibit.NonInclusion.Head = nil
 	}
 	c := w.console(t, Options{})
 	for lane := range 2 {

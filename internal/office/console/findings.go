@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 )
 
 // This file has the views of findings. A finding is a report of something that inspectors should know,
-// such as an outage or concealed traffic. The replicas record findings in the ledger as [audit.Finding],
+// such as an outage or concealed traffic. The reader derives each [audit.Finding] from signed facts,
 // and this file adds a severity, an explanation and advice to each.
 
 // A Severity says how serious a finding is, or an [Item] in the overview's list of what needs attention.
@@ -23,7 +24,7 @@ const (
 	Notice    Severity = "notice"    // for the record
 )
 
-// A Finding is a finding as the console shows it. Besides the ledger's findings, the console makes one
+// A Finding is a finding as the console shows it. Besides the reader's findings, the console makes one
 // for each epoch's mismatches and one for its missed reveals, because to an inspector those are
 // findings too.
 type Finding struct {
@@ -38,7 +39,7 @@ type Finding struct {
 	SettledBy string    `json:"settled_by,omitempty"` // the later finding that explains a gap
 
 	cause    string         // the key in wordings
-	recorded *audit.Finding // the ledger's finding; nil for one that was made from verdicts
+	recorded *audit.Finding // nil for one that was made from verdicts
 }
 
 // Wording is what the console says about one cause of findings.
@@ -51,6 +52,9 @@ type Wording struct {
 
 // falseCredit is the key in wordings for an epoch's mismatches, if they are all among the samples by credit.
 const falseCredit = "false-credit"
+
+// heldUp is the key in wordings for any delay whose subject is the inspection.
+const heldUp = "held-up"
 
 // wordings has an entry for each audit.Cause, for the failed verdicts and for unexplained compute, by name.
 var wordings = map[string]Wording{
@@ -115,11 +119,14 @@ var wordings = map[string]Wording{
 		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
 		"Have the office's own machine checked. A draw also needs one running checker."},
 	"reveals-overdue": {Warning, "The %s are slow to answer challenges",
-		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay, and the replicas if the taps were waiting for them. If it goes on, service stops until they are all in.",
+		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay. If it goes on, service stops until they are all in.",
 		"Ask the operator why, and the parties that run the replicas whether theirs were overloaded."},
 	"verdict-overdue": {Warning, "The %s are late with their verdicts",
 		"Fewer than two checkers had agreed on some challenges long after the deadline. The challenges wait, and the delay is never held against the operator.",
 		"See which checkers have a backlog, and ask their parties to start them or to add replayers."},
+	heldUp: {Warning, "The %s itself held up an epoch",
+		"A step of the audit took too long, but no party was slow for long enough to explain that. The time went on waiting for the replicas, or for a party that was in touch with them. This says nothing against the operator.",
+		"Ask the parties that run the replicas, the checkers and the office whether theirs were overloaded or cut off."},
 	"gaps-over-budget": {Warning, "%s was silent for longer than the accord allows",
 		"Each link may be out for a limited time in an epoch, because each gap is a chance to go around the tap.",
 		"Ask the operator to explain the gaps."},
@@ -149,7 +156,7 @@ func findingID(cause, subject string, number uint64) string {
 	return fmt.Sprintf("%s/%s/%d", cause, subject, number)
 }
 
-// listFindings returns the ledger's findings and those made from the epochs' verdicts, newest first. It
+// listFindings returns the reader's findings and those made from the epochs' verdicts, newest first. It
 // links each finding of a silent tap to the later finding that explains the gap in the same lane. If
 // there is both a finding of concealment and one of an outage, it picks the concealment.
 func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
@@ -158,6 +165,9 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 	for _, r := range reading.Findings {
 		f := newFinding(r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
+		if r.Subject == audit.Inspection {
+			f.cause, f.Title = heldUp, fmt.Sprintf(wordings[heldUp].title, f.Subject)
+		}
 		lane := audit.LaneID{Tap: r.Subject, Number: r.Lane}
 		if f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
 			settled[lane] = f.ID
@@ -246,7 +256,7 @@ func (q *query) finding() (*Finding, error) {
 	return q.snapshot.findings[i], nil
 }
 
-// findingFile returns a finding as the ledger holds it, for "tapseal verify".
+// findingFile returns a finding with the facts behind it, for "tapseal verify".
 func (q *query) findingFile() (any, error) {
 	f, err := q.finding()
 	if err != nil {
@@ -255,7 +265,7 @@ func (q *query) findingFile() (any, error) {
 	if f.recorded == nil {
 		return nil, notFound("The evidence for verdicts is their epoch's bundle.")
 	}
-	return file{"application/octet-stream", filename(f.ID), audit.Marshal(f.recorded)}, nil
+	return file{"application/octet-stream", filename(f.ID), f.recorded.Marshal()}, nil
 }
 
 func filename(id string) string { return strings.ReplaceAll(id, "/", "-") + ".finding" }
@@ -318,14 +328,11 @@ func statements(f *audit.Finding) (all []Statement) {
 			says(h.Signed, "Lane %s holds %s, with the root %s.", h.Lane, count(h.Size, "record"), h.Root)
 		}
 	}
-	head(f.Head)
-	if f.Next != nil {
-		says(f.Next.Signed, "The tap has started again, on lane %s.", f.Next.Lane)
-	}
-	for _, p := range f.Probes {
+	e := cmp.Or(f.Exhibit, new(audit.Exhibit))
+	for _, p := range e.Probes {
 		says(p.Signed, "A request to the link of %s got model output without a valid receipt. The request's hash is %s, and the response's %s.", p.Lane.Tap, p.Request, p.Response)
 	}
-	if l := f.NonInclusion; l != nil {
+	if l := e.NonInclusion; l != nil {
 		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Index(), l.Release.Lane, l.Release.Root)
 		if l.Head != nil {
 			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
@@ -334,9 +341,9 @@ func statements(f *audit.Finding) (all []Statement) {
 			says(seal.Signed, "Epoch %d closed that lane at %s.", seal.Epoch, count(seal.Entry(l.Release.Lane).Head.Size, "record"))
 		}
 	}
-	if f.Fork != nil {
-		head(&f.Fork.Short)
-		head(&f.Fork.Long)
+	if e.Fork != nil {
+		head(&e.Fork.Short)
+		head(&e.Fork.Long)
 	}
 	if f.Cause == audit.SkippedReplay {
 		at := slices.IndexFunc(f.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject })
@@ -348,6 +355,15 @@ func statements(f *audit.Finding) (all []Statement) {
 			}
 		}
 	}
-	says(f.Signed, "%s: %s.", f.Subject, f.Detail())
+	for _, m := range f.Measurements {
+		own := *f
+		own.Length, own.Count = m.Length, m.Count
+		says(m.Signed, "%s: %s. I date this %s, in epoch %d.", f.Subject, own.Detail(), m.Time.UTC().Format("2 Jan 2006, 15:04:05 UTC"), m.Epoch)
+	}
+	for _, p := range f.Seals {
+		for _, co := range p.Cosignatures {
+			says(co.Signed, "Epoch %d has the root %s.", p.Seal.Epoch, p.Seal.Root())
+		}
+	}
 	return all
 }

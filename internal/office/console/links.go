@@ -37,7 +37,7 @@ const (
 const sameGap = 3 * time.Second
 
 // links returns each link's timeline since from. Times and lengths come from the coverage claim, which is
-// in real time. A finding's own length is in ledger time, which leaves out any outage of the inspection.
+// in real time. A finding's own length is only the part for which the tap was away.
 func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
 	findings := map[string][]Gap{}
 	for _, f := range slices.Backward(q.snapshot.findings) {
@@ -73,7 +73,7 @@ func explainGaps(measured []audit.CoverageGap, findings []Gap) []Gap {
 			g.Kind = "unexplained-gap"
 		}
 		explained := false
-		for m.Cause == audit.LinkSilent && len(findings) > 0 && !findings[0].From.After(m.To) {
+		for (m.Cause == audit.LinkSilent || m.Cause == audit.LinkHeldUp) && len(findings) > 0 && !findings[0].From.After(m.To) {
 			f := findings[0]
 			findings = findings[1:]
 			if !f.From.Before(m.From.Add(-sameGap)) {

@@ -113,7 +113,7 @@ func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, 
 	for _, f := range slices.Backward(s.findings) {
 		switch {
 		case coverage.Includes(f.Epoch, f.Time) && f.recorded != nil:
-			r.Findings = append(r.Findings, ReportedFinding{f, sha256.Sum256(audit.Marshal(f.recorded))})
+			r.Findings = append(r.Findings, ReportedFinding{f, sha256.Sum256(f.recorded.Marshal())})
 		case coverage.Includes(f.Epoch, f.Time):
 			r.Findings = append(r.Findings, ReportedFinding{Finding: f})
 		case f.Severity == Violation:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,9 +23,9 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and
-// each change of the standing, which is the office's overall judgement. For each post that the receiver
-// accepts, it appends a line to a file: the finding's ID, or the states of the standing and its claims.
+// A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and again whenever its
+// length has doubled. It also posts each change of the standing, which is the office's overall judgement. For each post that the receiver
+// accepts, it appends a line to a file: the finding's [Finding.version], or the states of the standing and its claims.
 // Losing part of that file only causes posts to be repeated, so the file is never fsynced.
 type webhook struct {
 	*console
@@ -71,7 +72,7 @@ func (h *webhook) run(ctx context.Context) {
 // deliver posts the findings that have not been accepted yet. If the receiver refuses a finding, deliver
 // goes on to the next, so that a single finding cannot block the rest.
 func (h *webhook) deliver(ctx context.Context) (failure error) {
-	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.ID+"\n"] })
+	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.version()] })
 	h.waiting.Store(int64(len(waiting)))
 	for _, f := range slices.Backward(waiting) {
 		status, err := h.postFinding(ctx, f)
@@ -83,11 +84,20 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 			continue
 		}
 		h.waiting.Add(-1)
-		if err := h.remember(f.ID + "\n"); err != nil {
+		if err := h.remember(f.version()); err != nil {
 			failure = err
 		}
 	}
 	return failure
+}
+
+// version returns a line that names the finding, and changes when its length passes a power of two of seconds. Replicas measure
+// a little differently, so a post for every change would mostly be noise.
+func (f *Finding) version() string {
+	if f.recorded == nil || f.recorded.Length < time.Second {
+		return f.ID + "\n"
+	}
+	return fmt.Sprintln(f.ID, bits.Len64(uint64(f.recorded.Length/time.Second)))
 }
 
 const standingPrefix = "standing/"

@@ -4,7 +4,7 @@
 // A replica's summary of an epoch, which has that replica's count of the verdicts, is used only as a hint
 // that there is something new to fetch. The reader makes its own count from the epoch's evidence bundle,
 // in which it verifies every proof and vote (recount.go). Each list is requested from a majority of
-// replicas and merged, so one replica cannot hide an epoch, a vote or a finding by leaving it out
+// replicas and merged, so one replica cannot hide an epoch, a vote or an incident by leaving it out
 // (survey.go). An archived epoch never changes, so it is verified once and cached (cache.go).
 //
 // Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it. period.go reads only
@@ -38,14 +38,15 @@ type Reading struct {
 	Range    ledger.EpochRange // the epochs that are read; see period.go
 	Epochs   []*audit.Summary  // those of them that are published, in order, with verdicts counted from their votes
 	Archived int               // how many of the first of Epochs can no longer change
-	Findings []*audit.Finding  // in the ledger's order
+	Findings []*audit.Finding  // oldest first
 	Links    []ledger.Link
 	Observed Observed
 
 	// Salvaged has the counts that [Reader.Salvage] made, by epoch. Epochs may lack those epochs, or their verdicts.
 	Salvaged map[uint64]*audit.Summary
 
-	cursors map[string]uint64 // for each replica, where the next listing of findings resumes
+	incidents audit.Incidents
+	cursors   map[string]uint64 // for each replica, where the next listing of incidents resumes
 }
 
 // Last returns the number of the last epoch in the reading, or 0.
@@ -123,7 +124,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	started := time.Now()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)
-		l.findings, l.cursor, err = replica.Findings(ctx, last.cursors[l.replica])
+		l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica])
 		if err != nil {
 			return err
 		}
@@ -138,7 +139,6 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		return nil, err
 	}
 	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived, Salvaged: last.Salvaged}
-	next.mergeFindings(last, listings)
 	var links [][]ledger.Link
 	for _, l := range listings {
 		links = append(links, l.links)
@@ -157,6 +157,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err := next.completeEpochs(r.self.Accord()); err != nil {
 		return nil, err
 	}
+	next.deriveFindings(last, listings)
 
 	switch {
 	case trouble != nil:
@@ -184,42 +185,15 @@ func (r *Reading) completeEpochs(a *audit.Accord) error {
 	return nil
 }
 
-// mergeFindings gives r the findings of the last reading, and each further one that any replica listed. Of several
-// versions of a finding, it takes the one that most replicas list, and of those the earliest.
-func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
-	r.Findings, r.cursors = last.Findings, map[string]uint64{}
+// deriveFindings gives r the incidents of the last reading and all that any replica listed, and then the findings that
+// follow from those and from its epochs.
+func (r *Reading) deriveFindings(last *Reading, listings []*listing) {
+	r.incidents, r.cursors = last.incidents, map[string]uint64{}
 	maps.Copy(r.cursors, last.cursors)
-	var news []*audit.Finding
-	listedBy := map[audit.Signed]int{} // Each listing has one version of a finding.
 	for _, l := range listings {
-		r.cursors[l.replica] = l.cursor
-		for i, f := range l.findings {
-			news = append(news, &l.findings[i])
-			listedBy[f.Signed]++
-		}
+		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
 	}
-	if len(news) == 0 {
-		return
-	}
-	r.Findings = slices.Clone(last.Findings)
-	at := map[string]int{} // from a key to its index in r.Findings
-	for i, f := range r.Findings {
-		at[f.Key()] = i
-	}
-	for _, f := range news {
-		i, known := at[f.Key()]
-		if !known {
-			at[f.Key()], r.Findings = len(r.Findings), append(r.Findings, f)
-			continue
-		}
-		held := r.Findings[i]
-		lead := listedBy[f.Signed] - listedBy[held.Signed]
-		better := lead > 0 || lead == 0 && f.Precedes(held)
-		// One replica's word does not change what an earlier reading showed.
-		if better && (i >= len(last.Findings) || listedBy[f.Signed] > 1) {
-			r.Findings[i] = f
-		}
-	}
+	r.Findings = audit.Findings(r.incidents, slices.AppendSeq(slices.Clone(r.Epochs), maps.Values(r.Salvaged)))
 }
 
 // Doubt returns a sentence that says why the reading cannot support a claim at the given time, or "" if it can.

@@ -227,8 +227,14 @@ func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *au
 		if err != nil {
 			return nil, err
 		}
+		var previous *audit.Published
+		if h.Epoch > 1 {
+			if previous, err = replica.Seal(ctx, h.Epoch-1); err != nil {
+				return nil, err
+			}
+		}
 		c = published.Summary()
-		c.Breakdown = published.Seal.Breakdown()
+		c.Breakdown, c.Findings = published.Seal.Breakdown(), published.Findings(r.self.Accord(), previous)
 	}
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {

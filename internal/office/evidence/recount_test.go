@@ -259,24 +259,15 @@ func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
 	})
 }
 
-func TestAFindingThatOneReplicaSkipsIsStillRead(t *testing.T) {
-	first, second := audit.Finding{Cause: audit.TapSilent, Lane: 1}, audit.Finding{Cause: audit.Bypassed, Lane: 1}
+func TestAMeasurementThatOneReplicaSkipsIsStillRead(t *testing.T) {
+	measured := func(lane uint64, replica string) audit.Fact {
+		return &audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Number: lane}, Signed: audit.Signed{Signer: replica}}
+	}
 	var before, after Reading
-	before.mergeFindings(new(Reading), []*listing{{replica: "liar", findings: []audit.Finding{first}, cursor: 99}})
-	after.mergeFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", findings: []audit.Finding{first, second}, cursor: 2}})
+	before.deriveFindings(new(Reading), []*listing{{replica: "liar", incidents: []audit.Fact{measured(1, "liar"), measured(1, "honest"), measured(2, "liar")}, cursor: 99}})
+	after.deriveFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", incidents: []audit.Fact{measured(2, "honest")}, cursor: 2}})
 	if len(before.Findings) != 1 || len(after.Findings) != 2 || before.cursors["honest"] != 0 || after.cursors["honest"] != 2 {
 		t.Errorf("got %+v, and then %+v", before, after)
-	}
-}
-
-func TestOneReplicaCannotShowItsOwnVersionOfAFinding(t *testing.T) {
-	honest := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(9, 0), Signed: audit.Signed{Signer: "honest"}}}}
-	liar := &listing{findings: []audit.Finding{{Cause: audit.DrawOverdue, Time: time.Unix(1, 0), Signed: audit.Signed{Signer: "liar"}}}}
-	var before, after Reading
-	before.mergeFindings(new(Reading), []*listing{liar, honest, honest})
-	after.mergeFindings(&before, []*listing{liar})
-	if len(after.Findings) != 1 || before.Findings[0].Signer != "honest" || after.Findings[0].Signer != "honest" {
-		t.Errorf("got %+v, and then %+v", before.Findings[0], after.Findings[0])
 	}
 }
 

@@ -12,23 +12,23 @@ import (
 )
 
 const (
-	salvageFindingsLimit = 3 * time.Second  // for the listing of findings, which needs the ledger's quorum
-	salvageFailuresLimit = 30 * time.Second // for all the bundles of one replica
+	salvageIncidentsLimit = 3 * time.Second  // for the listing of incidents, which needs a majority
+	salvageFailuresLimit  = 30 * time.Second // for all the bundles of one replica
 )
 
 // Salvage is for when [Reader.Next] fails or has Trouble, as it does once a lying replica has erased a seal, a draw or a
-// bundle. It returns a copy of a reading, with the findings and the failed verdicts that the replicas have saved outside the
+// bundle. It returns a copy of a reading, with the incidents and the failed verdicts that the replicas have saved outside the
 // ledger. They can make a claim violated, and nothing that it adds can make one hold.
 func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 	next := *last
 	next.Salvaged = r.savedFailures(ctx, last)
-	ctx, cancel := context.WithTimeout(ctx, salvageFindingsLimit)
+	ctx, cancel := context.WithTimeout(ctx, salvageIncidentsLimit)
 	defer cancel()
 	listings, _ := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		l.findings, l.cursor, err = r.ledger.Pinned(l.replica).Findings(ctx, last.cursors[l.replica])
+		l.incidents, l.cursor, err = r.ledger.Pinned(l.replica).Incidents(ctx, last.cursors[l.replica])
 		return err
 	})
-	next.mergeFindings(last, listings)
+	next.deriveFindings(last, listings)
 	return &next
 }
 

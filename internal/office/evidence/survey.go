@@ -20,12 +20,12 @@ const (
 // Each survey fills in only the fields that it needs. The signatures have been checked, but the replica
 // may have left things out or miscounted verdicts.
 type listing struct {
-	replica  string
-	epochs   []audit.Summary
-	findings []audit.Finding
-	links    []ledger.Link
-	status   ledger.Status
-	cursor   uint64 // where the next listing of findings or observations resumes
+	replica   string
+	epochs    []audit.Summary
+	incidents []audit.Fact
+	links     []ledger.Link
+	cursor    uint64 // where the next listing of incidents or observations resumes
+	status    ledger.Status
 
 	observations ledger.Observations
 	ledgerTime   time.Duration // read just before the observations were listed

@@ -28,7 +28,7 @@ const (
 	commonLanes   = audit.CrowdedLanes + 128
 
 	// Beyond its share, which is at most largestShare, a tap may open one lane in each laneInterval. That bounds the
-	// findings and the early seals that it can cause.
+	// gaps and the early seals that it can cause.
 	largestShare = 100
 	laneInterval = time.Second
 )

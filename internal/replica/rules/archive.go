@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -51,42 +50,24 @@ func (s State) emptyBundle(epoch uint64) *audit.Bundle {
 	}
 }
 
-// An archive is what replicas keep about an archived epoch, beside its summary.
-type archive struct {
-	revealsBlockedUntil time.Duration // needed to tell whether the next epoch's draw is overdue
-	bundle              Chunks
-}
-
-func (a *archive) code(c *canon.Coder) {
-	canon.I64(c, &a.revealsBlockedUntil)
-	a.bundle.code(c)
-}
-
 // BundleChunks returns the blobs that hold an epoch's evidence bundle, if the epoch is archived. A bundle that this replica
 // has kept (see [State.KeepBundle]) comes before the one that the ledger names.
 func (s State) BundleChunks(epoch uint64) (Chunks, bool) {
-	a, archived := archives.at(epoch).lookup(s.saved())
+	stored, archived := archives.at(epoch).lookup(s.saved())
 	if !archived {
-		a, archived = archives.at(epoch).lookup(s)
+		stored, archived = archives.at(epoch).lookup(s)
 	}
-	return a.bundle, archived
+	return stored, archived
 }
 
-// Archive makes a frozen epoch's last findings, and then replaces its facts with its summary. hash is the hash of the
-// epoch's encoded bundle, and stored names the blobs that hold it. A majority must already have those blobs.
-func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) []kv.Txn {
-	c := s.CountVotes(epoch)
-	txns := s.JudgeVotes(epoch, c)
-	for _, p := range c.Participation {
-		if p.Votes < c.Challenges {
-			txns = append(txns, s.Report(&audit.Finding{Cause: audit.CheckerAbsent, Subject: p.Checker, Epoch: epoch, Count: uint64(c.Challenges - p.Votes)})...)
-		}
-	}
-	summary := s.Summary(epoch, c)
+// Archive replaces a frozen epoch's facts with its summary. hash is the hash of the epoch's encoded bundle, and stored names
+// the blobs that hold it. A majority must already have those blobs.
+func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) kv.Txn {
+	summary := s.Summary(epoch, s.CountVotes(epoch))
 	summary.Bundle = hash
-	t := create(s.signed(summary), archives.at(epoch).entry(archive{s.revealsBlockedUntil(epoch), stored}))
+	t := create(s.signed(summary), archives.at(epoch).entry(stored))
 	t.DeletePrefix = []string{audit.EpochPrefix(epoch), frozenEpochs.at(epoch).name, noRoomTimes.at(epoch).name}
-	return append(txns, t)
+	return t
 }
 
 // LastExpired returns the last epoch whose receipt window has been over for at least the duration ago. The window runs
@@ -131,17 +112,17 @@ func (s State) ClosedHeads(after uint64) (heads []audit.Head, _ error) {
 	return heads, nil
 }
 
-// ReportMiscount makes a finding against the signer of an archived epoch's summary, if the epoch's verified bundle disproves it.
-func (s State) ReportMiscount(bundle *audit.Bundle) []kv.Txn {
+// MiscountExhibit returns the unsigned proof that an archived epoch's verified bundle disproves its summary, or nil if it does not.
+func (s State) MiscountExhibit(bundle *audit.Bundle) *audit.Exhibit {
 	summary := summaries.at(bundle.Published.Seal.Epoch).get(s)
 	if summary == nil {
 		return nil
 	}
-	f := &audit.Finding{Cause: audit.Miscounted, Subject: summary.Signer, Epoch: summary.Epoch, Summary: summary, Votes: bundle.Miscount(summary)}
-	if f.Votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || !summary.Archived() || summary.Verify(s.Accord) != nil {
+	votes := bundle.Miscount(summary)
+	if votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || !summary.Archived() || summary.Verify(s.Accord) != nil {
 		return nil
 	}
-	return s.Report(f)
+	return &audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted, Subject: summary.Signer, Number: summary.Epoch}, Summary: summary, Votes: votes}
 }
 
 // ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through have

@@ -17,29 +17,29 @@ func TestOnlyALateSealIsReportedWhateverTheClocksSay(t *testing.T) {
 			sizes := []time.Duration{0, 3 * time.Second, time.Minute, 24 * time.Hour, 400 * 24 * time.Hour}
 			return sizes[random.IntN(len(sizes))] * time.Duration(1-2*random.IntN(2))
 		}
-		p, _ := newPanel(t)
+		p, _ := observed(t)
 		late, policy := 1+seed%4, p.Accord.Policy
 		for epoch := uint64(1); epoch <= 5; epoch++ {
 			age := policy.Epoch.Duration
 			if epoch == late {
 				age = rules.ServiceLimit(policy) + time.Minute
 			}
-			for _, m := range p.members {
-				m.skew = clockError()
+			for _, o := range p.Observers.Observers {
+				p.Skew[o.Name] = clockError()
 			}
-			p.realTime += age - 4*time.Second
+			p.Stalled += age - 4*time.Second
 			if epoch == 1 {
-				p.realTime += 2 * time.Second // A new panel has run for only two seconds.
+				p.Stalled += 2 * time.Second // A new world has run for only two seconds.
 			}
-			p.pass(rules.TickEvery)
-			p.Clock = p.realTime + clockError()
-			p.Commit(p.ProposeSeal(min(age, rules.ServiceLimit(policy)), 0)) // so that the coordinator reports nothing
+			p.Pass(rules.TickEvery)
+			p.Clock = p.State().Now() + p.Stalled + clockError()
+			p.Commit(p.ProposeSeal(min(age, rules.ServiceLimit(policy)), 0))
 			p.Cosign("replica-0", "replica-1")
 			p.Clock = 0
-			p.pass(4*time.Second - rules.TickEvery)
+			p.Pass(4*time.Second - rules.TickEvery)
 		}
 		var found []uint64
-		for _, f := range p.made {
+		for _, f := range p.Findings() {
 			if f.Cause == audit.SealOverdue {
 				found = append(found, f.Epoch)
 				if want := rules.ServiceLimit(policy) + time.Minute; (f.Length - want).Abs() > time.Second {

@@ -119,23 +119,11 @@ func (s State) VerifiedSeal(epoch uint64) (*audit.Seal, error) {
 	return &p.Seal, nil
 }
 
-// BudgetFindings returns the unsigned findings that follow from a seal's own counters, and that its signer should have
-// written with it. The budget for gaps is left out, since a seal does not hold their lengths.
-func (s State) BudgetFindings(seal *audit.Seal) (found []*audit.Finding) {
-	for _, f := range s.overBudget(seal, s.Seal(seal.Epoch-1)) {
-		if f.Cause != audit.GapsOverBudget {
-			f.Epoch = seal.Epoch
-			found = append(found, f)
-		}
-	}
-	return found
-}
-
-// ReportFalseSeal makes a finding against the signer of a seal that was refused, if the seal proves that it lied.
-func (s State) ReportFalseSeal(seal *audit.Seal) []kv.Txn {
+// FalseSealExhibit returns the unsigned proof that the signer of a refused seal has lied, or nil if the seal does not prove that.
+func (s State) FalseSealExhibit(seal *audit.Seal) *audit.Exhibit {
 	evidence := audit.SealFault(s.Accord, s.Seal(seal.Epoch-1), seal)
 	if evidence == nil {
 		return nil
 	}
-	return s.Report(&audit.Finding{Cause: audit.FalseSeal, Subject: seal.Signer, Epoch: seal.Epoch, Seals: evidence})
+	return &audit.Exhibit{Topic: audit.Topic{Cause: audit.FalseSeal, Subject: seal.Signer, Number: seal.Epoch}, Seals: evidence}
 }

@@ -63,13 +63,13 @@ func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
 // probes do not reach the link, they could not notice the operator serving around the tap either. So the link's gaps
 // stay unexplained until the probes work again.
 func (s State) probesFail(tap string) bool {
-	failing := 0
+	failing := map[string]bool{}
 	for _, report := range s.LatestProbeReports() {
-		if report.Failure(tap).Ongoing {
-			failing++
+		if report.Failure(tap).Ongoing && report.Verify(s.Accord) == nil {
+			failing[report.Signer] = true
 		}
 	}
-	return failing >= 2
+	return len(failing) >= 2
 }
 
 func isObservation(key string) bool { return watches.contains(key) || probeReports.contains(key) }

@@ -30,10 +30,8 @@ import (
 //     window of silence. Each challenge takes only one opening, so a vault cannot postpone this for ever.
 //  2. Vaults answer the oldest epoch first. So an opening also restarts the window of every later
 //     epoch, and no epoch is missed before an earlier one, whose window may be longer.
-//  3. An opening that comes after due is accepted, but makes a reveals-overdue finding. So does one that
-//     is in time, if the vaults are so slow that draws are piling up behind them. The finding names the taps instead
-//     if the vaults would have been fast enough but for the time in which no tap stood by. It names the replicas
-//     if that is so but for the time in which taps held openings that were not yet recorded, as a lying leader can arrange.
+//  3. An opening that comes after due is accepted, but gives a reveals-overdue finding. So does one that is in time, if the
+//     vaults are so slow that draws are piling up behind them. Each replica measures that for itself (delays.go).
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
 //  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
 //     by its own clock, and only for time in which a tap was standing by, with a vault in touch (lapse.go). Until
@@ -124,7 +122,7 @@ func (s State) quietSince(epoch uint64) time.Duration {
 // unless another opening comes first or an earlier epoch has a later deadline.
 func (s State) Deadline(epoch uint64) time.Duration { return s.quietSince(epoch) + s.window(epoch) }
 
-// EnforceDeadlines applies rules 1 to 3, and 5. The coordinator calls it about once a tick.
+// EnforceDeadlines applies rules 1, 2 and 5. The coordinator calls it about once a tick.
 //
 // Missing a deadline takes two calls. The first closes the epoch's reveal progress. That is the commit point, after
 // which no new opening is admitted, and it waits for a majority's lapses. The second writes a missed reveal for each challenge that has no reveal. If the
@@ -145,24 +143,15 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 			}
 			continue
 		}
-		if unrevealed < p.awaited {
-			openingCame = true
-			txns = append(txns, s.reportAny(s.slowReveals(epoch, p.awaited))...)
-		}
+		openingCame = openingCame || unrevealed < p.awaited
 		if unrevealed > 0 {
 			deadline = max(deadline, s.Deadline(epoch))
 		}
 		switch {
 		case openingCame:
 			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: s.Now(), awaited: unrevealed}))
-		case s.Now() > deadline && !s.lapsed(epoch):
-			if s.heldUp(epoch, deadline) {
-				// Service stops now. There may never be an opening or a miss to explain why, so report it here.
-				txns = append(txns, s.reportAny(s.slowReveals(epoch, p.awaited))...)
-			}
-		case s.Now() > deadline:
-			// The checkers' time to vote runs from Deadline(epoch), so make that the present.
-			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: s.Now() - s.window(epoch), awaited: 0}))
+		case s.Now() > deadline && s.lapsed(epoch):
+			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: p.quietSince, awaited: 0}))
 		}
 	}
 	return txns
@@ -178,47 +167,6 @@ func (s State) recordMisses(epoch uint64) (txns []kv.Txn) {
 		}
 	}
 	return txns
-}
-
-// slowReveals applies rule 3 to an epoch that has just had an opening, or whose misses are held up.
-// awaited is how many openings the epoch lacked before that. It returns an unsigned finding, or nil.
-func (s State) slowReveals(epoch uint64, awaited uint32) *audit.Finding {
-	began, due := s.revealPeriod(epoch)
-	taken, policy := s.Now()-began, s.policy(epoch)
-
-	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
-	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
-	// falling behind is that this later epoch, held, has been waiting for its draw for longer than Overdue.
-	held := epoch + inFlight
-	waitingSince := max(s.SealedAt(held), s.noRoomAt(s.LastDrawn()+1))
-	drawsPileUp := s.LastDrawn() < held && held <= s.LastSealed() && s.Now()-waitingSince > policy.Overdue.Duration
-
-	// tooSlow reports whether the openings are overdue even if some time is not counted.
-	tooSlow := func(excused time.Duration) bool {
-		late := s.Now()-excused > due+LongestTick // The coordinator notices an opening up to one tick after it came.
-		slowerThanEpochs := taken-excused > inFlight*policy.Epoch.Duration
-		return late || drawsPileUp && slowerThanEpochs
-	}
-	if !tooSlow(0) {
-		return nil
-	}
-	return &audit.Finding{Cause: audit.RevealsOverdue, Subject: s.slowParty(epoch, tooSlow), Epoch: epoch, Length: taken, Count: uint64(awaited)}
-}
-
-// slowParty returns the subject of a finding that an epoch's openings are overdue. tooSlow reports whether they still are
-// if some time is not counted.
-func (s State) slowParty(epoch uint64, tooSlow func(excused time.Duration) bool) string {
-	var unrecorded time.Duration
-	if s.Unrecorded != nil {
-		unrecorded = s.Unrecorded(epoch)
-	}
-	switch {
-	case !tooSlow(unrecorded):
-		return "replicas"
-	case s.Unattended != nil && !tooSlow(unrecorded+s.Unattended(epoch)):
-		return "taps"
-	}
-	return "vaults"
 }
 
 // heldUp reports whether an epoch is overdue, and its misses have been waiting for the replicas' lapses for half a

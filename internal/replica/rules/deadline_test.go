@@ -64,7 +64,7 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled(0) != c.settled {
 			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(0), missed)
 		}
-		if len(state.JudgeVotes(short, state.CountVotes(short))) > 0 {
+		if len(w.Findings()) > 0 {
 			t.Fatalf("at %v the checkers are blamed for the wait", state.Now())
 		}
 	}
@@ -89,6 +89,7 @@ func TestMissesAreNotTakenForOpeningsThoughTheCoordinatorWasOvertaken(t *testing
 func TestKeepingTheTapsFromStandingByStopsService(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
+	w.NoStandby = true
 	d, overdue := w.State().Draw(epoch), w.Accord.Policy.Overdue.Duration
 	for window := d.Due - d.At; w.State().Now() < d.Due+overdue+window; w.Skip(window / 4) {
 		w.Commit(w.State().EnforceDeadlines()...) // No replica signs a lapse.
@@ -140,7 +141,7 @@ func runRace(t *testing.T, every time.Duration, withholds func(index uint32) boo
 				}
 			}
 		}
-		w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+		w.Commit(w.EnforceDeadlines()...)
 		for state = w.State(); settled < state.LastSettled(settled); settled++ {
 			r.pending = max(r.pending, state.Now()-state.Draw(settled+1).At)
 			for index := range state.ChallengeCount(settled + 1) {

@@ -128,36 +128,3 @@ func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 	}
 	return until
 }
-
-// revealsBlockedUntil returns the ledger time until which an epoch's outstanding reveals may have delayed later draws.
-// That is when its latest window began, usually at its last opening, but no later than when its openings were due.
-func (s State) revealsBlockedUntil(epoch uint64) time.Duration {
-	_, due := s.revealPeriod(epoch)
-	return min(s.quietSince(epoch), due)
-}
-
-// ReportOverdueDraw makes a finding if the office has been free to draw the next epoch for longer than the
-// policy's Overdue. Time in which the replicas would have refused the draw is not held against the office.
-func (s State) ReportOverdueDraw() []kv.Txn { return s.reportAny(s.overdueDraw()) }
-
-// overdueDraw returns that finding unsigned, or nil.
-func (s State) overdueDraw() *audit.Finding {
-	epoch := s.LastDrawn() + 1
-	if epoch > s.LastPublished() {
-		return nil
-	}
-	freeSince := max(s.SealedAt(epoch), s.DrawHeldUntil(epoch), s.noRoomAt(epoch))
-	if old := epoch - inFlight; epoch > inFlight && s.Draw(old) != nil {
-		freeSince = max(freeSince, s.revealsBlockedUntil(old))
-	}
-	if s.Draw(epoch-1) != nil {
-		freeSince = max(freeSince, s.revealsBlockedUntil(epoch-1))
-	} else {
-		freeSince = max(freeSince, archives.at(epoch-1).get(s).revealsBlockedUntil)
-	}
-	late := s.Now() - freeSince
-	if late <= s.policy(epoch).Overdue.Duration {
-		return nil
-	}
-	return &audit.Finding{Cause: audit.DrawOverdue, Subject: s.Accord.Names(audit.Office)[0], Epoch: epoch, Length: late}
-}

@@ -63,3 +63,5 @@ func (s State) PutOff(epoch uint64, d time.Duration) kv.Txn {
 	}
 	return t
 }
+
+func (s State) IsFound(topic audit.Topic) bool { return s.isFound(topic) }

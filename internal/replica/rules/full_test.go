@@ -19,7 +19,7 @@ func passFull(w *rulestest.World, from uint64, d time.Duration) {
 	for ; d > 0; d -= step {
 		w.Commit(w.State().RecordNoRoom(from, w.State().Now()+step)...)
 		w.Skip(step)
-		w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+		w.Commit(w.EnforceDeadlines()...)
 	}
 }
 
@@ -31,7 +31,7 @@ func TestNobodyIsLateForWhatFullReplicasRefuse(t *testing.T) {
 	want(t, w.Draw(next), rules.ErrNotYet)
 
 	w.Skip(90 * time.Second) // of the deadline of 100
-	w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+	w.Commit(w.EnforceDeadlines()...)
 	w.RevealAll(epoch)
 	w.Commit(w.EnforceDeadlines()...)
 	must(t, w.Draw(next))

@@ -45,7 +45,7 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
 	// The count is the median checker's, so that one checker's flood does not show in it (P9).
-	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != 2 || f.Head.Size != 4 {
+	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != 2 {
 		t.Fatal(f.Detail())
 	}
 	epoch := w.Publish()
@@ -109,9 +109,9 @@ func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
 	w.Pass(10 * time.Second)
 	w.WantFindings(audit.TapSilent, audit.Bypassed)
 
-	f.Probes[1] = f.Probes[0]
-	w.SignAs(f, "replica-0")
-	if err := f.VerifyDraft(w.Accord); err == nil || !strings.Contains(err.Error(), "two checkers") {
+	f.Exhibit.Probes[1] = f.Exhibit.Probes[0]
+	w.SignAs(f.Exhibit, "replica-0")
+	if err := f.Verify(w.Accord); err == nil || !strings.Contains(err.Error(), "two checkers") {
 		t.Fatalf("a replica's signature stood in for the second checker: %v", err)
 	}
 }
@@ -176,7 +176,7 @@ func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 		w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget)
 	}
 	for range 5 {
-		w.Open("tap-0")
+		w.Lanes[w.Open("tap-0")].Add(1)
 	}
 	w.Pass(time.Second)
 	w.Publish()

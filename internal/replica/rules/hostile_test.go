@@ -89,7 +89,8 @@ func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 }
 
 // FuzzSignedOffers is like FuzzAdmit, but the caller has a key and signs its input. Whatever one
-// node gets into the ledger, sealing must go on, and no verdict, term or finding may change.
+// node gets into the ledger, sealing must go on, and no verdict or term may change. The only
+// finding that it can cause is that of its own dissent.
 func FuzzSignedOffers(f *testing.F) {
 	base := rulestest.New(f, 2)
 	lane, epoch := audit.LaneID{Tap: "tap-0", Number: 1}, base.DrawnEpoch()
@@ -114,6 +115,7 @@ func FuzzSignedOffers(f *testing.F) {
 		}
 		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
 		w.T, w.Lanes, w.Cosigned = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}, maps.Clone(base.Cosigned)
+		w.StartObservers()
 		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
 			return
 		}
@@ -129,6 +131,10 @@ func FuzzSignedOffers(f *testing.F) {
 		if v := state.Summary(epoch, state.CountVotes(epoch)).Verdicts(); v.Match != 1 || v.Mismatch+v.Missed > 0 || state.View.Count("amendment/") > 0 {
 			t.Fatalf("%s alone changed the terms or a verdict: %+v", caller, v)
 		}
-		w.WantFindings()
+		for _, f := range w.Findings() {
+			if f.Subject != caller || f.Cause != audit.Dissented {
+				t.Fatalf("%s alone made the finding %s", caller, f.Key())
+			}
+		}
 	})
 }

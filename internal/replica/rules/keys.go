@@ -19,7 +19,7 @@ import (
 // bookkeeping. An entry is written once unless its comment says that it is overwritten.
 
 // Format is the version of the key space.
-const Format = "1"
+const Format = "2"
 
 // The ledger as a whole.
 var (
@@ -37,9 +37,6 @@ var (
 
 	// attestation/PROFILE/CHECKER holds whether the checker can replay a model's profile. Each version overwrites the last.
 	attestations = prefix[*audit.Attestation]{"attestation/", statement[audit.Attestation]()}
-
-	// finding/CAUSE/SUBJECT/NUMBER holds each finding, for ever. NUMBER is an epoch or a lane, depending on the cause.
-	findings = prefix[*audit.Finding]{"finding/", statement[audit.Finding]()}
 )
 
 // Lanes.
@@ -108,7 +105,7 @@ var (
 	summaries = byEpoch("archive/", statement[audit.Summary]())
 
 	// bundle/EPOCH names the blobs of an archived epoch's evidence bundle, for ever.
-	archives = byEpoch("bundle/", record((*archive).code))
+	archives = byEpoch("bundle/", record((*Chunks).code))
 )
 
 // cosignatures returns the keys seal/EPOCH/REPLICA, which are deleted with the seal.

@@ -64,11 +64,8 @@ type Stopwatch struct {
 	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
 	taps    map[string]standbyCall
 
-	archived   uint64                        // the next three maps have only the epochs after this
-	missed     map[uint64]audit.ChallengeSet // the challenges whose first valid reveal was a miss
-	unattended map[uint64]time.Duration      // see [Stopwatch.Unattended]
-	unrecorded map[uint64]time.Duration      // see [Stopwatch.Unrecorded]
-	ledgerTime time.Duration                 // at the last call of Follow
+	archived uint64                        // missed has only the epochs after this
+	missed   map[uint64]audit.ChallengeSet // the challenges whose first valid reveal was a miss
 }
 
 // Recall gives a new stopwatch what [Stopwatch.Revealed] returned before a restart. Call it before Follow.
@@ -117,9 +114,7 @@ type silence struct {
 	everOffered    bool
 	fetchedAt      time.Duration // when a tap last said that a vault was asking, or else when the draw was first offered
 
-	offered bool          // a tap has offered the draw since the last call of Follow
-	absence time.Duration // the ledger time since one last did
-	waiting bool          // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
+	waiting bool // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
 
 	challenges, unrevealed int
 	revealed               audit.ChallengeSet
@@ -176,7 +171,6 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.noteUnattended(s.Now())
 	maps.Copy(drawn, w.epochs)
 	w.epochs = drawn
 	for _, r := range valid {
@@ -189,58 +183,7 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
 	w.archived = max(w.archived, proved)
 	maps.DeleteFunc(w.missed, func(epoch uint64, _ audit.ChallengeSet) bool { return epoch <= w.archived })
-	maps.DeleteFunc(w.unrecorded, func(epoch uint64, _ time.Duration) bool { return epoch <= w.archived })
-	maps.DeleteFunc(w.unattended, func(epoch uint64, _ time.Duration) bool { return epoch <= w.archived })
 	return nil
-}
-
-// leastAbsence is the shortest time without a standby that counts towards [Stopwatch.Unattended].
-const leastAbsence = time.Second
-
-// noteUnattended adds the ledger time since its last call to each epoch whose draw no tap has offered meanwhile. An absence
-// counts in full once it is longer than leastAbsence, and otherwise not at all. The same time is added to
-// [Stopwatch.Unrecorded] instead, if an opening is waiting for the replicas. The caller holds w.mu.
-func (w *Stopwatch) noteUnattended(now time.Duration) {
-	if w.unattended == nil {
-		w.unattended, w.unrecorded = map[uint64]time.Duration{}, map[uint64]time.Duration{}
-	}
-	for epoch, silence := range w.epochs {
-		if silence.offered {
-			if silence.waiting {
-				w.unrecorded[epoch] += now - w.ledgerTime
-				if silence.absence <= leastAbsence {
-					w.unrecorded[epoch] += silence.absence // It was only the time between two calls.
-				}
-			}
-			silence.offered, silence.absence = false, 0
-			continue
-		}
-		before := silence.absence
-		silence.absence += now - w.ledgerTime
-		if before > leastAbsence {
-			w.unattended[epoch] += silence.absence - before
-		} else if silence.absence > leastAbsence {
-			w.unattended[epoch] += silence.absence
-		}
-	}
-	w.ledgerTime = now
-}
-
-// Unattended returns for how much ledger time this replica has seen an epoch wait for openings while no tap offered its draw.
-// It decides only whom a finding of lateness names.
-func (w *Stopwatch) Unattended(epoch uint64) time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.unattended[epoch]
-}
-
-// Unrecorded returns for how much ledger time the taps have told this replica that they held an opening, of the given epoch or
-// an earlier one, which a majority had yet to record. Like [Stopwatch.Unattended], which it does not overlap, it decides only whom
-// a finding of lateness names.
-func (w *Stopwatch) Unrecorded(epoch uint64) time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.unrecorded[epoch]
 }
 
 // noteReveal takes a valid reveal. An opening ends the silence of its epoch and of all later ones. The caller holds w.mu.
@@ -280,7 +223,6 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
 
 	for epoch, silence := range w.epochs {
-		silence.offered = silence.offered || st.Offers(epoch)
 		silence.waiting = w.openingWaits(epoch, now)
 		if last.standby.Offers(epoch) && afresh {
 			silence.length = max(0, silence.length-handInAgain)
@@ -321,6 +263,19 @@ func (w *Stopwatch) Unfetched(now time.Duration) bool {
 	defer w.mu.Unlock()
 	s := w.epochs[w.settled+1]
 	return s != nil && s.everOffered && now-s.fetchedAt > audit.StandbyWithin
+}
+
+// TakingOpenings reports whether the next move in an epoch is the vaults': some tap has lately offered its draw, and none
+// holds an opening that the replicas have yet to record.
+func (w *Stopwatch) TakingOpenings(epoch uint64, now time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, call := range w.taps {
+		if call.standby.Offers(epoch) && now-call.at <= awayAfter {
+			return !w.openingWaits(epoch, now)
+		}
+	}
+	return false
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.

@@ -323,45 +323,25 @@ func TestAReplicaSignsNoLapseWhileOpeningsAreHiddenFromIt(t *testing.T) {
 	}
 }
 
-func TestOnlyTimeWithoutATapIsUnattended(t *testing.T) {
-	w := newTimed(t)
-	pass := func(rounds int, st audit.Standby) {
-		for range rounds {
-			w.Skip(audit.StandbyEvery)
-			w.call("tap-0", st)
+func TestTheNextMoveIsTheVaultsOnlyWhileATapOffersTheDrawAndHoldsNoOpening(t *testing.T) {
+	var watch rules.Stopwatch
+	for i, c := range []struct {
+		tap     string
+		standby audit.Standby
+		want    bool
+	}{
+		{"tap-0", audit.Standby{}, false},
+		{"tap-0", offering, true},
+		{"tap-1", audit.Standby{Offered: 1, Waiting: 1}, false},
+		{"tap-1", audit.Standby{}, true},
+	} {
+		now := time.Duration(i) * audit.StandbyEvery
+		watch.StandBy(now, c.tap, c.standby, audit.Hash{1})
+		if watch.TakingOpenings(1, now) != c.want || watch.TakingOpenings(2, now) {
+			t.Errorf("after call %d, the vaults are charged wrongly", i)
 		}
 	}
-	pass(10, offering)
-	pass(3, audit.Standby{}) // too short to count
-	pass(10, offering)
-	if got := w.watch.Unattended(1); got != 0 {
-		t.Errorf("%v were unattended while a tap stood by", got)
-	}
-	pass(50, audit.Standby{})
-	pass(10, offering)
-	w.RevealAll(1)
-	pass(50, audit.Standby{})
-	if got := w.watch.Unattended(1); got != 50*audit.StandbyEvery {
-		t.Errorf("%v were unattended, after an outage of 10s", got)
-	}
-}
-
-func TestOnlyTimeInWhichATapHoldsAnOpeningIsUnrecorded(t *testing.T) {
-	w := newTimed(t)
-	pass := func(rounds int, st audit.Standby) {
-		for range rounds {
-			w.call("tap-0", st)
-			for range 2 { // The replica looks more often than the tap calls.
-				w.Skip(audit.StandbyEvery / 2)
-				must(t, w.watch.Follow(w.State(), 0))
-			}
-		}
-	}
-	pass(10, offering)
-	pass(50, audit.Standby{Offered: 1, Waiting: 1})
-	pass(10, offering)
-	pass(50, audit.Standby{})
-	if got := w.watch.Unrecorded(1); got != 50*audit.StandbyEvery {
-		t.Errorf("%v were unrecorded, after a wait of 10s", got)
+	if watch.TakingOpenings(1, 2*time.Second) {
+		t.Error("the vaults are charged after the taps have stopped calling")
 	}
 }

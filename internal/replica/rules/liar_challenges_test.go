@@ -172,13 +172,8 @@ func (s *trial) stateAt(r *trialReplica) rules.State {
 	state.View = r.view
 	state.Sign = func(st audit.Statement) {
 		s.SignAs(st, r.name)
-		switch st := st.(type) {
-		case *audit.Lapse:
+		if st, ok := st.(*audit.Lapse); ok {
 			s.challenges[(st.Epoch-1)*trialSamples+uint64(st.Index)].lapses[r.name] = st.Signed
-		case *audit.Finding:
-			if slices.Contains([]string{"dissent", "lazy", "concealment"}, st.Kind()) && st.VerifyDraft(s.Accord) == nil {
-				s.fatalf("%s is accused: %s", st.Subject, st.Detail())
-			}
 		}
 	}
 	return state
@@ -212,7 +207,8 @@ func (s *trial) runReplica(r *trialReplica) {
 	txns := r.watch.Lapses(state, r.name, s.peersOf(r))
 	if s.chance(0.2) {
 		epoch := oneOf(s, s.challenges...).Epoch
-		txns = slices.Concat(txns, state.EnforceDeadlines(), state.JudgeVotes(epoch, state.CountVotes(epoch)))
+		txns = append(txns, state.EnforceDeadlines()...)
+		s.frameAChecker(state, epoch)
 	}
 	s.force(r, txns...)
 	s.propose(txns...)
@@ -379,12 +375,24 @@ func (s *trial) forgeAVerdict(c *trialChallenge) {
 	c.decided = true
 }
 
+// frameAChecker requires that the votes in a replica's ledger, forged ones included, give no finding that verifies.
+func (s *trial) frameAChecker(state rules.State, epoch uint64) {
+	if state.CosignedSeal(epoch) == nil || state.Draw(epoch) == nil {
+		return
+	}
+	for _, f := range state.Bundle(epoch, make([]audit.Proof, state.ChallengeCount(epoch))).Findings(s.Accord) {
+		if f.Verify(s.Accord) == nil {
+			s.fatalf("%s is accused: %s", f.Subject, f.Detail())
+		}
+	}
+}
+
 // frameAReplica asks an honest replica for its count of an epoch, and tries to disprove that with the true votes.
 func (s *trial) frameAReplica(of *trialChallenge) {
 	r := oneOf(s, s.honest...)
 	// These replicas have no saved evidence, so they count their ledgers' votes, forged ones included.
 	state := s.stateAt(r)
-	f := &audit.Finding{Cause: audit.Miscounted, Subject: r.name, Epoch: of.Epoch, Summary: state.Summary(of.Epoch, state.CountVotes(of.Epoch))}
+	f := &audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted, Subject: r.name, Number: of.Epoch}, Summary: state.Summary(of.Epoch, state.CountVotes(of.Epoch))}
 	state.Sign(f.Summary)
 	for _, c := range s.challenges {
 		if c.Epoch == of.Epoch && len(c.votes) > 0 {
@@ -392,7 +400,7 @@ func (s *trial) frameAReplica(of *trialChallenge) {
 		}
 	}
 	s.SignAs(f, liarName)
-	if f.VerifyDraft(s.Accord) == nil {
+	if f.Verify(s.Accord) == nil {
 		s.fatalf("%s, which is honest, is named a liar", r.name)
 	}
 }

@@ -106,8 +106,8 @@ func (l *liar) overhear(st audit.Statement) {
 			p.Cosignatures = append(p.Cosignatures, *st)
 			l.cosignedByOneMore(p)
 		}
-	case *audit.Finding:
-		if st.Kind() == "lying-replica" && st.VerifyDraft(l.Accord) == nil {
+	case *audit.Exhibit:
+		if st.Cause == audit.FalseSeal && st.Verify(l.Accord) == nil {
 			l.named++
 			if st.Subject != l.self.name {
 				l.fatalf("%s, which is honest, is named a liar", st.Subject)
@@ -188,10 +188,10 @@ func (l *liar) check() {
 func (l *liar) accuse(proof *audit.NonInclusionProof) {
 	id := proof.Release.Lane
 	l.SignAs(&proof.Release, id.Tap)
-	f := &audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, Epoch: 1, NonInclusion: proof}
+	f := &audit.Exhibit{Topic: audit.Topic{Cause: audit.ReceiptMissing, Subject: id.Tap, Number: id.Number}, NonInclusion: proof}
 	l.SignAs(f, l.self.name)
-	if f.VerifyDraft(l.Accord) == nil {
-		l.fatalf("the operator is accused: %s", f.Detail())
+	if f.Verify(l.Accord) == nil {
+		l.fatalf("the operator is accused: %s", f.Topic)
 	}
 }
 

@@ -36,13 +36,3 @@ func RecordRollback(why string) kv.Txn { return create(lostKey.entry(why)) }
 
 // RolledBack reports whether the ledger is marked as an old copy, and why.
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }
-
-// ReportPredecessor makes a finding if this is a successor accord: one that the office and the operator signed to
-// start afresh, after the history of the accord before it was lost.
-func (s State) ReportPredecessor() []kv.Txn {
-	loss := s.Accord.Loss()
-	if loss == nil {
-		return nil
-	}
-	return s.Report(&audit.Finding{Cause: audit.HistoryLost, Subject: "replicas", Epoch: 1, Count: loss.Epoch})
-}

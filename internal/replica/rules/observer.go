@@ -3,30 +3,43 @@ package rules
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file has what one replica sees for itself, and confirm.go compares a draft of a finding with that.
+// This file and delays.go have what one replica sees for itself, and signs as measurements (see incidents.go).
 //
 // A liar can write any time, gap or note to the ledger. So an observer takes from the ledger only what is signed by others,
 // and measures every duration by its own clock. That clock follows ledger time, and so stands still during an outage of
 // the replicas, but never runs faster than real time.
-
-// clockCredit is how far ledger time may run ahead of real time between two looks, since ticks arrive unevenly.
-const clockCredit = time.Second
-
-// observedFor is how long an observer remembers a gap or an epoch that is over.
-const observedFor = 2 * giveUpAfter
+//
+// A liar can also hold up whatever a party sends. So a party is charged only for time in which the next move was its own.
+// Taps and the office call every replica several times a second, and their clocks run only while those calls have
+// stopped. The rest of a wait is the inspection's.
+const (
+	// clockCredit is how far ledger time may run ahead of real time between two looks, since ticks arrive unevenly.
+	clockCredit = time.Second
+	// awayAfter is how long a tap or the office must go without calling to count as away.
+	awayAfter = time.Second
+	// observedFor is how long an observer remembers a gap or an epoch that is over.
+	observedFor = 2 * time.Minute
+)
 
 // An Observer is one replica's own record of gaps and delays. It is in memory, so after a restart it knows only what has
-// happened since. The zero value is ready, and it is safe for concurrent use.
+// happened since. Set Name and Stopwatch before the first call. It is safe for concurrent use.
 type Observer struct {
+	Name      string // of the replica
+	Stopwatch interface {
+		TakingOpenings(epoch uint64, realTime time.Duration) bool
+	}
+
 	mu sync.Mutex
 
 	now        time.Duration // the observer's clock, by which all other times are given unless they say otherwise
+	step       time.Duration // how far it advanced at the last look
 	credit     time.Duration // how much further it may advance
 	ledgerTime time.Duration // at the last look
 	realTime   time.Duration // at the last look
@@ -34,66 +47,87 @@ type Observer struct {
 
 	listenedAt time.Duration // when a majority last said how long the lanes had been silent
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
+	dated      uint64        // the revision of the saved evidence up to which exhibits have been looked at
+	callers    map[string]*caller
 	lanes      map[audit.LaneID]*observedLane
 	epochs     map[uint64]*observedEpoch
+	counts     VoteCountCache // of the saved evidence
+
+	taken []*audit.Measurement // during this look
+}
+
+// A caller is a tap or the office.
+type caller struct {
+	calledReal time.Duration // when it last called this replica, in real time
+	absence    time.Duration // since then, as of the last look
 }
 
 // An observedLane is a lane, and the gap after it.
 type observedLane struct {
 	heardAt    time.Duration
-	heardWall  time.Time        // heardAt by the wall clock; set if whole is
-	rumouredAt time.Duration    // a later time at which the tap may have been heard
-	whole      bool             // the observer heard the tap on this lane, so it knows when the gap began
-	silent     time.Duration    // since heardAt, as of the last look at which the tap had no later lane
-	next       *audit.LaneClaim // of the next lane, once the gap is over
-	endedAt    time.Duration    // when next was first seen
-	head       *audit.Head      // the last, if the lane is known to have ended
-	closedBy   uint64           // the epoch whose seal closed the lane, if the observer has seen that seal
-	dark       uint64           // the most that [State.validDarkProbes] has returned
-	darkKeys   int              // how many the ledger had when they were last verified
+	heardWall  time.Time     // heardAt by the wall clock
+	rumouredAt time.Duration // a later time at which the tap may have been heard
+	closed     bool          // by a seal that the observer has verified
+	succeeded  bool          // the tap has claimed the next lane, so the gap is over
+	endedAt    time.Duration // when that was first seen
+
+	absence, earlier time.Duration // the tap's latest absence in the gap, and the sum of those before it
+	counted          time.Duration // how much of both the last seal has counted against the budget
+	spent            bool          // that was all of the gap
+
+	dark     uint64 // the most that [State.validDarkProbes] has returned
+	darkKeys int    // how many the ledger had when they were last verified
 }
 
-// An observedEpoch is a published epoch. Each of its waits is as of the last look at which it was still going on.
-type observedEpoch struct {
-	seal          *audit.Seal // verified
-	publishedAt   time.Duration
-	publishedReal time.Duration // the same, in real time
-	stage         stage
-	began         [frozen + 1]time.Duration // when it was first seen to be in each stage or beyond; only up to the present one
-	waited        [frozen]time.Duration     // in each stage
-	noRoomAt      time.Duration             // [State.noRoomAt], as of the last look
-	excusedAt     time.Duration             // when that last changed, or the replicas last refused blobs because of it
-	unattended    time.Duration             // see [Stopwatch.Unattended]
-	unrecorded    time.Duration             // see [Stopwatch.Unrecorded]
-	count         *VoteCount                // of the saved evidence, at the last look before the epoch was archived
-	awaited       uint32                    // how many reveals the ledger lacked at the last look
-	lastSeenAt    time.Duration             // the last look before it was archived
-}
+// away returns how much of the gap is the tap's own time.
+func (l *observedLane) away() time.Duration { return l.earlier + l.absence }
 
-// A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
-type stage int
-
-const (
-	awaitingDraw stage = iota
-	awaitingReveals
-	awaitingVerdicts
-	awaitingThirdVotes
-	frozen
-)
-
-// Now returns the time by the observer's clock.
-func (o *Observer) Now() time.Duration {
+// Called notes a call from a tap or the office, at a real time like those given to [Observer.Follow].
+func (o *Observer) Called(name string, realTime time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.now
+	o.caller(name).calledReal = realTime
 }
 
-func (o *Observer) lane(id audit.LaneID) *observedLane {
+// IsAway reports whether a tap or the office has stopped calling.
+func (o *Observer) IsAway(name string, realTime time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return realTime-o.caller(name).calledReal > awayAfter
+}
+
+func (o *Observer) caller(name string) *caller {
+	if o.callers == nil {
+		o.callers = map[string]*caller{}
+	}
+	if o.callers[name] == nil {
+		o.callers[name] = new(caller)
+	}
+	return o.callers[name]
+}
+
+// awayFor returns how much of the last step belongs to a time in which none of some nodes called. An absence counts in full
+// once it is longer than awayAfter, and until then not at all.
+func (o *Observer) awayFor(names []string) time.Duration {
+	absence := o.now
+	for _, name := range names {
+		absence = min(absence, o.caller(name).absence)
+	}
+	switch {
+	case absence <= awayAfter:
+		return 0
+	case absence-o.step <= awayAfter:
+		return absence
+	}
+	return o.step
+}
+
+func (o *Observer) lane(s State, id audit.LaneID) *observedLane {
 	if o.lanes == nil {
 		o.lanes = map[audit.LaneID]*observedLane{}
 	}
 	if o.lanes[id] == nil {
-		o.lanes[id] = &observedLane{heardAt: o.now}
+		o.lanes[id] = &observedLane{heardAt: o.now, heardWall: s.Wall}
 	}
 	return o.lanes[id]
 }
@@ -107,12 +141,12 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 		if !o.sawClaim(s, id) {
 			continue
 		}
-		l, at := o.lane(id), o.now-silences[i]
-		if l.next != nil || at <= l.heardAt {
+		l, at := o.lane(s, id), o.now-silences[i]
+		if at <= l.heardAt {
 			continue
 		}
 		// A replica that restarts reports a short silence, once. So the tap of a lane with a gap must be heard twice running.
-		if s.HasGap(id) {
+		if s.HasGap(id) || l.succeeded {
 			before := max(l.rumouredAt, l.heardAt)
 			if at < before+silentAfter/2 {
 				continue
@@ -122,24 +156,14 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 				continue
 			}
 		}
-		l.heardAt, l.silent, l.whole = at, silences[i], l.whole || !s.HasGap(id)
-		l.heardWall = s.Wall.Add(-silences[i])
+		l.heardAt, l.heardWall, l.absence, l.earlier = at, s.Wall.Add(-silences[i]), 0, 0
 	}
 }
 
-// NoteEnd takes the last head of a lane that this replica has fenced.
-func (o *Observer) NoteEnd(head audit.Head) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.lane(head.Lane).head = &head
-}
-
-// validClaim returns the claim with which a lane was opened, if the tap did sign it.
-func (s State) validClaim(id audit.LaneID) *audit.LaneClaim {
-	if claim := s.LaneClaim(id); claim != nil && claim.Lane == id && claim.Verify(s.Accord) == nil {
-		return claim
-	}
-	return nil
+// hasValidClaim reports whether the ledger has a claim to a lane that its tap did sign.
+func (s State) hasValidClaim(id audit.LaneID) bool {
+	claim := s.LaneClaim(id)
+	return claim != nil && claim.Lane == id && claim.Verify(s.Accord) == nil
 }
 
 // SawClaim reports whether the ledger has, or was seen to have, a claim to a lane that its tap did sign. A liar can
@@ -152,12 +176,12 @@ func (o *Observer) SawClaim(s State, id audit.LaneID) bool {
 
 func (o *Observer) sawClaim(s State, id audit.LaneID) bool {
 	previous := o.lanes[audit.LaneID{Tap: id.Tap, Number: id.Number - 1}]
-	return o.lanes[id] != nil || previous != nil && previous.next != nil || s.validClaim(id) != nil
+	return o.lanes[id] != nil || previous != nil && previous.succeeded || s.hasValidClaim(id)
 }
 
 // Follow looks at the ledger and the saved evidence. It is called about once a tick, with the real time since the process
-// started. It returns hunches: unsigned findings that seem to be called for, and that a lying coordinator might leave out.
-func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCountCache) (hunches []*audit.Finding) {
+// started. It returns the signed measurements that the saved evidence lacks, which the caller must add to it.
+func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.epochs == nil {
@@ -167,70 +191,132 @@ func (o *Observer) Follow(s State, realTime time.Duration, savedCounts *VoteCoun
 		o.beganReal = realTime
 	}
 	o.credit = min(o.credit, clockCredit) + realTime - o.realTime
-	step := max(0, min(s.Now()-o.ledgerTime, o.credit))
-	o.now, o.credit, o.ledgerTime, o.realTime = o.now+step, o.credit-step, s.Now(), realTime
+	o.step = max(0, min(s.Now()-o.ledgerTime, o.credit))
+	o.now, o.credit, o.ledgerTime, o.realTime, o.taken = o.now+o.step, o.credit-o.step, s.Now(), realTime, nil
+	for _, name := range slices.Concat(s.Accord.NamesSince(audit.Tap, o.published), s.Accord.Names(audit.Office)) {
+		c := o.caller(name)
+		c.absence = max(0, min(c.absence+o.step, realTime-c.calledReal))
+	}
 
-	for g := range gaps.values(s) {
-		if l := o.lanes[g.head.Lane]; (l == nil || l.head == nil) && o.sawClaim(s, g.head.Lane) && g.head.Verify(s.Accord) == nil {
-			o.lane(g.head.Lane).head = &g.head
+	for _, id := range gaps.lanes(s) {
+		if o.sawClaim(s, id) {
+			o.lane(s, id)
 		}
 	}
 	for id, l := range o.lanes {
-		hunches = append(hunches, o.followLane(s, id, l))
+		o.timeGap(s, id, l)
 	}
-	hunches = append(hunches, o.followSeals(s)...)
-	archived := s.LastArchived()
-	for epoch, e := range o.epochs {
-		hunches = append(hunches, o.followEpoch(s, epoch, e, savedCounts)...)
+	o.followSeals(s)
+	for id, l := range o.lanes {
+		o.measureGap(s, id, l)
 	}
-	hunches = append(hunches, s.overdueDraw())
-	for epoch, e := range o.epochs {
-		hunches = append(hunches, o.ownOverdueDraw(s, epoch, e))
+	o.followEpochs(s)
+	o.dateExhibits(s)
+	if loss := s.Accord.Loss(); loss != nil {
+		o.measure(s, audit.Measurement{Topic: audit.Topic{Cause: audit.HistoryLost, Subject: "replicas", Number: 1}, Epoch: 1, Count: loss.Epoch}, final)
 	}
 
-	maps.DeleteFunc(o.epochs, func(epoch uint64, e *observedEpoch) bool {
-		return epoch < min(archived, o.published-1) && o.now-e.lastSeenAt > observedFor
-	})
 	maps.DeleteFunc(o.lanes, func(id audit.LaneID, l *observedLane) bool {
 		gone := o.published > 0 && s.Accord.RetiredBy(id.Tap, o.published-1)
-		return gone || l.next != nil && o.now-l.endedAt > observedFor+2*s.OpenPolicy().Epoch.Duration
+		return !s.HasGap(id) && (gone || l.spent && o.now-l.endedAt > observedFor)
 	})
-	return o.strongHunches(s, hunches)
+	return o.taken
 }
 
-// strongHunches returns the hunches that have not been made, and that the observer has seen without any allowance for
-// the coarseness of its measurements. So where the coordinator is honest, a hunch adds no finding to its own.
-func (o *Observer) strongHunches(s State, hunches []*audit.Finding) (strong []*audit.Finding) {
-	for _, f := range hunches {
-		if f != nil && !s.HasSaved(f.Key()) && o.version(s, f, 0) != nil {
-			strong = append(strong, f)
+// These say whether a measurement is of something that is over.
+const ongoing, final = false, true
+
+// measure signs m, unless this replica has said as much already. m's epoch and date default to the present. While a wait is
+// ongoing, it is signed again only each time that it has doubled.
+func (o *Observer) measure(s State, m audit.Measurement, over bool) {
+	m.Epoch, m.Time = cmp.Or(m.Epoch, o.published+1), cmp.Or(m.Time, s.Wall)
+	if held := s.measured(m.Topic, o.Name); held != nil {
+		m.Epoch, m.Time, m.Length, m.Count = held.Epoch, held.Time, max(m.Length, held.Length), max(m.Count, held.Count)
+		if !m.Replaces(held) || !over && m.Length < 2*held.Length {
+			return
 		}
 	}
-	return strong
+	s.Sign(&m)
+	o.taken = append(o.taken, &m)
 }
 
-// followLane measures the gap after a lane, and returns a hunch about it, or nil.
-func (o *Observer) followLane(s State, id audit.LaneID, l *observedLane) *audit.Finding {
-	if l.next == nil {
-		l.next, l.endedAt = s.validClaim(successor(id)), o.now
+// dateExhibits notes when this replica first held each exhibit.
+func (o *Observer) dateExhibits(s State) {
+	for entry := range s.saved().View.Since(o.dated) {
+		// An exhibit that was passed over may have become a finding by the others' measurements.
+		var e *audit.Exhibit
+		if exhibits.contains(entry.Key) {
+			e = exhibits.parse(entry)
+		} else if measurements.contains(entry.Key) {
+			e = s.exhibit(measurements.parse(entry).Topic)
+		}
+		if e == nil || s.reusesProbes(e) || slices.ContainsFunc(o.taken, func(m *audit.Measurement) bool { return m.Topic == e.Topic }) {
+			continue
+		}
+		m := audit.Measurement{Topic: e.Topic}
+		if e.Cause == audit.FalseSeal || e.Cause == audit.Miscounted {
+			m.Epoch = e.Number
+		}
+		o.measure(s, m, final)
 	}
-	if l.next == nil {
-		l.silent = max(0, o.listenedAt-l.heardAt)
+	o.dated = s.saved().View.Revision()
+}
+
+// timeGap adds up the time since a lane was last heard in which its tap was away, until the tap claims the next lane.
+func (o *Observer) timeGap(s State, id audit.LaneID, l *observedLane) {
+	if l.succeeded {
+		return
 	}
+	absence := max(0, min(o.caller(id.Tap).absence, o.listenedAt-l.heardAt))
+	if absence < l.absence && l.absence > audit.StandbyEvery*3/2 { // Anything less is only the time between two calls.
+		l.earlier += l.absence
+	}
+	l.absence, l.succeeded, l.endedAt = absence, s.hasValidClaim(successor(id)), o.now
+}
+
+// hasEnded reports whether a lane has a gap. A liar can write one to the ledger, and the next lane's claim too, so a
+// majority must also have stopped hearing the lane.
+func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
+	return l.closed || (s.HasGap(id) || l.succeeded) && o.listenedAt-l.heardAt >= silentAfter
+}
+
+// measureGap signs what is known of the gap after a lane. A gap that is still going on is unexplained (TapSilent). Once
+// the tap is back, the gap is a mere outage (TapReturned), provided that no probe got output meanwhile and that the
+// probes are working.
+//
+// A link's retirement ends its gap too. If the gap had been reported by then, it is likewise an outage (TapRetired).
+// Otherwise it is only the tap's exit.
+func (o *Observer) measureGap(s State, id audit.LaneID, l *observedLane) {
 	if dark := probes(audit.ProbeDark).below(id); dark.count(s) != l.darkKeys {
 		l.dark, l.darkKeys = max(l.dark, s.validDarkProbes(id)), dark.count(s)
 	}
-	if l.head == nil {
-		return nil
+	if !o.hasEnded(s, id, l) || s.isConcealed(id) || complaints.at(id).exists(s.saved()) {
+		return // A complaint is about to become an exhibit of concealment.
 	}
-	f := &audit.Finding{Cause: audit.TapSilent, Subject: id.Tap, Lane: id.Number, Time: s.Wall.Add(l.heardAt - o.now), Head: l.head}
-	if l.next != nil && !s.isDoubted(id) {
-		f.Cause, f.Next, f.Length, f.Count = audit.TapReturned, l.next, l.silent, l.dark
+	m := audit.Measurement{Topic: laneTopic(audit.TapSilent, id), Time: l.heardWall}
+	returned := laneTopic(audit.TapReturned, id)
+	switch {
+	case s.measured(returned, o.Name) != nil:
+	case !l.succeeded && s.Accord.RetiredBy(id.Tap, o.published+1):
+		if s.isFound(m.Topic) && !s.sawBypass(id) {
+			m.Cause = audit.TapRetired
+			o.measure(s, m, final)
+		}
+	case !l.succeeded:
+		if l.away() >= s.OpenPolicy().Silence.Duration {
+			o.measure(s, m, final)
+		}
+	case s.sawBypass(id) || s.probesFail(id.Tap):
+		if !s.isFound(returned) {
+			o.measure(s, m, final)
+		}
+	case o.now-l.endedAt >= probeWait:
+		m.Topic, m.Length, m.Count = returned, l.away(), l.dark
+		o.measure(s, m, final)
 	}
-	return f
 }
 
-// validDarkProbes is like [State.darkProbes], but verifies each.
+// validDarkProbes returns how many dark probes at least two checkers have each signed in a lane's gap.
 func (s State) validDarkProbes(id audit.LaneID) uint64 {
 	var counts []uint64
 	for _, checker := range s.Accord.Names(audit.Checker) {
@@ -245,100 +331,26 @@ func (s State) validDarkProbes(id audit.LaneID) uint64 {
 	return audit.MedianChecker(counts)
 }
 
-// followSeals verifies the seals that have been published since the last look, and returns hunches about their epochs.
-func (o *Observer) followSeals(s State) (hunches []*audit.Finding) {
-	last := s.LastPublished()
-	for epoch := max(o.published+1, min(s.LastArchived()+1, last)); epoch <= last; epoch++ {
-		seal, err := s.VerifiedSeal(epoch)
-		if err != nil {
-			break
-		}
-		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
-		o.epochs[epoch].began[awaitingDraw] = o.now
-		taps := map[string]bool{}
-		for _, e := range seal.Cut {
-			if l := o.lanes[e.Head.Lane]; l != nil && e.Closed {
-				l.head, l.closedBy = &e.Head, epoch
-			}
-			taps[e.Head.Lane.Tap] = true
-		}
-		for tap := range taps {
-			if gaps := o.gapsIn(epoch, tap, 0); gaps.whole {
-				hunches = append(hunches, &audit.Finding{Cause: audit.GapsOverBudget, Subject: tap, Epoch: epoch, Length: gaps.total})
-			}
-		}
-		hunches = append(hunches, s.sealOverdue(epoch, o.lasted(s, epoch))...)
-	}
-	return hunches
-}
-
-// verifiedSeal is like [State.VerifiedSeal], but does not verify a recent seal again. Every pending draft is reviewed at
-// every tick, so a liar's drafts would otherwise keep the replica busy checking the same signatures.
-func (o *Observer) verifiedSeal(s State, epoch uint64) (*audit.Seal, error) {
-	if e := o.epochs[epoch]; e != nil && e.seal != nil {
-		return e.seal, nil
-	}
-	return s.VerifiedSeal(epoch)
-}
-
-// followEpoch times an epoch's stages, and returns hunches about them, of which some may be nil.
-func (o *Observer) followEpoch(s State, epoch uint64, e *observedEpoch, savedCounts *VoteCountCache) (hunches []*audit.Finding) {
-	now := awaitingDraw
-	if epoch > s.LastArchived() {
-		e.lastSeenAt = o.now
-	}
-	if at := s.noRoomAt(epoch); at != e.noRoomAt || s.NoRoomFor(epoch) {
-		e.noRoomAt, e.excusedAt = at, o.now
-	}
-	if s.Draw(epoch) != nil {
-		e.count = savedCounts.GetSaved(s, epoch)
-		switch c := e.count; {
-		case c.Reveals < c.Challenges:
-			now = awaitingReveals
-		case c.Pending() > 0:
-			now = awaitingVerdicts
-		default:
-			now = awaitingThirdVotes
-		}
-		unrevealed := uint32(s.Unrevealed(epoch))
-		// The ledger's progress is closed once the last opening has come, and also once the deadline has passed.
-		open := !s.progress(epoch).closed()
-		if open && s.heldUp(epoch, s.Deadline(epoch)) || unrevealed < e.awaited && (open || unrevealed == 0 && !s.hasMiss(epoch)) {
-			hunches = append(hunches, cmp.Or(s.slowReveals(epoch, max(e.awaited, unrevealed)), e.ownSlowReveals(s, epoch)))
-		}
-		hunches, e.awaited = append(hunches, cmp.Or(s.overdueVerdicts(epoch, e.count), e.ownOverdueVerdicts(s, epoch))), unrevealed
-	}
-	if epoch <= s.LastFrozen() {
-		now = frozen
-	}
-	for e.stage < now {
-		e.stage++
-		e.began[e.stage] = o.now
-	}
-	if e.stage == awaitingReveals && s.Unattended != nil {
-		e.unattended = max(e.unattended, s.Unattended(epoch))
-	}
-	if e.stage == awaitingReveals && s.Unrecorded != nil {
-		e.unrecorded = max(e.unrecorded, s.Unrecorded(epoch))
-	}
-	if e.stage < frozen {
-		e.waited[e.stage] = o.now - e.began[e.stage]
-	} else if e.count != nil {
-		for _, p := range e.count.Participation {
-			if p.Votes < e.count.Challenges {
-				hunches = append(hunches, &audit.Finding{Cause: audit.CheckerAbsent, Subject: p.Checker, Epoch: epoch, Count: uint64(e.count.Challenges - p.Votes)})
-			}
+// countGaps measures each link whose gaps go over the policy's GapBudget in an epoch that has just been sealed.
+//
+// A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
+// epochs. It is reported only in the epoch in which it first takes the link over its budget.
+func (o *Observer) countGaps(s State, seal *audit.Seal) {
+	for _, e := range seal.Cut {
+		if l := o.lanes[e.Head.Lane]; l != nil && e.Closed {
+			l.closed = true
 		}
 	}
-	return hunches
-}
-
-// hasMiss reports whether the ledger says that some challenge of an epoch was missed.
-func (s State) hasMiss(epoch uint64) bool {
-	for r := range reveals(epoch).values(s) {
-		if r.Missed() {
-			return true
+	total, counted := map[string]time.Duration{}, map[string]time.Duration{}
+	for id, l := range o.lanes {
+		if o.hasEnded(s, id, l) && !l.spent {
+			total[id.Tap], counted[id.Tap] = total[id.Tap]+l.away(), counted[id.Tap]+l.counted
+			l.counted, l.spent = l.away(), l.succeeded
 		}
 	}
-	return false
+	for tap, length := range total {
+		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && counted[tap] <= budget && !s.Accord.RetiredBy(tap, seal.Epoch) {
+			o.measure(s, inEpoch(audit.GapsOverBudget, tap, seal.Epoch, length, 0), final)
+		}
+	}
 }

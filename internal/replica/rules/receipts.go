@@ -2,6 +2,7 @@ package rules
 
 import (
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/tapseal/tapseal/audit"
@@ -55,16 +56,13 @@ func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *au
 	return Location{Expired: index < e.FromSize, Epoch: epoch, Head: e.Head}
 }
 
-// HasUnopenedLaneFinding reports whether a tap has a finding for a receipt from a lane that it never claimed. Callers
+// HasUnopenedLaneExhibit reports whether a tap has an exhibit of a receipt from a lane that it never claimed. Callers
 // then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
-// ledger with findings.
-func (s State) HasUnopenedLaneFinding(tap string) bool {
-	for _, cause := range []audit.Cause{audit.ReceiptMissing, audit.ReceiptUnproven} {
-		if f, ok := s.lastFinding(cause, tap); ok && f.Lane > s.LatestLane(tap) {
-			return true
-		}
-	}
-	return false
+// replicas' disks with exhibits.
+func (s State) HasUnopenedLaneExhibit(tap string) bool {
+	return slices.ContainsFunc([]audit.Cause{audit.ReceiptMissing, audit.ReceiptUnproven}, func(cause audit.Cause) bool {
+		return exhibits.under(cause.String()).under(tap).lastNumber(s.saved()) > s.LatestLane(tap)
+	})
 }
 
 // Complain records a release that its lane lacks, unless the lane has a complaint already.
@@ -78,17 +76,6 @@ func (s State) Complain(release *audit.Release) []kv.Txn {
 
 // Complaint returns the release that the ledger says a lane lacks, or nil. It has not been verified.
 func (s State) Complaint(id audit.LaneID) *audit.Release { return complaints.at(id).get(s) }
-
-// ProvesLie reports whether the ledger has a finding, or a draft, whose evidence proves that a tap lied about a lane.
-func (s State) ProvesLie(id audit.LaneID) bool {
-	for _, cause := range []audit.Cause{audit.LaneForked, audit.ReceiptMissing, audit.ReceiptUnproven} {
-		wanted := &audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number}
-		if f := keyOf(wanted).get(s); f != nil && f.Key() == wanted.Key() && (f.Verify(s.Accord) == nil || f.VerifyDraft(s.Accord) == nil) {
-			return true
-		}
-	}
-	return false
-}
 
 // ProvableComplaints yields the recorded releases whose lanes a published seal has closed.
 func (s State) ProvableComplaints() iter.Seq[*audit.Release] {

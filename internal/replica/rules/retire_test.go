@@ -90,18 +90,16 @@ func TestRetirementExplainsTheGapOfADeadTapUnlessAProbeGotAround(t *testing.T) {
 }
 
 func TestALiarCannotCallARetiredTapSilentOrALiveLinkRetired(t *testing.T) {
-	p, id := newPanel(t)
-	retireTap(p.World)
-	p.lie(audit.Finding{Cause: audit.TapRetired, Subject: id.Tap, Lane: id.Number, Epoch: 2, Head: new(p.Head(id))})
-	p.pass(12 * time.Second)
-	p.RevealAll(p.DrawnEpoch())
-	p.Kill(id)
-	p.Commit(p.State().OpenGap(p.Head(id), 0))
-	p.pass(20 * time.Second)
-	p.Publish()
-	for _, cause := range []audit.Cause{audit.TapSilent, audit.GapsOverBudget, audit.TapRetired} {
-		p.lie(audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number, Epoch: 2, Length: 18 * time.Second, Head: new(p.Head(id))})
-	}
-	p.pass(8 * time.Second)
-	p.wantMade()
+	w, id := observed(t)
+	retireTap(w)
+	lie(w, audit.TapRetired, id.Tap, id.Number, audit.Measurement{Epoch: 2})
+	w.Pass(12 * time.Second)
+	w.RevealAll(w.DrawnEpoch())
+	w.Kill(id)
+	w.Commit(w.State().OpenGap(id, 0))
+	w.Pass(20 * time.Second)
+	lie(w, audit.TapSilent, id.Tap, id.Number, audit.Measurement{Epoch: 2})
+	lie(w, audit.GapsOverBudget, id.Tap, w.Publish(), audit.Measurement{Epoch: 2, Length: 18 * time.Second})
+	w.Pass(8 * time.Second)
+	w.WantFindings()
 }

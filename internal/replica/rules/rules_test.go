@@ -84,6 +84,8 @@ func TestAReplicaCosignsOnlyASealThatFollows(t *testing.T) {
 func TestALongEpochGetsMoreSamplesAndMoreTime(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Lanes[w.Open("tap-0")].Add(1)
+	w.Skip(rules.TickEvery)
+	w.Stalled = 24*time.Hour - rules.TickEvery
 	w.Commit(w.ProposeSeal(24*time.Hour, 0)) // service stopped after four minutes of it
 	w.Cosign("replica-1", "replica-2")
 	must(t, w.Draw(1))
@@ -98,12 +100,16 @@ func TestALongEpochGetsMoreSamplesAndMoreTime(t *testing.T) {
 func TestBlockingTheLedgerJustAfterACutBuysNoThinEpoch(t *testing.T) {
 	w := rulestest.New(t, 1)
 	lane := w.Lanes[w.Open("tap-0")]
+	w.Skip(rules.TickEvery)
+	w.Stalled = 24 * time.Hour
 	w.Publish() // cut on time, and committed a day later
+	w.Observe()
 	lane.Add(1)
 	w.Commit(w.ProposeSeal(time.Minute, 24*time.Hour))
 	if n := w.State().Seal(2).SampleCount(w.Accord); n != 16 {
 		t.Fatalf("four minutes of service got %d samples", n)
 	}
+	w.Cosign("replica-0", "replica-1")
 	if f := w.WantFindings(audit.SealOverdue)[0]; f.Epoch != 1 {
 		t.Fatal(f.Detail())
 	}
@@ -152,7 +158,6 @@ func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 		lane.Add(1)
 		w.Skip(time.Minute)
 		w.Publish()
-		w.Commit(w.State().ReportOverdueDraw()...)
 	}
 	want(t, w.Draw(2), rules.ErrNotYet)
 	must(t, w.Draw(1))
@@ -163,7 +168,6 @@ func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 	want(t, w.Draw(3), rules.ErrNotYet)
 	w.Skip(time.Second) // A vault that stalls holds them for only half an epoch.
 	must(t, w.Draw(3))
-	w.Commit(w.State().ReportOverdueDraw()...)
 	w.WantFindings(audit.DrawOverdue)
 }
 
@@ -184,7 +188,6 @@ func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	must(t, w.Vote(0, epoch, 0, audit.Replayed))
 	must(t, w.Vote(1, epoch, 0, audit.Replayed))
 	c := w.State().CountVotes(epoch)
-	w.Commit(w.State().JudgeVotes(epoch, c)...)
 	if f := w.WantFindings(audit.Dissented)[0]; f.Subject != "checker-2" || c.Verdicts[audit.ByRequest].Match != 1 {
 		t.Fatalf("%s dissents, and the count is %+v", f.Subject, c.Verdicts)
 	}
@@ -200,7 +203,6 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	if len(w.EnforceDeadlines()) > 0 || w.State().MayFreeze(epoch, c, 24*time.Hour) {
 		t.Fatal("the epoch moved on without its checkers")
 	}
-	w.Commit(w.State().JudgeVotes(epoch, c)...)
 	w.WantFindings(audit.VerdictOverdue)
 	w.VoteAll(epoch, audit.Replayed, 0, 2)
 	if s := w.State().Summary(epoch, w.State().CountVotes(epoch)); s.Verdicts() != (audit.Verdicts{Challenges: 4, Match: 4}) {
@@ -231,6 +233,7 @@ func TestAVoteValidatedBeforeAPauseCannotLandAfterTheArchive(t *testing.T) {
 	if w.State().MayFreeze(epoch, c, grace-1) || !w.State().MayFreeze(epoch, c, grace) {
 		t.Fatal("an epoch that lacks a checker should finish just when the grace period does")
 	}
+	w.Skip(grace)
 	w.Commit(rules.Freeze(epoch))
 	want(t, rules.ConflictError(vote, w.Commit(*paused)[0].Conflict), rules.ErrFrozen)
 	w.Archive(epoch)
@@ -268,7 +271,7 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
 		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
 		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
-		"a finding":                    {&audit.Finding{Cause: audit.DrawOverdue}, "replica-1", "only replicas make"},
+		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "only replicas make"},
 	} {
 		before := w.View.Revision()
 		if err := w.Offer(c.fact, c.signer, []byte("opening")); err == nil || !strings.Contains(err.Error(), c.want) || w.View.Revision() != before {
@@ -352,18 +355,18 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 	}
 }
 
-func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
+func TestAPageOfLargeExhibitsFitsInAMessage(t *testing.T) {
 	const count = 100
 	w, large := rulestest.New(t, 1), make([]byte, kv.MaxTxnBytes)
 	for i := range count {
-		w.Commit(rules.Create(kv.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
+		w.Saved, _ = w.Saved.After(rules.Create(kv.Entry{Key: fmt.Sprint("exhibit/", i), Value: large}))
 	}
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte
-		page, cursor = w.State().FindingsPage(cursor, ledger.MaxBatch)
+		page, cursor = w.State().IncidentsPage(cursor, ledger.MaxBatch)
 		seen += len(page)
 		if len(page) == 0 || len(page)*len(large) >= rpc.MaxMessage || seen > count {
-			t.Fatalf("a page has %d findings, and %d have been seen", len(page), seen)
+			t.Fatalf("a page has %d exhibits, and %d have been seen", len(page), seen)
 		}
 	}
 }

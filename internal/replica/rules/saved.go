@@ -14,15 +14,14 @@ import (
 )
 
 // Any replica can erase anything from the ledger, or fill a key in advance. So each replica also has a store of its own,
-// [State.Saved], for the facts that prove themselves: findings, probes that saw a bypass, reveals and votes. Each is
+// [State.Saved], for the facts that prove themselves: exhibits, measurements, probes that saw a bypass, reveals and votes. Each is
 // verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
 //
-// The store uses the ledger's keys. It holds a finding only once that is seconded. Until then it has this replica's own
-// draft, if any, under draft/finding/…, from where the others fetch it (see drafts.go). Some more entries are never
-// passed to another replica:
+// The store uses the ledger's keys. Exhibits and measurements are only here, and never in the ledger (see incidents.go).
+// Some more entries are never passed to another replica:
 //
 //   - the latest version of each watch and probe report.
-//   - complaint/TAP/LANE, until the complaint has become a finding or has turned out to be unfounded.
+//   - complaint/TAP/LANE, until the complaint has become an exhibit or has turned out to be unfounded.
 //   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
 //   - published, the last epoch that this replica has seen published.
 //   - reserved/TAP, the claim of the tap's latest lane, as the tap itself submitted it to this replica.
@@ -34,11 +33,8 @@ func IsEvidence(key string) bool {
 	if drawnEpochs.contains(key) {
 		return strings.Contains(key, "/vote/") || strings.Contains(key, "/reveal/")
 	}
-	return findings.contains(key) || probes(audit.ProbeBypass).contains(key) || probes(audit.ProbeUnproven).contains(key)
+	return isIncident(key) || probes(audit.ProbeBypass).contains(key) || probes(audit.ProbeUnproven).contains(key)
 }
-
-// IsFinding reports whether a key is a finding's.
-func IsFinding(key string) bool { return findings.contains(key) }
 
 // savedKey returns a fact's key in the saved evidence. A liar could show a replica one reveal and the checkers another,
 // so a reveal's key also names its blob.
@@ -65,14 +61,10 @@ func (s State) Lacks(f audit.Fact) bool {
 		return !has && !s.hasWholeBundle(f.Epoch)
 	case *audit.Reveal:
 		return !has && !s.hasWholeBundle(f.Epoch)
+	case *audit.Measurement:
+		return !has || f.Replaces(keyOf(f).get(s.saved()))
 	}
 	return !has && IsEvidence(f.Key())
-}
-
-// PrecedesSaved reports whether f is an earlier version of a saved finding.
-func (s State) PrecedesSaved(f audit.Fact) bool {
-	finding, ok := f.(*audit.Finding)
-	return ok && s.HasSaved(f.Key()) && finding.Precedes(keyOf(finding).get(s.saved()))
 }
 
 // hasWholeBundle reports whether this replica has kept a bundle of the epoch that has every checker's every vote.
@@ -82,22 +74,12 @@ func (s State) hasWholeBundle(epoch uint64) bool {
 }
 
 // Save returns the transaction that adds a verified fact to the saved evidence.
-func Save(f audit.Fact) kv.Txn {
-	t := put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)})
-	if IsFinding(f.Key()) {
-		t.DeletePrefix = []string{ownDraft(f.Key()).name}
-	}
-	return t
-}
+func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)}) }
 
-// SavedPage is like [State.FindingsPage], for all the facts in the saved evidence, and this replica's drafts.
+// SavedPage returns up to limit encoded facts that were saved after a revision, oldest first, and the revision from which
+// to ask for the next page.
 func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, func(key string) bool { return IsEvidence(key) || ownDrafts.contains(key) })
-}
-
-// SavedFindingsPage is like [State.FindingsPage], for the saved evidence.
-func (s State) SavedFindingsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().FindingsPage(after, limit)
+	return s.saved().page(after, limit, IsEvidence)
 }
 
 // HasSaved reports whether the saved evidence has a key.
@@ -106,12 +88,7 @@ func (s State) HasSaved(key string) bool {
 	return ok
 }
 
-// HasSavedFinding is like [State.HasFinding], for the saved evidence.
-func (s State) HasSavedFinding(id audit.LaneID, causes ...audit.Cause) bool {
-	return s.saved().HasFinding(id, causes...)
-}
-
-// IsSquatted reports whether a key of the ledger holds anything but a valid fact or draft that belongs under that key. A liar
+// IsSquatted reports whether a key of the ledger holds anything but a valid fact that belongs under that key. A liar
 // can fill a key in advance in that way, to keep the true fact out.
 func (s State) IsSquatted(key string) bool {
 	e, taken := s.View.Get(key)
@@ -122,9 +99,6 @@ func (s State) IsSquatted(key string) bool {
 		return false
 	}
 	f, err := audit.ParseFact(e.Value)
-	if draft, ok := AsDraft(f); ok && err == nil {
-		return draft.Key() != key || draft.VerifyDraft(s.Accord) != nil
-	}
 	return err != nil || f.Key() != key || f.Verify(s.Accord) != nil
 }
 
@@ -253,19 +227,20 @@ func (s State) SavedBundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 func (s State) countSaved(epoch uint64) *VoteCount {
 	challenges := make([]audit.Challenge, s.ChallengeCount(epoch))
 	s.AddSaved(epoch, challenges)
-	return s.countChallenges(epoch, challenges)
-}
-
-func (s State) countChallenges(epoch uint64, challenges []audit.Challenge) *VoteCount {
-	var revealed int
+	var revealed, missed int
 	cast := make([][]audit.Vote, len(challenges))
 	for i, ch := range challenges {
 		cast[i] = ch.Votes
 		if ch.Reveal != nil {
 			revealed++
 		}
+		if ch.Reveal != nil && ch.Reveal.Missed() {
+			missed++
+		}
 	}
-	return s.count(epoch, revealed, cast)
+	c := s.count(epoch, revealed, cast)
+	c.Misses = uint32(missed)
+	return c
 }
 
 // ArchivedSummary returns the encoded summary of an archived epoch, and false if the epoch is not archived. A summary that
@@ -294,7 +269,7 @@ func (s State) Recounted(epoch uint64, bundle *audit.Bundle) []byte {
 // bundle holds. It notes the bundle's blobs instead, so that a liar gains nothing by changing which the ledger names. The
 // replica must hold those blobs itself. Votes that the bundle leaves out stay for ever, with their reveals.
 func (s State) KeepBundle(epoch uint64, bundle *audit.Bundle, stored Chunks) kv.Txn {
-	t := put(kv.Entry{Key: summaries.at(epoch).name, Value: s.Recounted(epoch, bundle)}, archives.at(epoch).entry(archive{bundle: stored}))
+	t := put(kv.Entry{Key: summaries.at(epoch).name, Value: s.Recounted(epoch, bundle)}, archives.at(epoch).entry(stored))
 	t.DeletePrefix = []string{audit.EpochPrefix(epoch)}
 	for v := range votes(epoch).values(s.saved()) {
 		if int(v.Index) >= len(bundle.Challenges) || !slices.Contains(bundle.Challenges[v.Index].Votes, *v) {
@@ -309,14 +284,6 @@ func (s State) KeepBundle(epoch uint64, bundle *audit.Bundle, stored Chunks) kv.
 
 // SavedCount returns how many reveals and votes of an epoch the saved evidence has.
 func (s State) SavedCount(epoch uint64) int { return s.saved().View.Count(audit.EpochPrefix(epoch)) }
-
-// FindingsInBundle returns the unsigned findings of dissent and laziness that an epoch's bundle proves.
-func (s State) FindingsInBundle(epoch uint64, bundle *audit.Bundle) []*audit.Finding {
-	return s.countChallenges(epoch, bundle.Challenges).Findings(epoch)
-}
-
-// SavedBypasses returns the unsigned findings that the saved probes prove, and that are not saved yet.
-func (s State) SavedBypasses() []*audit.Finding { return s.saved().bypasses() }
 
 // SaveComplaint returns the transaction that adds a complaint to the saved evidence, unless its lane has one there.
 func SaveComplaint(release *audit.Release) kv.Txn {

@@ -31,13 +31,11 @@ func TestScenarios(t *testing.T) {
 // A scenario is the state of one file as it runs.
 type scenario struct {
 	*rulestest.World
-	args    []datadriven.CmdArg // of the present command
-	out     strings.Builder     // of the present command
-	shown   rules.State         // the state up to which changes have been printed
-	delayed map[string][]kv.Txn // transactions that are on their way to the ledger, by name
-
-	judgedAt   time.Duration
-	unattended map[uint64]time.Duration // for how long no tap has stood by for each epoch
+	args    []datadriven.CmdArg  // of the present command
+	out     strings.Builder      // of the present command
+	shown   rules.State          // the state up to which changes have been printed
+	delayed map[string][]kv.Txn  // transactions that are on their way to the ledger, by name
+	found   map[audit.Topic]bool // the findings that have been printed
 }
 
 func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
@@ -52,6 +50,9 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 		d.Fatalf(t, "unknown command %q", d.Cmd)
 	}
 	s.args = d.CmdArgs
+	if s.World != nil {
+		s.NoStandby = s.has("no-standby")
+	}
 	s.out.Reset()
 	command()
 	s.printChanges()
@@ -116,7 +117,6 @@ func (s *scenario) printChanges() {
 	before, now := s.shown, s.State()
 	s.shown = now
 	opened, missed := map[uint64][]uint32{}, map[uint64][]uint32{}
-	var findings []*audit.Finding
 	for e := range now.View.Since(before.View.Revision()) {
 		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
 		case *audit.LaneClaim:
@@ -135,9 +135,6 @@ func (s *scenario) printChanges() {
 			}
 		case *audit.Summary:
 			s.printf("epoch %d is archived", f.Epoch)
-		case *audit.Finding:
-			must(s.T, f.VerifyDraft(s.Accord))
-			findings = append(findings, f)
 		}
 	}
 	for epoch := now.LastFrozen() + 1; epoch <= now.LastDrawn(); epoch++ {
@@ -156,8 +153,12 @@ func (s *scenario) printChanges() {
 			s.printf("lane %s is fenced", id)
 		}
 	}
-	for _, f := range findings {
-		s.printf("FINDING %s about %s, epoch %d", f.Cause, f.Subject, f.Epoch)
+	for _, f := range s.Findings() {
+		if !s.found[f.Topic()] {
+			must(s.T, f.Verify(s.Accord))
+			s.printf("FINDING %s about %s, epoch %d", f.Cause, f.Subject, f.Epoch)
+		}
+		s.found[f.Topic()] = true
 	}
 	for epoch := before.LastPublished() + 1; epoch <= now.LastPublished(); epoch++ {
 		s.printf("epoch %d is published", epoch)
@@ -216,7 +217,8 @@ func (s *scenario) start(t *testing.T) {
 	counts := nodetest.Counts{audit.Replica: int(s.number("replicas", 3)), audit.Tap: int(s.number("taps", 1))}
 	s.World = rulestest.Of(t, nodetest.New(t, counts, func(terms *audit.Terms) { terms.Policy = policy }))
 	s.shown, s.delayed = s.State(), map[string][]kv.Txn{}
-	s.judgedAt, s.unattended = 0, map[uint64]time.Duration{}
+	s.found = map[audit.Topic]bool{}
+	s.StartObservers()
 	s.Open("tap-0")
 }
 
@@ -297,7 +299,7 @@ func (s *scenario) locate() {
 
 // seal [age=EPOCH] [previous-age=0s] [delay=NAME]
 //
-// cuts the lanes and seals the open epoch. The ages are those of [rules.State.NextSeal].
+// cuts the lanes and seals the open epoch. The ages are those of [rules.State.BeginReport].
 func (s *scenario) seal() {
 	s.propose(s.ProposeSeal(s.duration("age", s.Accord.Policy.Epoch.Duration), s.duration("previous-age", 0)))
 }
@@ -400,22 +402,13 @@ func (s *scenario) reveal() {
 
 // judge [no-standby] [delay=NAME]
 //
-// is one round of the coordinator's: it enforces deadlines, and reports draws and verdicts that are overdue.
+// is one round of the coordinator's: it enforces deadlines.
 // Before it, a majority signs the lapses that are due, unless no tap is standing by.
 func (s *scenario) judge() {
 	if !s.has("no-standby") {
 		s.SignLapses()
 	}
-	state := s.State()
-	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn() && s.has("no-standby"); epoch++ {
-		s.unattended[epoch] += state.Now() - s.judgedAt
-	}
-	s.judgedAt, state.Unattended = state.Now(), func(epoch uint64) time.Duration { return s.unattended[epoch] }
-	txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
-	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
-		txns = append(txns, state.JudgeVotes(epoch, state.CountVotes(epoch))...)
-	}
-	s.propose(txns...)
+	s.propose(s.State().EnforceDeadlines()...)
 }
 
 // deadlines
@@ -462,8 +455,6 @@ func (s *scenario) keys() {
 	for e := range s.View.Range("", "") {
 		if _, err := audit.ParseFact(e.Value); err == nil {
 			fmt.Fprintf(&s.out, "%s (a fact)\n", e.Key)
-		} else if strings.HasPrefix(e.Key, "gap/") {
-			fmt.Fprintf(&s.out, "%s = %x (and a head)\n", e.Key, e.Value[:16])
 		} else {
 			fmt.Fprintf(&s.out, "%s = %x\n", e.Key, e.Value)
 		}

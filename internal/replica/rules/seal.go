@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +45,7 @@ func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Ov
 type Edge struct {
 	Previous audit.Head // where the last seal left the lane; only Lane is set if no seal has it
 	Fence    bool       // stop the lane's writer first, so that the head is final
-	Forked   bool       // the ledger has proof that the tap signed rival histories of the lane
+	Forked   bool       // there is proof that the tap signed rival histories of the lane
 }
 
 // A ClosedLane says where a lane ended.
@@ -88,7 +87,7 @@ func (s State) Edges() []Edge {
 	slices.SortFunc(ids, audit.LaneID.Compare)
 	edges := make([]Edge, len(ids))
 	for i, id := range ids {
-		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasFinding(id, audit.LaneForked)}
+		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasExhibit(id, audit.LaneForked)}
 	}
 	return edges
 }
@@ -139,27 +138,20 @@ type Cut struct {
 	Reports []audit.HeadReport
 }
 
-// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the findings about
-// the epoch's length and budgets. The ages are as for [State.BeginReport], and matter only to those findings.
-func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error) {
+// NextSeal returns the transaction that seals the open epoch, and closes the fenced lanes.
+func (s State) NextSeal(cut Cut) (kv.Txn, error) {
 	previous := s.Seal(s.LastSealed())
 	seal := &audit.Seal{Epoch: 1, Previous: s.Accord.ID()}
-	var found []*audit.Finding
 	if previous != nil {
-		seal, found = previous.Next(), s.sealOverdue(previous.Epoch, previousAge)
+		seal = previous.Next()
 	}
 	epoch := seal.Epoch
-	found = append(found, s.sealOverdue(epoch, age)...)
 	for i, edge := range cut.Edges {
 		from := edge.Previous
 		seal.Cut = append(seal.Cut, audit.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
 		above := func(r audit.HeadReport) bool { return r.Held(from.Lane).Size > cut.Heads[i].Size }
 		if edge.Forked && slices.ContainsFunc(cut.Reports, above) {
-			fork := keyOf(&audit.Finding{Cause: audit.LaneForked, Subject: from.Lane.Tap, Lane: from.Lane.Number}).get(s).Fork
-			if fork == nil || fork.Verify(s.Accord) != nil {
-				return kv.Txn{}, fmt.Errorf("the ledger has a false proof that lane %s is forked", from.Lane)
-			}
-			seal.Forks = append(seal.Forks, *fork)
+			seal.Forks = append(seal.Forks, *s.exhibit(laneTopic(audit.LaneForked, from.Lane)).Fork)
 		}
 	}
 	seal.Version, seal.Reports = s.Accord.Version(), cut.Reports
@@ -179,10 +171,6 @@ func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error)
 			t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)
 		}
 	}
-	for _, f := range append(found, s.overBudget(seal, previous)...) {
-		f.Epoch, f.Time = cmp.Or(f.Epoch, epoch), s.Wall
-		t.Create = append(t.Create, s.signed(f))
-	}
 	return t, nil
 }
 
@@ -198,15 +186,6 @@ func (s State) servedAfterCut(previous *audit.Seal, previousAge time.Duration) t
 		return 0
 	}
 	return served
-}
-
-// sealOverdue returns an unsigned finding if an epoch stayed open for so long that service stopped, unless that is reported already.
-func (s State) sealOverdue(epoch uint64, age time.Duration) []*audit.Finding {
-	f := &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Epoch: epoch, Length: age}
-	if age <= ServiceLimit(s.policy(epoch)) || keyOf(f).exists(s) {
-		return nil
-	}
-	return []*audit.Finding{f}
 }
 
 // DueAfter returns the age at which the open epoch is to be sealed: its usual length, unless ended lanes crowd it.

@@ -22,6 +22,7 @@ type simReplica struct {
 
 	// A restart loses the fields below.
 	view        *kv.View
+	observer    *rules.Observer
 	lastHeard   rules.LastHeard
 	awake       time.Duration // for how long it has run
 	ticked      time.Duration // when it first saw the last tick
@@ -110,6 +111,7 @@ func (s *schedule) restart(r *simReplica) {
 func (s *schedule) start(r *simReplica) {
 	p := new(process)
 	r.process, r.view, r.lastHeard, r.ticked, r.sealSeen, r.previousAge = p, s.View, nil, s.now, s.now, 0
+	r.observer = &rules.Observer{Name: r.name}
 	for _, c := range r.lanes {
 		c.heard = r.awake
 	}
@@ -146,7 +148,10 @@ func (s *schedule) start(r *simReplica) {
 func (s *schedule) cosign(r *simReplica, state rules.State) ([]kv.Txn, error) {
 	seal, err := state.NextToCosign(r.name, r.cosigned)
 	if err != nil {
-		return state.ReportFalseSeal(seal), err
+		if e := state.FalseSealExhibit(seal); e != nil {
+			state.Sign(e)
+		}
+		return nil, err
 	}
 	if seal == nil || slices.ContainsFunc(seal.Cut, func(e audit.Entry) bool { return !s.fetch(r, e.Head) }) {
 		return nil, nil
@@ -279,7 +284,7 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 		}
 		s.hold(r, edges, sizes, func(heads []audit.Head) {
 			cut.Heads = heads
-			t, err := state.NextSeal(cut, age, r.previousAge)
+			t, err := state.NextSeal(cut)
 			if err == nil {
 				s.propose([]kv.Txn{t}, nil)
 			} else if s.liar == nil && !errors.Is(err, rules.ErrNotYet) {
@@ -290,7 +295,11 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 }
 
 func (s *schedule) watchLanes(r *simReplica, state rules.State) {
-	ids := state.LiveLanes()
+	for _, m := range r.observer.Follow(state, s.now) {
+		s.log("%s", m.Key())
+		s.Save(m, "")
+	}
+	ids := state.OpenLanes()
 	s.ask(r, func(other *simReplica) any {
 		silences := make([]time.Duration, len(ids))
 		for i, id := range ids {
@@ -305,11 +314,13 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 			}
 		}
 		h := state.UpdateLastHeard(r.lastHeard, ids, least)
+		maps.DeleteFunc(h, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 		r.lastHeard = h
+		r.observer.Hear(state, ids, least)
 		if state.Coordinator() != r.name {
 			return
 		}
-		if txns := state.ExplainGaps(h); len(txns) > 0 {
+		if txns := state.ClearGaps(h); len(txns) > 0 {
 			s.propose(txns, nil)
 		}
 		edges := state.LanesToFence(h)
@@ -323,7 +334,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 			s.cut(r, edges, func(heads []audit.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
-					s.propose([]kv.Txn{state.OpenGap(head, h[head.Lane])}, nil)
+					s.propose([]kv.Txn{state.OpenGap(head.Lane, h[head.Lane])}, nil)
 				}
 			})
 		}

@@ -284,11 +284,6 @@ func (s *schedule) check(before, state rules.State) {
 			if seal := state.Seal(f.Epoch); seal.Root() != s.roots[f.Epoch-1] || f.LogRoot != seal.LogRoot() {
 				s.fatalf("%s cosigned another root for epoch %d", f.Signer, f.Epoch)
 			}
-		case *audit.Finding:
-			s.log("%s", f.Key())
-			if f.Kind() == "concealment" || f.VerifyDraft(s.Accord) != nil {
-				s.fatalf("a false finding: %s", f.Key())
-			}
 		}
 	}
 	for _, w := range s.writers {
@@ -353,7 +348,7 @@ func (s *schedule) unsettled() error {
 			return fmt.Errorf("%s is not serving, or its records are not sealed", tap)
 		}
 		for id := (audit.LaneID{Tap: tap, Number: 1}); id != latest; id = rules.Successor(id) {
-			if state.IsOpen(id) || !state.HasFinding(id, audit.TapReturned) {
+			if state.IsOpen(id) || !state.IsFound(audit.Topic{Cause: audit.TapReturned, Subject: tap, Number: id.Number}) {
 				return fmt.Errorf("%s has ended, and is not closed with an outage", id)
 			}
 		}

@@ -17,11 +17,6 @@ type State struct {
 	Accord *audit.Accord         // with at least the amendments that View holds
 	Sign   func(audit.Statement) // signs as this replica
 	Wall   time.Time             // goes into facts for people to read; no rule decides by it
-
-	// Unattended is this replica's [Stopwatch.Unattended]. If it is nil, a tap has always stood by.
-	Unattended func(epoch uint64) time.Duration
-	// Unrecorded is this replica's [Stopwatch.Unrecorded]. If it is nil, no opening has ever waited for the replicas.
-	Unrecorded func(epoch uint64) time.Duration
 }
 
 // These are the kinds of refusal. The replica's service sends each to the caller as a code, and the client in package
@@ -127,73 +122,7 @@ func (s State) openedAt(id audit.LaneID) (time.Duration, bool) {
 	return lane.openedAt, closed
 }
 
-// Report returns the transaction that signs and writes the suggestion of a finding (see drafts.go), or none if the ledger has
-// a finding or a draft under the same key already. It overwrites whatever else a liar has put there. If this replica has
-// saved a finding or a draft of its own with that key, it writes that one instead.
-func (s State) Report(f *audit.Finding) []kv.Txn {
-	k := keyOf(f)
-	if k.exists(s) && !s.IsSquatted(k.name) {
-		return nil
-	}
-	entry, saved := s.saved().View.Get(k.name)
-	if !saved {
-		if own := s.OwnDraft(k.name); own != nil {
-			f = own
-		} else {
-			s.SignFinding(f)
-		}
-		entry = factEntry(f)
-	}
-	if k.exists(s) {
-		return []kv.Txn{put(entry)}
-	}
-	return []kv.Txn{create(entry)}
-}
-
-// reportAny is like [State.Report], but f may be nil.
-func (s State) reportAny(f *audit.Finding) []kv.Txn {
-	if f == nil {
-		return nil
-	}
-	return s.Report(f)
-}
-
-// SignFinding signs the suggestion of a finding as this replica. If f has no Time, it gets the present, and if it has no Epoch, the open one.
-func (s State) SignFinding(f *audit.Finding) {
-	if f.Time.IsZero() {
-		f.Time = s.Wall
-	}
-	if f.Epoch == 0 {
-		f.Epoch = s.LastSealed() + 1
-	}
-	s.Sign(f)
-}
-
-// HasFinding reports whether there is a finding, or in the ledger a draft, about a lane with one of the causes.
-func (s State) HasFinding(id audit.LaneID, causes ...audit.Cause) bool {
-	for _, cause := range causes {
-		if keyOf(&audit.Finding{Cause: cause, Subject: id.Tap, Lane: id.Number}).exists(s) {
-			return true
-		}
-	}
-	return false
-}
-
-// lastFinding returns one of a tap's findings with the given cause: the one with the highest lane number.
-func (s State) lastFinding(cause audit.Cause, tap string) (*audit.Finding, bool) {
-	return findings.under(cause.String()).under(tap).last(s)
-}
-
-// FindingCount returns how many findings this replica has saved.
-func (s State) FindingCount() uint64 { return uint64(findings.count(s.saved())) }
-
-// FindingsPage returns up to limit encoded findings that were made after a revision, oldest first,
-// and the revision from which to ask for the next page.
-func (s State) FindingsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.page(after, limit, findings.contains)
-}
-
-// maxPageBytes ends a page early, so that it fits in one message. A single finding can hold a whole seal.
+// maxPageBytes ends a page early, so that it fits in one message. A single exhibit can hold a whole seal.
 const maxPageBytes = 4 << 20
 
 // page returns the values of the wanted keys that were written after a revision, oldest first. It stops at limit

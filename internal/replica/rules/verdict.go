@@ -10,18 +10,16 @@ import (
 )
 
 // Each of the three checkers votes on each challenge, and two equal votes are the challenge's verdict. This file
-// counts an epoch's votes, makes the findings that follow from them, and lists the votes that a checker still owes.
+// counts an epoch's votes, and lists the votes that a checker still owes.
 
 // A VoteCount sums up the reveals and votes of one drawn epoch.
 // The ledger does not store verdicts, because they follow from the votes.
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
+	Misses        uint32                // how many of the reveals name no opening; counted only in the saved evidence
 	Verdicts      [3]audit.Verdicts     // indexed by audit.Basis
 	Participation []audit.Participation // one for each checker
-
-	dissents map[string][]audit.Vote // for each checker, the votes on the first challenge where it was outvoted
-	lazy     map[string][]audit.Vote // and those on the first where it skipped the replay
 }
 
 // Pending returns how many challenges have no verdict yet.
@@ -40,19 +38,6 @@ func (c *VoteCount) Votes() (n uint32) {
 	return n
 }
 
-// Findings returns an unsigned finding for each checker that was outvoted, and for each that skipped a replay.
-func (c *VoteCount) Findings(epoch uint64) (found []*audit.Finding) {
-	for _, p := range c.Participation {
-		if p.Dissents > 0 {
-			found = append(found, &audit.Finding{Cause: audit.Dissented, Subject: p.Checker, Epoch: epoch, Votes: c.dissents[p.Checker]})
-		}
-		if votes := c.lazy[p.Checker]; votes != nil {
-			found = append(found, &audit.Finding{Cause: audit.SkippedReplay, Subject: p.Checker, Epoch: epoch, Votes: votes})
-		}
-	}
-	return found
-}
-
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
 	return s.count(epoch, reveals(epoch).count(s), s.votesByChallenge(epoch))
@@ -61,7 +46,7 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 // count sums up an epoch, given its number of reveals and each challenge's votes.
 func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount {
 	drawn, checkers := samplesKey(epoch).get(s), s.Accord.Names(audit.Checker)
-	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(revealed), dissents: map[string][]audit.Vote{}, lazy: map[string][]audit.Vote{}}
+	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(revealed)}
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
 	}
@@ -76,11 +61,6 @@ func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount
 		case audit.RevealMissed:
 			totals.Missed++
 		}
-		for _, name := range audit.LazyVoters(votes) {
-			if c.lazy[name] == nil {
-				c.lazy[name] = votes
-			}
-		}
 		for _, v := range votes {
 			at := slices.Index(checkers, v.Signer)
 			if at < 0 {
@@ -90,9 +70,6 @@ func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount
 			p.Votes++
 			if verdict != audit.Undecided && v.Reason != verdict {
 				p.Dissents++
-				if p.Dissents == 1 {
-					c.dissents[v.Signer] = votes
-				}
 			}
 		}
 	}
@@ -127,25 +104,6 @@ func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
 		return data
 	}
 	return s.signed(s.Summary(epoch, counts.GetSaved(s, epoch))).Value
-}
-
-// JudgeVotes makes the findings that a drawn epoch's votes call for. There is one for each checker that was outvoted,
-// and for each that skipped a replay. There is another if every challenge has its reveal, but some still have no verdict
-// when the policy's Overdue has passed since the epoch's [State.Deadline].
-func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
-	for _, f := range c.Findings(epoch) {
-		txns = append(txns, s.Report(f)...)
-	}
-	return append(txns, s.reportAny(s.overdueVerdicts(epoch, c))...)
-}
-
-// overdueVerdicts returns the unsigned finding that an epoch's verdicts are overdue, or nil.
-func (s State) overdueVerdicts(epoch uint64, c *VoteCount) *audit.Finding {
-	waitingForCheckers := c.Reveals == c.Challenges && c.Pending() > 0
-	if late := s.Now() - s.Deadline(epoch); waitingForCheckers && late > s.policy(epoch).Overdue.Duration {
-		return &audit.Finding{Cause: audit.VerdictOverdue, Subject: "checkers", Epoch: epoch, Length: late, Count: uint64(c.Pending())}
-	}
-	return nil
 }
 
 // Unvoted returns up to limit encoded reveals that were written after a revision, and on which the named checker has

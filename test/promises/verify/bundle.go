@@ -25,6 +25,8 @@ type Entry struct {
 	Root           Hash
 	Closed         bool
 	Choices        Choices
+
+	counters [4 + 3*4 + 2 + 4 + 1]uint64 // those after Oldest
 }
 
 // A Seal is a published cut.
@@ -175,7 +177,9 @@ func (a *Accord) head(r *reader) Entry {
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
-	r.take((4 + 3*4 + 2 + 4 + 1) * 8) // the rest of the counters
+	for i := range e.counters {
+		e.counters[i] = r.u64()
+	}
 	if e.To.Credit > 0 {
 		r.u64() // that of idle work
 	}

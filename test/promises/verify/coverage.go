@@ -10,6 +10,7 @@ func (a *Accord) Watch(data []byte) (silent []string, _ error) {
 	r.require(max(to, length) < 1<<63, "a duration is too long")
 	r.take(2 * 8) // the wall clock's readings
 	r.each(func() { silent = append(silent, r.name()) })
+	r.each(func() { r.name() }) // those of them that were heard
 	a.signed(r, body, anyEpoch, "watch", "replica")
 	return silent, r.end()
 }

@@ -2,77 +2,143 @@ package verify
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strings"
 )
 
-// The causes of findings that have evidence to check. Those up to historyLost need no other check.
+// The causes of findings, as far as they need telling apart.
 const (
 	tapReturned, tapSilent = 0, 1
-	bypassed, laneForked   = 2, 4
-	dissented, unproven    = 5, 14
-	historyLost            = 15
-	skippedReplay          = 20
-	signalling             = 21
-	tapRetired             = 22
+	bypassed, dissented    = 2, 5
+	restarts, input        = 11, 12
+	aborts, skippedReplay  = 19, 20
+	signalling, tapRetired = 21, 22
 )
 
-// Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
-// lying replica, whose evidence it cannot check: no run of the soak gives grounds for one.
-func (a *Accord) Finding(data []byte) error {
-	r := &reader{data: data}
-	r.require(r.name() == "finding", "not a finding")
-	body := r.at
-	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= historyLost || cause == skippedReplay || cause == signalling || cause == tapRetired, "the cause is unknown, or is an unproven receipt or a lying replica")
-	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
-	r.take(7 * 8) // the time, length, count and unanswered bytes, which are two replicas' word
+// measuredCauses are those that rest on measurements alone.
+var measuredCauses = []uint8{tapReturned, tapSilent, 6, 7, 8, 9, 10, 13, 15, tapRetired}
 
-	var head, next Lane
-	if r.bool() {
-		head = a.head(r).Lane
-	}
-	if r.bool() {
-		next, _ = a.claim(r)
-	}
-	r.each(func() {
-		probe := r.at
-		_, _ = r.lane(), r.take(1+3*32)
-		a.signed(r, probe, anyEpoch, "probe", "checker")
-	})
-	lack, fork := r.bool(), r.bool()
-	r.require(!lack && !fork, "it has evidence of concealment")
-	var votes []vote
-	r.each(func() { votes = append(votes, a.vote(r)) })
-	seals, summary := r.u32(), r.bool()
-	r.require(seals == 0 && !summary, "it has evidence against a replica")
-	r.require(r.bool(), "it is only a suggestion")
-	a.seconded(r, body, epoch)
-
-	switch cause {
-	case tapReturned:
-		r.require(next == Lane{lane.Tap, lane.Number + 1}, "the tap did not open the next lane")
-		fallthrough
-	case tapSilent:
-		r.require(head == lane, "the head is not of the lane")
-	case tapRetired:
-		r.require(head == lane && a.at(epoch).keys[node{lane.Tap, "tap"}] == nil, "the head is not of the lane, or the link is not retired")
-	case dissented:
-		r.require(outvoted(lane.Tap, epoch, votes), "the votes show no dissent")
-	case skippedReplay:
-		r.require(lazy(lane.Tap, epoch, votes), "the votes show no skipped replay")
-	}
-	return r.end()
+// figures are what a finding says, besides its cause, subject and lane.
+type figures struct {
+	epoch, time, length, count uint64
+	unanswered                 [4]uint64
 }
 
-// seconded reads the two signatures that end a finding. The first was made over the body with no signature in it.
-func (a *Accord) seconded(r *reader, body int, epoch uint64) {
-	draft := slices.Concat(a.domain("finding"), r.since(body), []byte{0})
-	r.require(r.bool(), "it is only a draft")
-	name := r.at
-	drafter := r.name()
-	r.require(a.signs(epoch, "replica", drafter, append(draft, r.since(name)...), r.take(64)), "no replica signed the draft")
-	r.require(a.signed(r, body, epoch, "finding", "replica") != drafter, "one replica signed twice")
+// Finding checks that an exported finding is what its facts give. It accepts none that needs an exhibit, which it cannot
+// check: no run of the soak gives grounds for one against the operator.
+func (a *Accord) Finding(data []byte) error {
+	r := &reader{data: data}
+	r.require(r.name() == "facts" && r.u8() == 1, "not a finding")
+	cause, lane := r.u8(), r.lane()
+	said := figures{r.u64(), r.u64(), r.u64(), r.u64(), [4]uint64{r.u64(), r.u64(), r.u64(), r.u64()}}
+	number := lane.Number
+	if cause != tapReturned && cause != tapSilent && cause != tapRetired {
+		number = said.epoch
+		r.require(lane.Number == 0, "it names a lane")
+	}
+	measured := a.measurements(r, cause, Lane{lane.Tap, number})
+	r.require(!r.bool(), "it has an exhibit")
+	var seals []Seal
+	r.each(func() { seals = append(seals, a.published(r)) })
+	var votes []vote
+	r.each(func() { votes = append(votes, a.vote(r)) })
+	if r.end() != nil {
+		return r.err
+	}
+
+	if slices.Contains(measuredCauses, cause) {
+		r.require(len(seals)+len(votes) == 0 && len(measured) >= 2 && said == combined(measured), "two replicas did not measure that")
+		return r.err
+	}
+	if len(measured) > 0 || len(seals) == 0 {
+		return errors.New("it has measurements, or lacks its epoch's seal")
+	}
+	seal := seals[len(seals)-1]
+	given, shown := figures{}, false
+	switch cause {
+	case dissented:
+		shown = len(seals) == 1 && outvoted(lane.Tap, seal.Epoch, votes)
+	case skippedReplay:
+		shown = len(seals) == 1 && lazy(lane.Tap, seal.Epoch, votes)
+	default:
+		var previous Seal
+		if len(seals) > 1 {
+			previous = seals[0]
+		}
+		r.require(len(votes) == 0 && uint64(len(seals)) == min(seal.Epoch, 2) && (seal.Epoch == 1 || seal.Previous == previous.Root), "it lacks the seal before")
+		given, shown = a.overBudget(cause, lane.Tap, previous, seal)
+	}
+	given.epoch, given.time = seal.Epoch, seal.time
+	r.require(shown && said == given, "the epoch's evidence does not show that")
+	return r.err
+}
+
+// measurements reads a list of different replicas' measurements of one topic.
+func (a *Accord) measurements(r *reader, cause uint8, topic Lane) (measured []figures) {
+	var last string
+	r.each(func() {
+		body := r.at
+		r.require(r.u8() == cause && r.lane() == topic, "a measurement is of another topic")
+		m := figures{epoch: r.u64(), time: r.u64(), length: r.u64(), count: r.u64()}
+		signer := a.signed(r, body, m.epoch, "measurement", "replica")
+		r.require(signer > last && m.epoch > 0 && m.length < 1<<63, "the measurements are repeated, out of order or malformed")
+		measured, last = append(measured, m), signer
+	})
+	return measured
+}
+
+// combined returns the second earliest epoch and time, and the second highest length and count.
+func combined(measured []figures) figures {
+	var epochs, lengths, counts []uint64
+	var times []int64
+	for _, m := range measured {
+		epochs, times, lengths, counts = append(epochs, m.epoch), append(times, int64(m.time)), append(lengths, m.length), append(counts, m.count)
+	}
+	for _, list := range [][]uint64{epochs, lengths, counts} {
+		slices.Sort(list)
+	}
+	slices.Sort(times)
+	return figures{epoch: epochs[1], time: uint64(times[1]), length: lengths[len(measured)-2], count: counts[len(measured)-2]}
+}
+
+// These are places in [Entry.counters]. The operator is the first of each four parties.
+const unansweredAt, refusedAt, cutShortAt, abortedBytesAt, unservedAt = 4, 8, 12, 16, 22
+
+// overBudget returns how much of a budget a tap used in an epoch, and whether that was too much.
+func (a *Accord) overBudget(cause uint8, tap string, previous, seal Seal) (used figures, over bool) {
+	var grown [len(Entry{}.counters)]uint64
+	var closed, ownBits uint64
+	for _, e := range seal.Entries {
+		if e.Lane.Tap != tap {
+			continue
+		}
+		var from Entry
+		if i := slices.IndexFunc(previous.Entries, func(p Entry) bool { return p.Lane == e.Lane }); i >= 0 {
+			from = previous.Entries[i]
+		}
+		for i, n := range e.counters {
+			grown[i] += n - min(n, from.counters[i])
+		}
+		ownBits += e.Choices.OwnBits - min(e.Choices.OwnBits, from.Choices.OwnBits)
+		if e.Closed && e.Size > 0 {
+			closed++
+		}
+	}
+	t := a.at(seal.Epoch)
+	switch cause {
+	case restarts:
+		return figures{count: closed}, closed > uint64(t.restartBudget) && slices.Contains(t.taps, tap)
+	case input:
+		used = figures{length: grown[unservedAt], count: grown[refusedAt], unanswered: [4]uint64(grown[unansweredAt:])}
+		return used, used.count > t.refusalBudget || used.unanswered[0] > t.unansweredBudget || used.length > t.gapBudget
+	case aborts:
+		used = figures{count: grown[cutShortAt], unanswered: [4]uint64{grown[abortedBytesAt]}}
+		return used, used.count > t.abortBudget || used.unanswered[0] > t.unansweredBudget
+	case signalling:
+		return figures{count: ownBits}, t.schedule != nil && ownBits > t.schedule.budget
+	}
+	return figures{}, false
 }
 
 func outvoted(checker string, epoch uint64, votes []vote) bool {

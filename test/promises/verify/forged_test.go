@@ -60,7 +60,9 @@ func FuzzOpeningsFindingsAndAmendments(f *testing.F) {
 	v, a := load(f)
 	b, _ := a.Bundle(unhex(v.Bundle))
 	f.Add(unhex(v.Openings[0].Opening))
-	f.Add(a.finding(dissented, "checker-0", none, none, nil))
+	for _, finding := range v.Findings {
+		f.Add(unhex(finding))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for i := range b.Challenges {
 			a.opens(b, i, data)
@@ -105,27 +107,47 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 	}
 }
 
-var none = []byte{0}
-
-func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons []byte, tags ...string) []byte {
-	return a.signedBy("replica-0", "replica-1", a.findingBody(cause, subject, head, next, reasons, tags...))
-}
-
-// signedBy returns a finding that one node has drafted and another has seconded.
-func (a *Accord) signedBy(drafter, seconder string, body []byte) []byte {
-	drafted := a.sign("finding", drafter, body, none)[len(body)+1:]
-	return append(name("finding"), a.sign("finding", seconder, body, []byte{1}, drafted)...)
+func TestEveryByteOfAFindingCounts(t *testing.T) {
+	v, a := load(t)
+	if len(v.Findings) != 4 {
+		t.Fatalf("the vectors have %d findings", len(v.Findings))
+	}
+	for cause, finding := range v.Findings {
+		data := unhex(finding)
+		if err := a.Finding(data); err != nil {
+			t.Errorf("%s: %v", cause, err)
+		}
+		for at := range data {
+			changed := slices.Clone(data)
+			changed[at] ^= 1
+			if a.Finding(changed) == nil {
+				t.Errorf("%s is good with byte %d changed", cause, at)
+			}
+		}
+	}
 }
 
 func TestAFindingNeedsTwoReplicas(t *testing.T) {
 	_, a := load(t)
-	body := a.findingBody(dissented, "checker-1", none, none, []byte{1, 2, 1})
+	// measured returns a finding of the given length. The first signer measured a length of 0, the next of 1, and so on.
+	measured := func(cause byte, length uint64, signers ...string) []byte {
+		topic := slices.Concat([]byte{cause}, name("tap-0"), u64(1))
+		data := slices.Concat(name("facts"), []byte{1}, topic, u64(1), u64(0), u64(length), make([]byte, 5*8), u32(uint32(len(signers))))
+		for i, signer := range signers {
+			data = append(data, a.sign("measurement", signer, topic, u64(1), u64(0), u64(uint64(i)), u64(0))...)
+		}
+		return slices.Concat(data, []byte{0}, u32(0), u32(0))
+	}
+	if err := a.Finding(measured(tapReturned, 1, "replica-0", "replica-1", "replica-2")); err != nil {
+		t.Error(err)
+	}
 	for why, unsound := range map[string][]byte{
-		"a seconded suggestion":  a.signedBy("replica-0", "replica-1", slices.Concat(body[:len(body)-1], none)),
-		"a draft":                append(name("finding"), a.sign("finding", "replica-0", body, none)...),
-		"one replica twice":      a.signedBy("replica-0", "replica-0", body),
-		"a draft by the office":  a.signedBy("office-0", "replica-0", body),
-		"a second by the office": a.signedBy("replica-0", "office-0", body),
+		"one replica":        measured(tapReturned, 0, "replica-0"),
+		"one replica twice":  measured(tapReturned, 0, "replica-0", "replica-0"),
+		"the office's word":  measured(tapReturned, 0, "office-0", "replica-0"),
+		"the highest length": measured(tapReturned, 2, "replica-0", "replica-1", "replica-2"),
+		"the lowest length":  measured(tapReturned, 0, "replica-0", "replica-1", "replica-2"),
+		"a bypass":           measured(bypassed, 0, "replica-0", "replica-1"),
 	} {
 		if a.Finding(unsound) == nil {
 			t.Errorf("accepted %s", why)
@@ -133,41 +155,29 @@ func TestAFindingNeedsTwoReplicas(t *testing.T) {
 	}
 }
 
-func (a *Accord) findingBody(cause byte, subject string, head, next []byte, reasons []byte, tags ...string) []byte {
+// voted returns the vectors' finding of dissent, with another cause and subject, and other votes.
+func (a *Accord) voted(v vectors, cause byte, subject string, reasons []byte, tags ...string) []byte {
 	tags = append(tags, slices.Repeat([]string{string(make([]byte, 3*12))}, 3)...)
-	votes := u32(uint32(len(reasons)))
-	for i, reason := range reasons {
-		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason}, []byte(tags[i]))...)
+	votes := func(reasons []byte) []byte {
+		list := u32(uint32(len(reasons)))
+		for i, reason := range reasons {
+			list = append(list, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason}, []byte(tags[i]))...)
+		}
+		return list
 	}
-	return slices.Concat([]byte{cause}, name(subject), u64(1), u64(1), make([]byte, 7*8), head, next, u32(0), none, none, votes, u32(0), none, []byte{1})
+	data, head := unhex(v.Findings["dissented"]), slices.Concat(name("facts"), []byte{1, cause}, name(subject))
+	return slices.Concat(head, data[len(head):len(data)-len(votes([]byte{1, 1, 1}))], votes(reasons))
 }
 
-func TestAFindingNeedsItsEvidence(t *testing.T) {
-	_, a := load(t)
-	head := func(lane uint64) []byte {
-		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+27*8+1))...)
-	}
-	next := func(lane uint64, signer string) []byte {
-		return append([]byte{1}, a.sign("lane", signer, name("tap-0"), u64(lane), make([]byte, 2*32))...)
-	}
-	for _, sound := range [][]byte{a.finding(tapReturned, "tap-0", head(1), next(2, "tap-0"), nil), a.finding(dissented, "checker-1", none, none, []byte{1, 2, 1})} {
-		if err := a.Finding(sound); err != nil {
-			t.Error(err)
-		}
-		sound[len(sound)-1] ^= 1
-		if a.Finding(sound) == nil {
-			t.Error("accepted a finding that no replica signed")
-		}
+func TestADissentNeedsItsVotes(t *testing.T) {
+	v, a := load(t)
+	if err := a.Finding(a.voted(v, dissented, "checker-2", []byte{1, 1, 2})); err != nil {
+		t.Error(err)
 	}
 	for why, unsound := range map[string][]byte{
-		"a gap with no head":                 a.finding(tapSilent, "tap-0", none, none, nil),
-		"another lane's head":                a.finding(tapReturned, "tap-0", head(2), next(2, "tap-0"), nil),
-		"lanes that do not join up":          a.finding(tapReturned, "tap-0", head(1), next(3, "tap-0"), nil),
-		"a lane that no tap opened":          a.finding(tapReturned, "tap-0", head(1), next(2, "vault-0"), nil),
-		"a dissenter who is outvoted by one": a.finding(dissented, "checker-1", none, none, []byte{1, 2}),
-		"a dissenter in the majority":        a.finding(dissented, "checker-0", none, none, []byte{1, 2, 1}),
-		"three different votes":              a.finding(dissented, "checker-0", none, none, []byte{1, 2, 3}),
-		"a bypass":                           a.finding(bypassed, "tap-0", none, none, nil),
+		"a dissenter who is outvoted by one": a.voted(v, dissented, "checker-1", []byte{1, 2}),
+		"a dissenter in the majority":        a.voted(v, dissented, "checker-0", []byte{1, 2, 1}),
+		"three different votes":              a.voted(v, dissented, "checker-0", []byte{1, 2, 3}),
 	} {
 		if a.Finding(unsound) == nil {
 			t.Errorf("accepted %s", why)
@@ -176,7 +186,7 @@ func TestAFindingNeedsItsEvidence(t *testing.T) {
 }
 
 func TestALazyCheckerIsShownByTheOtherTwo(t *testing.T) {
-	_, a := load(t)
+	v, a := load(t)
 	const tag, other = "a replay's  ", "another one "
 	hash := sha256.Sum256([]byte("tapseal/v2/replay-tag-hash\n" + tag))
 	right, none12 := string(hash[:12]), string(make([]byte, 12))
@@ -186,7 +196,7 @@ func TestALazyCheckerIsShownByTheOtherTwo(t *testing.T) {
 		{tag, right, right}: false, {tag, right, other}: false, {other, none12, none12}: false,
 	} {
 		rest := none12 + none12
-		err := a.Finding(a.finding(skippedReplay, "checker-0", none, none, []byte{1, 1, 1}, entries[0]+rest, entries[1]+rest, entries[2]+rest))
+		err := a.Finding(a.voted(v, skippedReplay, "checker-0", []byte{1, 1, 1}, entries[0]+rest, entries[1]+rest, entries[2]+rest))
 		if (err == nil) != sound {
 			t.Errorf("%q: %v", entries, err)
 		}

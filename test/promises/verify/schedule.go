@@ -13,6 +13,7 @@ import (
 type schedule struct {
 	bytes              uint32
 	wait, stall, error uint8
+	budget             uint64
 }
 
 // encodeSchedule returns the encoding of the policy's optional schedule, given the reader of the policy's numbers.
@@ -31,7 +32,8 @@ func (r *reader) schedule() *schedule {
 		return nil
 	}
 	from, s := r.at, new(schedule)
-	_, s.bytes, _, s.wait, s.stall, s.error, _ = r.u64(), r.u32(), r.u64(), r.u8(), r.u8(), r.u8(), r.take(2*4+2*8)
+	_, s.bytes, _, s.wait, s.stall, s.error, _ = r.u64(), r.u32(), r.u64(), r.u8(), r.u8(), r.u8(), r.take(2*4)
+	s.budget, _ = r.u64(), r.u64()
 	r.require(r.err != nil || slices.Max(r.since(from)) > 0, "an empty schedule is not left out")
 	return s
 }

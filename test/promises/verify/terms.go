@@ -24,10 +24,14 @@ type terms struct {
 	samples, maxTokens uint32
 	volume             Totals
 	maxSamples         uint32
-	schedule           *schedule // nil if there is none
-	models             map[string]Hash
-	keys               map[node][]byte
-	taps               []string // in order
+	restartBudget      uint32
+
+	gapBudget, unansweredBudget, refusalBudget, abortBudget uint64
+
+	schedule *schedule // nil if there is none
+	models   map[string]Hash
+	keys     map[node][]byte
+	taps     []string // in order
 }
 
 type node struct{ name, role string }
@@ -36,8 +40,9 @@ func (r *reader) terms() terms {
 	t := terms{models: map[string]Hash{}, keys: map[node][]byte{}}
 	_, _, t.operator, _ = r.name(), r.hash(), r.take(32), r.take(32)
 	t.drawKeys = [2][]byte{r.take(32), r.take(32)}
-	t.epoch, _ = r.u64(), r.take(8*8)
-	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
+	t.epoch, _, t.gapBudget = r.u64(), r.take(7*8), r.u64()
+	t.samples, _, t.maxTokens, t.restartBudget = r.u32(), r.u32(), r.u32(), r.u32()
+	t.unansweredBudget, t.refusalBudget, t.abortBudget = r.u64(), r.u64(), r.u64()
 	t.volume, t.maxSamples = Totals{Exchanges: r.u64(), Bytes: r.u64()}, r.u32()
 	accelerators := r.u32()
 	r.take(8 + 3*4 + 8 + 8) // the rest of compute

@@ -22,7 +22,8 @@ type vectors struct {
 		Samples  []int
 		Opening  string
 	}
-	Invalid []struct{ Bundle, Why string }
+	Findings map[string]string
+	Invalid  []struct{ Bundle, Why string }
 	answerVectors
 	Samples  []sample
 	Schedule scheduleVector

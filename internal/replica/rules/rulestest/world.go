@@ -5,8 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +23,7 @@ type World struct {
 	*nodetest.Cluster
 	T         testing.TB
 	View      *kv.View
+	Saved     *kv.View // the saved evidence, which all replicas share
 	Keys      map[string]ed25519.PrivateKey
 	Lanes     map[audit.LaneID]*Lane
 	LastHeard rules.LastHeard
@@ -30,6 +31,8 @@ type World struct {
 	Cosigned  map[string]rules.Cosigned // what each replica has on its own disk
 
 	Clock time.Duration // how far the wall clock has been moved from its fixed date
+
+	Observers
 }
 
 // A Lane is the content of one lane.
@@ -63,7 +66,9 @@ func (s *Lane) Tree(size uint64) audit.Tree {
 // New returns a world with three replicas, epochs of a minute, 4 samples an epoch and a deadline of 100 seconds.
 func New(t testing.TB, taps int, edits ...func(*audit.Terms)) *World {
 	policy := func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Minute, 4, 100*time.Second) }
-	return Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...))
+	w := Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...))
+	w.StartObservers()
+	return w
 }
 
 // Of returns a world with the given nodes, and a new ledger.
@@ -81,7 +86,7 @@ func (w *World) SignAs(s audit.Statement, name string) { audit.Sign(w.Accord, s,
 
 // As returns the present state, as the named replica reads it.
 func (w *World) As(replica string) rules.State {
-	return rules.State{View: w.View, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
+	return rules.State{View: w.View, Saved: w.Saved, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
 }
 
 // State returns the present state, as replica-0 reads it.
@@ -93,30 +98,21 @@ func (w *World) Commit(txns ...kv.Txn) (results []kv.Result) {
 	return results
 }
 
-// Skip moves ledger time on in one step, and runs no rule.
+// Skip moves ledger time on in one step, and runs no rule but the observers'.
 func (w *World) Skip(d time.Duration) {
+	w.Observe()
+	defer w.Observe()
 	w.Commit(w.State().TickTo("replica-0", w.State().Now()+d))
 }
 
 // Reset empties the ledger and the lanes, and has failures reported to t. It keeps the keys and the accord,
 // which are slow to make, so a copy of a World can be reset to get an independent one.
 func (w *World) Reset(t testing.TB) {
-	w.T, w.View, w.LastHeard = t, nil, nil
+	w.T, w.View, w.Saved, w.LastHeard = t, nil, nil, nil
+	w.Observers = Observers{Skew: map[string]time.Duration{}, Calling: map[string]bool{}, bundles: map[uint64]*audit.Bundle{}}
 	w.Lanes, w.Proofs = map[audit.LaneID]*Lane{}, map[uint64][]audit.Proof{}
 	w.Cosigned = map[string]rules.Cosigned{}
 	w.Commit(kv.Txn{Create: []kv.Entry{rules.Genesis()}})
-}
-
-// Findings returns every finding, oldest first.
-func (w *World) Findings() (findings []*audit.Finding) {
-	for e := range w.View.Since(0) {
-		if strings.HasPrefix(e.Key, "finding/") {
-			f := new(audit.Finding)
-			must(w.T, audit.Unmarshal(e.Value, f))
-			findings = append(findings, f)
-		}
-	}
-	return findings
 }
 
 // Pass moves ledger time on tick by tick, with the coordinator watching the lanes.
@@ -130,7 +126,7 @@ func (w *World) Pass(d time.Duration) {
 // Listen does one round of watching the lanes, in which a majority hears every tap that is not dead.
 func (w *World) Listen() {
 	state := w.State()
-	ids := state.LiveLanes()
+	ids := state.OpenLanes()
 	silences := make([]time.Duration, len(ids))
 	for i, id := range ids {
 		if lane := w.Lanes[id]; lane.Dead {
@@ -144,9 +140,13 @@ func (w *World) Listen() {
 func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
 	state := w.State()
 	w.LastHeard = state.UpdateLastHeard(w.LastHeard, ids, silences)
-	w.Commit(append(state.ReportBypasses(), state.ExplainGaps(w.LastHeard)...)...)
+	maps.DeleteFunc(w.LastHeard, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
+	for _, o := range w.Observers.Observers {
+		o.Hear(w.observerState(o), ids, silences)
+	}
+	w.Commit(state.ClearGaps(w.LastHeard)...)
 	for _, edge := range state.LanesToFence(w.LastHeard) {
-		w.Commit(state.OpenGap(w.Head(edge.Previous.Lane), w.LastHeard[edge.Previous.Lane]))
+		w.Commit(state.OpenGap(edge.Previous.Lane, w.LastHeard[edge.Previous.Lane]))
 	}
 }
 
@@ -162,10 +162,13 @@ func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
 	return err
 }
 
-// Open claims a tap's next lane.
+// Open claims a tap's next lane, and ends its last.
 func (w *World) Open(tap string) audit.LaneID {
 	id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
 	must(w.T, w.Offer(&audit.LaneClaim{Lane: id}, tap, nil))
+	if last := (audit.LaneID{Tap: tap, Number: id.Number - 1}); w.Lanes[last] != nil && !w.Lanes[last].Dead {
+		w.Kill(last)
+	}
 	w.Lanes[id] = new(Lane)
 	return id
 }
@@ -189,7 +192,8 @@ func (w *World) HeadAt(id audit.LaneID, size uint64) audit.Head {
 	return head
 }
 
-// ProposeSeal cuts the lanes, and returns the transaction that would seal the open epoch. See [rules.State.NextSeal].
+// ProposeSeal cuts the lanes, and returns the transaction that would seal the open epoch. The ages are as for
+// [rules.State.BeginReport].
 func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
 	cut, report := rules.Cut{Edges: w.State().Edges()}, w.State().BeginReport(age, before)
 	for _, edge := range cut.Edges {
@@ -200,7 +204,7 @@ func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
 		w.SignAs(report, name)
 		cut.Reports = append(cut.Reports, *report)
 	}
-	t, err := w.State().NextSeal(cut, age, before)
+	t, err := w.State().NextSeal(cut)
 	must(w.T, err)
 	return t
 }
@@ -212,13 +216,13 @@ func (w *World) Cosign(replicas ...string) {
 	}
 }
 
-// TryCosign has a replica cosign seals until there are no more, or until it refuses one. It then makes any finding about that seal.
+// TryCosign has a replica cosign seals until there are no more, or until it refuses one. It then saves any exhibit against that seal.
 func (w *World) TryCosign(name string) error {
 	for {
 		state := w.As(name)
 		seal, err := state.NextToCosign(name, w.Cosigned[name])
-		if err != nil {
-			w.Commit(state.ReportFalseSeal(seal)...)
+		if err != nil && state.FalseSealExhibit(seal) != nil {
+			w.Save(state.FalseSealExhibit(seal), name)
 		}
 		if err != nil || seal == nil {
 			return err
@@ -322,32 +326,17 @@ func (w *World) VoteAll(epoch uint64, reason audit.Reason, checkers ...int) {
 // Archive freezes and archives an epoch, whose bundle must verify.
 func (w *World) Archive(epoch uint64) {
 	w.Commit(rules.Freeze(epoch))
+	w.Observe()
 	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
 	must(w.T, bundle.Verify(w.Accord))
-	w.Commit(w.State().Archive(epoch, sha256.Sum256(audit.Marshal(bundle)), rules.Chunks{{1}, {2}})...)
+	w.Commit(w.State().Archive(epoch, sha256.Sum256(audit.Marshal(bundle)), rules.Chunks{{1}, {2}}))
+	w.bundles[epoch] = bundle
 	delete(w.Proofs, epoch)
 }
 
 // Probe submits a checker's probe of a lane.
 func (w *World) Probe(checker int, id audit.LaneID, outcome audit.ProbeOutcome) {
 	must(w.T, w.Offer(&audit.Probe{Lane: id, Outcome: outcome, Nonce: audit.Hash(accord.NewSecret())}, fmt.Sprint("checker-", checker), nil))
-}
-
-// WantFindings checks that the ledger has findings of just these causes, in this order, and that each verifies.
-func (w *World) WantFindings(causes ...audit.Cause) (findings []*audit.Finding) {
-	w.T.Helper()
-	var have []audit.Cause
-	for _, f := range w.Findings() {
-		must(w.T, f.VerifyDraft(w.Accord))
-		if f.Detail() == "" {
-			w.T.Fatal("a finding says nothing")
-		}
-		findings, have = append(findings, f), append(have, f.Cause)
-	}
-	if !slices.Equal(have, causes) {
-		w.T.Fatalf("the findings are %v, want %v", have, causes)
-	}
-	return findings
 }
 
 func must(t testing.TB, err error) {

@@ -1,0 +1,248 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file times each epoch's stages for an [Observer], and measures those that take too long. It believes the ledger
+// only where that excuses a party, as when the ledger says that the replicas had no room.
+
+// An observedEpoch is a published epoch.
+type observedEpoch struct {
+	seal          *audit.Seal // verified
+	publishedAt   time.Duration
+	publishedReal time.Duration // the same, in real time
+	lastSeenAt    time.Duration // the last look before it was archived
+	noRoomAt      time.Duration // [State.noRoomAt], as of the last look
+
+	stage  stage
+	waited time.Duration // in this stage, since anything last excused the wait
+	away   time.Duration // the part of that in which the office, or for openings every tap, was away
+	vaults time.Duration // the part in which the vaults could have handed in an opening
+	quiet  time.Duration // the time since the last opening of this epoch or an earlier one
+
+	count    *VoteCount // of the saved evidence, at the last look before the epoch was archived
+	thwarted []string   // the checkers whose votes the ledger has failed to take
+}
+
+// A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
+type stage int
+
+const (
+	awaitingDraw stage = iota
+	awaitingReveals
+	awaitingVerdicts
+	awaitingThirdVotes
+	frozen
+)
+
+func inEpoch(cause audit.Cause, subject string, epoch uint64, length time.Duration, count uint32) audit.Measurement {
+	return audit.Measurement{Topic: audit.Topic{Cause: cause, Subject: subject, Number: epoch}, Epoch: epoch, Length: length, Count: uint64(count)}
+}
+
+// Thwarted notes that a checker offered a valid vote, and that the ledger failed to take it. A lying leader can see to that,
+// so the checker is not called late in that epoch.
+func (o *Observer) Thwarted(v *audit.Vote) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if e := o.epochs[v.Epoch]; e != nil && !slices.Contains(e.thwarted, v.Signer) {
+		e.thwarted = append(e.thwarted, v.Signer)
+	}
+}
+
+// followSeals verifies the seals that have been published since the last look.
+func (o *Observer) followSeals(s State) {
+	last, starting := s.LastPublished(), o.now == 0 && s.Now() > 0
+	for epoch := max(o.published+1, min(s.LastArchived()+1, last)); epoch <= last; epoch++ {
+		seal, err := s.VerifiedSeal(epoch)
+		if err != nil {
+			break
+		}
+		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
+		o.countGaps(s, seal)
+		for _, epoch := range []uint64{epoch - 1, epoch} {
+			if lasted := o.lasted(s, epoch); !starting && lasted > ServiceLimit(s.policy(epoch)) {
+				o.measure(s, inEpoch(audit.SealOverdue, "replicas", epoch, lasted, 0), final)
+			}
+		}
+	}
+}
+
+// lasted returns how long a published epoch was open, or 0 if the observer cannot tell. No seal's date is used, since wall
+// clocks can jump.
+//
+// The time between two seals' arrivals is not enough either: this replica may only have been cut off from the others.
+// So that time counts only as far as the lengths in the seals, which a majority measured, bear it out.
+func (o *Observer) lasted(s State, epoch uint64) time.Duration {
+	e, previous, next := o.epochs[epoch], o.epochs[epoch-1], o.epochs[epoch+1]
+	if epoch == 1 {
+		previous = &observedEpoch{publishedReal: o.beganReal}
+	}
+	if e == nil || previous == nil {
+		return 0
+	}
+	seen := e.publishedReal - previous.publishedReal
+	switch {
+	case e.seal.Length >= ServiceLimit(s.policy(epoch)): // A seal's length stops rising there.
+		return seen
+	case next != nil:
+		// A seal may also have been cut on time, and been slow to reach the ledger. The next epoch's length then includes that
+		// delay (see [State.servedAfterCut]).
+		return min(seen, e.seal.Length+next.seal.Length)
+	}
+	return 0
+}
+
+// followEpochs adds the last step to each epoch's wait, and then notes what has become of the epoch since.
+func (o *Observer) followEpochs(s State) {
+	archived, openingCame := s.LastArchived(), false // for this epoch or an earlier one
+	for _, epoch := range slices.Sorted(maps.Keys(o.epochs)) {
+		e := o.epochs[epoch]
+		if epoch > archived {
+			e.lastSeenAt = o.now
+		} else if epoch+1 < o.published && o.now-e.lastSeenAt > observedFor {
+			delete(o.epochs, epoch)
+		}
+		if e.stage == frozen {
+			continue
+		}
+		before, reached := e.count, awaitingDraw
+		if s.Draw(epoch) != nil {
+			e.count = o.counts.GetSaved(s, epoch)
+			reached = e.count.stage()
+		}
+		if epoch <= s.LastFrozen() {
+			reached = frozen
+		}
+		e.waited += min(o.step, o.now-e.publishedAt)
+		if at := s.noRoomAt(epoch); e.stage <= awaitingReveals && (at != e.noRoomAt || s.NoRoomFor(epoch)) {
+			e.noRoomAt = at
+			e.restart()
+		}
+		switch over := reached > e.stage; e.stage {
+		case awaitingDraw:
+			o.timeDraw(s, epoch, e, over)
+		case awaitingReveals:
+			opened := e.count.Reveals-e.count.Misses > before.Reveals-before.Misses
+			openingCame = openingCame || opened
+			e.quiet += o.step
+			if openingCame {
+				e.quiet = 0
+			}
+			o.timeOpenings(s, epoch, e, before.Challenges-before.Reveals, opened, over)
+		case awaitingVerdicts:
+			o.timeVerdicts(s, epoch, e, before.Pending(), over)
+		case awaitingThirdVotes:
+			if over {
+				o.measureAbsences(s, epoch, e)
+			}
+		}
+		if reached > e.stage {
+			e.stage = reached
+			e.restart()
+		}
+	}
+}
+
+func (e *observedEpoch) restart() { e.waited, e.away, e.vaults, e.quiet = 0, 0, 0, 0 }
+
+// stage returns what a drawn epoch with this count is waiting for.
+func (c *VoteCount) stage() stage {
+	switch {
+	case c.Reveals < c.Challenges:
+		return awaitingReveals
+	case c.Pending() > 0:
+		return awaitingVerdicts
+	}
+	return awaitingThirdVotes
+}
+
+func (o *Observer) isAt(epoch uint64, st stage) bool {
+	return o.epochs[epoch] != nil && o.epochs[epoch].stage == st
+}
+
+// timeDraw measures an epoch that has been free to be drawn for longer than the policy's Overdue. Time in which the
+// replicas would have refused the draw counts against nobody. That needs an earlier epoch that really lacks openings.
+func (o *Observer) timeDraw(s State, epoch uint64, e *observedEpoch, over bool) {
+	paced := (o.isAt(epoch-1, awaitingReveals) || o.isAt(epoch-inFlight, awaitingReveals)) && s.Now()-o.step < s.DrawHeldUntil(epoch)
+	if paced || o.isAt(epoch-1, awaitingDraw) {
+		e.restart()
+		return
+	}
+	office, limit := s.Accord.Names(audit.Office), s.policy(epoch).Overdue.Duration
+	e.away = min(e.waited, e.away+o.awayFor(office))
+	if e.away > limit {
+		o.measure(s, inEpoch(audit.DrawOverdue, office[0], epoch, e.away, 0), over)
+	} else if e.waited-e.away > limit {
+		o.measure(s, inEpoch(audit.DrawOverdue, audit.Inspection, epoch, e.waited-e.away, 0), over)
+	}
+}
+
+// timeOpenings applies rule 3 of deadline.go, when an opening has just come or service has stopped for want of one.
+// awaited is how many the epoch lacked at the last look.
+//
+// Silence alone is not reported, since it ends in misses.
+func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited uint32, opened, over bool) {
+	if o.Stopwatch.TakingOpenings(epoch, o.realTime) {
+		e.vaults += o.step
+	}
+	e.away = min(e.waited, e.away+o.awayFor(s.Accord.NamesSince(audit.Tap, o.published)))
+	e.vaults = min(e.vaults, e.waited-e.away)
+
+	policy := s.policy(epoch)
+	window := policy.Window(int(e.count.Challenges))
+	if heldUp := e.quiet > window+window/2 && e.waited > window+policy.Overdue.Duration; !opened && (over || !heldUp) {
+		return
+	}
+	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
+	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
+	// falling behind is that this later epoch has been waiting for its draw for longer than Overdue.
+	limit := window + LongestTick // An opening is noticed up to one tick after it came.
+	if held := epoch + inFlight; o.isAt(held, awaitingDraw) && o.now-o.epochs[held].publishedAt > policy.Overdue.Duration {
+		limit = min(limit, inFlight*policy.Epoch.Duration)
+	}
+	switch {
+	case e.vaults > limit:
+		o.measure(s, inEpoch(audit.RevealsOverdue, "vaults", epoch, e.vaults, awaited), over)
+	case e.vaults+e.away > limit:
+		o.measure(s, inEpoch(audit.RevealsOverdue, "taps", epoch, e.away, awaited), over)
+	case e.waited > limit+awayAfter: // Taps need a moment to fetch a draw.
+		o.measure(s, inEpoch(audit.RevealsOverdue, audit.Inspection, epoch, e.waited, awaited), over)
+	}
+}
+
+// timeVerdicts measures an epoch that still lacked verdicts when the policy's Overdue had passed since its deadline. That
+// deadline is a window after the last opening, or the moment of the misses.
+func (o *Observer) timeVerdicts(s State, epoch uint64, e *observedEpoch, pending uint32, over bool) {
+	late, subject := e.waited, "checkers"
+	if e.count.Misses == 0 {
+		late -= s.policy(epoch).Window(int(e.count.Challenges))
+	}
+	if len(e.thwarted) > 0 {
+		subject = audit.Inspection
+	}
+	if late > s.policy(epoch).Overdue.Duration {
+		o.measure(s, inEpoch(audit.VerdictOverdue, subject, epoch, late, pending), over)
+	}
+}
+
+// measureAbsences measures each checker whose votes were missing when an epoch was frozen, provided that it had the policy's
+// Grace. The count may be from before the last votes, if the epoch is archived already, so its summary can lower it.
+func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
+	if grace := s.policy(epoch).Grace.Duration; e.waited < grace-min(clockCredit, grace/2) {
+		return
+	}
+	summary := summaries.at(epoch).get(s)
+	for i, p := range e.count.Participation {
+		if summary != nil && i < len(summary.Participation) {
+			p.Votes = max(p.Votes, summary.Participation[i].Votes)
+		}
+		if p.Votes < e.count.Challenges && !slices.Contains(e.thwarted, p.Checker) {
+			o.measure(s, inEpoch(audit.CheckerAbsent, p.Checker, epoch, e.waited, e.count.Challenges-p.Votes), final)
+		}
+	}
+}

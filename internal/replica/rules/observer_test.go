@@ -1,0 +1,257 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// In these tests replica-1 and replica-2 are honest, and replica-0 lies (P9).
+
+// observed returns a world with short limits, whose one tap has served for two seconds.
+func observed(t *testing.T) (*rulestest.World, audit.LaneID) {
+	w := rulestest.New(t, 1, func(terms *audit.Terms) {
+		terms.Policy.Deadline.Duration, terms.Policy.Overdue.Duration, terms.Policy.Grace.Duration = 10*time.Second, 20*time.Second, 10*time.Second
+		terms.Policy.GapBudget.Duration = 15 * time.Second
+	})
+	id := w.Open("tap-0")
+	w.Lanes[id].Add(2)
+	w.Pass(2 * time.Second)
+	return w, id
+}
+
+// lie saves the liar's measurement of a topic.
+func lie(w *rulestest.World, cause audit.Cause, subject string, number uint64, m audit.Measurement) {
+	m.Topic, m.Epoch = audit.Topic{Cause: cause, Subject: subject, Number: number}, max(m.Epoch, 1)
+	w.Save(&m, "replica-0")
+}
+
+func about(d, want time.Duration) bool { return (d - want).Abs() <= rules.TickEvery }
+
+func TestNothingThatALiarWritesToTheLedgerMakesAFinding(t *testing.T) {
+	w, id := observed(t)
+	// Each stage of the epoch takes an hour of ledger time, and the live lane has a gap throughout, and then a successor.
+	hour := func() {
+		w.Pass(rules.TickEvery)
+		w.Stalled -= time.Hour
+		w.Commit(w.State().TickTo("replica-0", w.State().Now()+time.Hour))
+		w.Pass(rules.TickEvery)
+	}
+	epoch := w.Publish()
+	w.Commit(w.State().OpenGap(id, 0))
+	hour()
+	must(t, w.Draw(epoch))
+	hour()
+	w.RevealAll(epoch)
+	hour()
+	w.VoteAll(epoch, audit.Replayed, 0, 1)
+	hour()
+	w.Commit(rules.Freeze(epoch))
+	w.Open("tap-0")
+	w.Lanes[id].Dead = false
+	w.Pass(12 * time.Second)
+	if page, _ := w.State().IncidentsPage(0, -1); len(page) > 0 {
+		t.Errorf("honest replicas signed %d measurements, each of which the liar could make a finding of", len(page))
+	}
+}
+
+// The liar moves each of the ledger's notes of when a step is due into the future.
+func TestDelaysAreReportedThoughTheLedgerSaysThatNothingIsDue(t *testing.T) {
+	w, _ := observed(t)
+	epoch := w.Publish()
+	w.Commit(w.State().PutOff(epoch, time.Hour))
+	w.Pass(19 * time.Second)
+	w.WantFindings()
+	w.Pass(2 * time.Second)
+	w.WantFindings(audit.DrawOverdue)
+
+	must(t, w.Draw(epoch))
+	w.Commit(w.State().PutOff(epoch, time.Hour))
+	w.Pass(14 * time.Second)
+	w.RevealAll(epoch)
+	w.Pass(29 * time.Second)
+	w.WantFindings(audit.DrawOverdue, audit.RevealsOverdue)
+	w.Pass(2 * time.Second)
+	w.VoteAll(epoch, audit.Replayed, 0, 1)
+	w.Pass(10 * time.Second)
+	w.Commit(rules.Freeze(epoch))
+	w.WantFindings(audit.DrawOverdue, audit.RevealsOverdue, audit.VerdictOverdue, audit.CheckerAbsent)
+}
+
+func TestTimeWithoutRoomMakesNobodyLate(t *testing.T) {
+	w, _ := observed(t)
+	epoch := w.Publish()
+	withoutRoom := func() {
+		for range 30 {
+			w.Commit(w.State().RecordNoRoom(epoch, w.State().Now())...)
+			w.Pass(time.Second)
+		}
+	}
+	withoutRoom()
+	must(t, w.Draw(epoch))
+	withoutRoom()
+	w.RevealAll(epoch)
+	w.Pass(20 * rules.TickEvery)
+	w.WantFindings()
+}
+
+// A lying leader keeps the draw from the taps, or records none of their openings, and then says that the operator was late.
+func TestLateOpeningsAreChargedToWhoeverHadTheNextMove(t *testing.T) {
+	for _, c := range []struct {
+		unrecorded, noTap time.Duration // of the 14 s
+		subject           string
+		length            time.Duration
+	}{
+		{12 * time.Second, 0, audit.Inspection, 14 * time.Second},
+		{time.Second, 0, "vaults", 13 * time.Second},
+		{2 * time.Second, 6 * time.Second, "taps", 6 * time.Second},
+		{6 * time.Second, 2 * time.Second, audit.Inspection, 14 * time.Second},
+	} {
+		w, _ := observed(t)
+		epoch := w.Publish()
+		must(t, w.Draw(epoch))
+		w.Observe()
+		w.NoStandby = true
+		w.Pass(c.noTap)
+		w.NoStandby, w.Unrecorded = false, true
+		w.Pass(c.unrecorded)
+		w.Unrecorded = false
+		w.Pass(14*time.Second - c.unrecorded - c.noTap)
+		w.RevealAll(epoch)
+		for _, subject := range []string{"vaults", "taps"} {
+			lie(w, audit.RevealsOverdue, subject, epoch, audit.Measurement{Length: time.Hour})
+		}
+		if f := w.WantFindings(audit.RevealsOverdue)[0]; f.Subject != c.subject || !about(f.Length, c.length) {
+			t.Errorf("%+v: the finding charges the %s with %v", c, f.Subject, f.Length)
+		}
+	}
+}
+
+// A lying leader drops the office's draw, and then a checker's votes.
+func TestAPartyWhoseWritesAreDroppedIsNotCalledLate(t *testing.T) {
+	w, _ := observed(t)
+	epoch := w.Publish()
+	w.Calling["office-0"] = true
+	w.Pass(30 * time.Second)
+	must(t, w.Draw(epoch))
+	w.RevealAll(epoch)
+	w.VoteAll(epoch, audit.Replayed, 0, 1)
+	w.Observe()
+	for _, o := range w.Observers.Observers {
+		o.Thwarted(&audit.Vote{Epoch: epoch, Signed: audit.Signed{Signer: "checker-2"}})
+	}
+	w.Pass(11 * time.Second)
+	w.Commit(rules.Freeze(epoch))
+	lie(w, audit.DrawOverdue, "office-0", epoch, audit.Measurement{Length: time.Hour})
+	lie(w, audit.CheckerAbsent, "checker-2", epoch, audit.Measurement{Count: 4})
+	if f := w.WantFindings(audit.DrawOverdue)[0]; f.Subject != audit.Inspection || !about(f.Length, 30*time.Second) {
+		t.Error(f.Subject, f.Detail())
+	}
+}
+
+// The tap is away for two seconds. A lying leader then holds up its claim for a minute, and has it claim ten lanes that it never uses.
+func TestALiarThatHoldsUpAClaimAddsNothingToTheTapsAccount(t *testing.T) {
+	w, id := observed(t)
+	w.Kill(id)
+	w.Pass(2 * time.Second)
+	w.Calling["tap-0"] = true
+	w.Pass(time.Minute)
+	for range 11 {
+		w.Open("tap-0")
+	}
+	w.Pass(3 * time.Second)
+	epoch := w.Publish()
+	lie(w, audit.TapSilent, id.Tap, id.Number, audit.Measurement{})
+	lie(w, audit.TapReturned, id.Tap, id.Number, audit.Measurement{Length: time.Minute})
+	lie(w, audit.GapsOverBudget, id.Tap, epoch, audit.Measurement{Length: time.Minute})
+	var charged time.Duration
+	for _, f := range w.Findings() {
+		charged += f.Length
+		if f.Cause != audit.TapReturned {
+			t.Error(f.Detail())
+		}
+	}
+	if !about(charged, 2*time.Second) {
+		t.Errorf("the tap is charged with %v", charged)
+	}
+}
+
+func TestALiarCannotMisstateAGap(t *testing.T) {
+	for name, m := range map[string]audit.Measurement{
+		"shorter and earlier": {Length: time.Second, Time: time.Unix(1, 0)},
+		"longer and later":    {Length: time.Hour, Count: 99, Time: time.Unix(1.9e9, 0)},
+	} {
+		w, id := observed(t)
+		began := w.State().Wall.Add(w.State().Now())
+		for _, cause := range []audit.Cause{audit.TapSilent, audit.TapReturned, audit.GapsOverBudget} {
+			lie(w, cause, id.Tap, 1, m)
+		}
+		w.Kill(id)
+		w.Pass(20 * time.Second)
+		w.Open("tap-0")
+		w.Pass(6 * time.Second)
+		w.Publish()
+		for i, f := range w.WantFindings(audit.TapSilent, audit.TapReturned, audit.GapsOverBudget) {
+			if i < 2 && f.Time.Sub(began).Abs() > time.Second || i > 0 && !about(f.Length, 20*time.Second) || f.Count > 0 {
+				t.Errorf("%s: %s, from %v, which should be %v", name, f.Detail(), f.Time, began)
+			}
+		}
+	}
+}
+
+func TestALiarCannotMakeLightOfADelay(t *testing.T) {
+	w, _ := observed(t)
+	epoch := w.Publish()
+	lie(w, audit.DrawOverdue, "office-0", epoch, audit.Measurement{Length: time.Millisecond})
+	w.Pass(50 * time.Second)
+	if f := w.WantFindings(audit.DrawOverdue)[0]; f.Length < 40*time.Second {
+		t.Error("while it goes on: ", f.Detail())
+	}
+	must(t, w.Draw(epoch))
+	if f := w.WantFindings(audit.DrawOverdue)[0]; !about(f.Length, 50*time.Second) {
+		t.Error(f.Detail())
+	}
+}
+
+// One honest replica saw the whole gap and the other only its end, and the liar signs nothing.
+func TestAReplicaThatRestartedInAGapStillMeasuresIt(t *testing.T) {
+	w, id := observed(t)
+	w.Kill(id)
+	w.Pass(20 * time.Second)
+	w.WantFindings(audit.TapSilent)
+	w.Observers.Observers[1] = &rules.Observer{Name: "replica-2", Stopwatch: &w.Observers}
+	w.Pass(5 * time.Second)
+	w.Open("tap-0")
+	w.Pass(3 * time.Second)
+	w.WantFindings(audit.TapSilent, audit.TapReturned)
+}
+
+func TestConcealmentGetsItsTrueDateOnceWhateverTheClocksSay(t *testing.T) {
+	for name, date := range map[string]audit.Measurement{
+		"later":   {Epoch: 9, Time: time.Unix(1.9e9, 0)},
+		"earlier": {Epoch: 1, Time: time.Unix(1.7e9, 0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, id := observed(t)
+			w.Skew["replica-1"], w.Skew["replica-2"] = time.Hour, -time.Hour
+			w.Publish()
+			w.Pass(11 * time.Second)
+			probes := []audit.Probe{{Lane: id, Outcome: audit.ProbeBypass}, {Lane: rules.Successor(id), Outcome: audit.ProbeBypass}}
+			w.SignAs(&probes[0], "checker-0")
+			w.SignAs(&probes[1], "checker-1")
+			// The same probes would do for either lane.
+			for lane := range uint64(2) {
+				w.Save(&audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed, Subject: id.Tap, Number: lane + 1}, Probes: probes}, "replica-0")
+				w.Pass(time.Second)
+				lie(w, audit.Bypassed, id.Tap, lane+1, date)
+				w.Publish()
+			}
+			if f := w.WantFindings(audit.Bypassed)[0]; f.Epoch != 2 || f.Time.Sub(w.State().Wall).Abs() > time.Hour+time.Minute {
+				t.Errorf("the finding is of epoch %d, at %v", f.Epoch, f.Time)
+			}
+		})
+	}
+}
