@@ -196,7 +196,9 @@ func (h *history) Status(context.Context, *pb.StatusRequest) (*pb.Progress, erro
 	return ledger.Status{Time: time.Since(h.began), Sealed: n, Published: n, Drawn: n, Settled: n, Frozen: n}.Message(), nil
 }
 
-func (h *history) Findings(context.Context, *pb.Cursor) (*pb.Facts, error) { return new(pb.Facts), nil }
+func (h *history) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
+	return new(pb.Facts), nil
+}
 func (h *history) Links(context.Context, *pb.Empty) (*pb.LinkList, error) {
 	return new(pb.LinkList), nil
 }

@@ -24,19 +24,13 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		replica := r.ledger.Pinned(l.replica)
-		l.findings, l.cursor, err = replica.Findings(ctx, 0)
-		if err != nil {
-			return err
-		}
-		l.status, err = replica.Status(ctx)
+		l.status, err = r.ledger.Pinned(l.replica).Status(ctx)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	start, frozen := new(Reading), lastFrozen(listings)
-	start.mergeFindings(new(Reading), listings)
 
 	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
 	a := r.self.Accord()
@@ -91,7 +85,9 @@ func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Readi
 		return nil, fmt.Errorf("no replica lists epoch %d", last.Range.Skip)
 	}
 	next.Epochs, next.Archived = slices.Concat(earlier, last.Epochs), 0
-	return &next, next.completeEpochs(r.self.Accord())
+	err = next.completeEpochs(r.self.Accord())
+	next.deriveFindings(last, nil)
+	return &next, err
 }
 
 // observeEarlier returns o with the observations of up to n more of the epochs before it.
