@@ -374,7 +374,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
 		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundDuration(longest)))
 	} else if oftenDown && downNow == 0 {
-		doubts = append(doubts, "Counting the time for which the inspection itself was down or kept taps waiting, more time went unrecorded than the gap budget allows.")
+		doubts = append(doubts, "Counting short outages of the inspection itself, and the time for which it kept taps waiting, more time went unrecorded than the gap budget allows.")
 	}
 	if len(silent) > 0 {
 		doubts = append(doubts, "Nothing is being heard from "+listNames(silent)+". Any traffic there is not being recorded.")

@@ -292,12 +292,9 @@ func (f *Finding) Verify(a *Accord) error {
 	}
 	derived, err := verify(a)
 	if err == nil && !slices.ContainsFunc(derived, func(d *Finding) bool { return bytes.Equal(d.Marshal(), f.Marshal()) }) {
-		err = errors.New("the facts do not give this finding")
+		err = fmt.Errorf("the facts do not give this finding of %s", f.Key())
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.Key(), err)
-	}
-	return nil
+	return err
 }
 
 // verifyIncident checks the measurements and the exhibit of a finding, and returns all the findings that they give.

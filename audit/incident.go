@@ -103,10 +103,13 @@ func (e *Exhibit) checkProof(a *Accord) error {
 		if e.NonInclusion == nil || e.NonInclusion.Release.Lane != lane {
 			return errors.New("a missing receipt needs a release from its lane")
 		}
+		if err := e.NonInclusion.Verify(a); err != nil {
+			return err
+		}
 		if proved := e.NonInclusion.Cause(a); proved != e.Cause {
 			return fmt.Errorf("the evidence is for a finding of %s", proved)
 		}
-		return e.NonInclusion.Verify(a)
+		return nil
 	case LaneForked:
 		if e.Fork == nil || e.Fork.Short.Lane != lane {
 			return errors.New("a fork needs two heads of its lane")

@@ -61,6 +61,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [fences](fences.md) | How can one replica be kept from ending a healthy lane? | Each replica checks the grounds for a fence, the tap needs two replicas' word, and a majority reserves each lane |
 | [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock |
 | [what-a-liar-can-move](what-a-liar-can-move.md) | Why did the promise about one liar change? | Evidence can be protected, but a measurement can be moved within the honest range in any design |
+| [facts](facts.md) | How can findings and blame withstand a liar with less machinery? | Replicas sign what they measure, and readers derive the rest. CometBFT and no consensus both lost |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds |
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |

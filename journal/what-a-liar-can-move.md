@@ -28,6 +28,6 @@ The [new words](../docs/promises.md#the-promises) also say what the old ones lef
 ## What the change does not excuse
 
 New words fix nothing. A liar that leads Raft can still hold up a tap's claim to a lane, or a draw, and the delay is reported against the tap. We count that as a breach of the clause on blame, and
-[the threat model](../docs/threat-model.md#a-lying-replica) lists it as one. The cure is to charge a party only for time in which two replicas say that the next move was its own, and that is not built.
+[the threat model](../docs/threat-model.md#a-lying-replica) lists it as one. The cure is to charge a party only for time in which two replicas say that the next move was its own, which [came later](facts.md).
 
 P7 grew at the same time. It now names amendments among the things that never accuse an honest operator, because three amendments that the guide allowed did just that.

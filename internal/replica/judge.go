@@ -22,6 +22,9 @@ func (r *replica) watchReveals() task {
 	file, peers := &revealedFile{self: r.self}, ledger.New(r.self)
 	r.stopwatch.Recall(file.load())
 	return func(ctx context.Context, state rules.State) error {
+		if state.LastDrawn() > state.LastSealed() {
+			panic("the ledger has a draw of an epoch that is not sealed") // This halts the replica: see halt.go.
+		}
 		r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
 		if err := r.stopwatch.Follow(state, r.proved.Load().Archived); err != nil {
 			return err

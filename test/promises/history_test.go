@@ -77,9 +77,9 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"a false mismatch": {"P7", func(h *history) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
 		}},
-		"a false concealment":     {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
+		"a false concealment":     {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment", Cause: "bypassed"}}) }},
 		"a false bypass":          {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
-		"a replica called a liar": {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lying-replica"}}) }},
+		"a replica called a liar": {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lying-replica", Cause: "false-seal"}}) }},
 		"the liar is named": {"", func(h *history) {
 			h.suspect("replica-0")
 			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-0"}})

@@ -21,7 +21,7 @@ func TestSearchFindsWhatItIsAskedForAndNothingElse(t *testing.T) {
 	w.epochs[19].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1}
 	w.find(audit.Bypassed, "tap-1", 1, time.Hour)
 	w.find(audit.TapReturned, "tap-12", 1, 2*time.Hour)
-	w.findings[0].Probes[0].Response = audit.Hash{0xab, 0xcd, 0xef, 0x01, 0x23}
+	w.findings[0].Exhibit.Probes[0].Response = audit.Hash{0xab, 0xcd, 0xef, 0x01, 0x23}
 	c := w.console(t, Options{})
 	a := c.self.Accord()
 	tap, _ := a.Node("tap-3")

@@ -56,7 +56,7 @@ func (o *Observer) Thwarted(v *audit.Vote) {
 
 // followSeals verifies the seals that have been published since the last look.
 func (o *Observer) followSeals(s State) {
-	last, starting := s.LastPublished(), o.now == 0 && s.Now() > 0
+	last := s.LastPublished()
 	for epoch := max(o.published+1, min(s.LastArchived()+1, last)); epoch <= last; epoch++ {
 		seal, err := s.VerifiedSeal(epoch)
 		if err != nil {
@@ -65,7 +65,7 @@ func (o *Observer) followSeals(s State) {
 		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
 		o.countGaps(s, seal)
 		for _, epoch := range []uint64{epoch - 1, epoch} {
-			if lasted := o.lasted(s, epoch); !starting && lasted > ServiceLimit(s.policy(epoch)) {
+			if lasted := o.lasted(s, epoch); lasted > ServiceLimit(s.policy(epoch)) {
 				o.measure(s, inEpoch(audit.SealOverdue, "replicas", epoch, lasted, 0), final)
 			}
 		}

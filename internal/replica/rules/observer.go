@@ -43,7 +43,7 @@ type Observer struct {
 	credit     time.Duration // how much further it may advance
 	ledgerTime time.Duration // at the last look
 	realTime   time.Duration // at the last look
-	beganReal  time.Duration // the real time of the first look, or of the last one before ledger time began
+	beganReal  time.Duration // the real time of the first look, or of the last one before the first epoch began
 
 	listenedAt time.Duration // when a majority last said how long the lanes had been silent
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
@@ -187,7 +187,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement 
 	if o.epochs == nil {
 		o.epochs, o.ledgerTime, o.realTime, o.beganReal = map[uint64]*observedEpoch{}, s.Now(), realTime, realTime
 	}
-	if s.Now() == 0 {
+	if s.Now() == 0 && len(s.OpenLanes()) == 0 {
 		o.beganReal = realTime
 	}
 	o.credit = min(o.credit, clockCredit) + realTime - o.realTime
@@ -267,7 +267,7 @@ func (o *Observer) timeGap(s State, id audit.LaneID, l *observedLane) {
 	if l.succeeded {
 		return
 	}
-	absence := max(0, min(o.caller(id.Tap).absence, o.listenedAt-l.heardAt))
+	absence := max(0, min(o.caller(id.Tap).absence, min(o.now, o.listenedAt+TickEvery)-l.heardAt))
 	if absence < l.absence && l.absence > audit.StandbyEvery*3/2 { // Anything less is only the time between two calls.
 		l.earlier += l.absence
 	}
