@@ -36,7 +36,7 @@ type buffer [smallBody]byte
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // newConn prepares a connection for the short path, which includes the TLS handshake if the server has TLS.
-// If the client chose HTTP/2 there, or the handshake failed, it returns a connection for net/http instead.
+// If the client chose HTTP/2 there, or the handshake failed, it returns a connection to hand over instead.
 func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general net.Conn) {
 	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {

@@ -2,25 +2,21 @@ package openai
 
 import "net/http"
 
-// allowOrigin lets a web page of any origin call the API, and read the receipt and the errors that it gets.
-// It reports whether the request was a browser's preflight, which it has then answered.
+// originHeaders returns pairs of names and values for the response to a request that has an Origin. They let a web page
+// of any origin call the API, and read the receipt and the errors that it gets. Such a request with the method OPTIONS
+// is a browser's preflight, whose response has no content.
 //
 // Any origin is safe because nothing here depends on a cookie or on anything else that a browser adds by
 // itself. A page can use only an API key that it already has.
-func allowOrigin(w http.ResponseWriter, r *http.Request) (answered bool) {
-	if r.Header.Get("Origin") == "" {
-		return false
+func originHeaders(method string) []string {
+	if method != http.MethodOptions {
+		return []string{"access-control-allow-origin", "*", "access-control-expose-headers", ReceiptHeader + ", Retry-After"}
 	}
-	h := w.Header()
-	h.Set("Access-Control-Allow-Origin", "*")
-	if r.Method != http.MethodOptions {
-		h.Set("Access-Control-Expose-Headers", ReceiptHeader+", Retry-After")
-		return false
+	return []string{
+		"access-control-allow-origin", "*",
+		// Each library adds headers of its own, so all are allowed. The wildcard does not cover Authorization.
+		"access-control-allow-headers", "*, Authorization",
+		"access-control-allow-methods", "GET, POST",
+		"access-control-max-age", "7200",
 	}
-	// Each library adds headers of its own, so all are allowed. The wildcard does not cover Authorization.
-	h.Set("Access-Control-Allow-Headers", "*, Authorization")
-	h.Set("Access-Control-Allow-Methods", "GET, POST")
-	h.Set("Access-Control-Max-Age", "7200")
-	w.WriteHeader(http.StatusNoContent)
-	return true
 }

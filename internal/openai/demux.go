@@ -1,18 +1,20 @@
 package openai
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A demuxListener divides connections between the short path, which is this package's own minimal
 // HTTP/1.1 server (conn.go), and net/http. It is the listener that net/http accepts from. It starts every
-// TCP connection on the short path. Of those, its Accept returns only the ones that choose HTTP/2, or go on to
-// send a request which the short path does not handle.
+// TCP connection on the short path. Of those, its Accept returns only the ones that go on to
+// send a request in HTTP/1 which the short path does not handle.
 type demuxListener struct {
 	net.Listener
 	ctx     context.Context
@@ -42,7 +44,7 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 	return d
 }
 
-// route serves a connection on the short path for as long as it can, and then hands it to net/http.
+// route serves a connection on the short path for as long as it can, and then hands it over.
 func (d *demuxListener) route(accepted net.Conn) {
 	tcp, ok := accepted.(*net.TCPConn)
 	if !ok { // the short path makes its own system calls
@@ -70,7 +72,21 @@ func (d *demuxListener) route(accepted net.Conn) {
 	})
 }
 
+// handOver serves a connection that speaks HTTP/2, and gives any other to net/http.
 func (d *demuxListener) handOver(conn net.Conn) {
+	switch c := conn.(type) {
+	case *tls.Conn:
+		_ = c.SetDeadline(time.Now().Add(d.server.ClientTimeout)) // a connection that is not TCP has had no handshake yet
+		if c.HandshakeContext(d.ctx) == nil && c.ConnectionState().NegotiatedProtocol == "h2" {
+			d.running.Go(func() { d.server.serveHTTP2(d.ctx, c, c, c.NetConn()) }) // with a smaller stack
+			return
+		}
+	case *generalConn:
+		if c.http2 { // by prior knowledge; "Upgrade: h2c" is ignored
+			d.server.serveHTTP2(d.ctx, c.halfCloser, bufio.NewReader(c), c)
+			return
+		}
+	}
 	d.server.handedOver.Inc()
 	select {
 	case d.general <- conn:
@@ -91,7 +107,7 @@ func (d *demuxListener) Accept() (net.Conn, error) {
 	}
 }
 
-// A generalConn is a connection that has left the short path for net/http.
+// A generalConn is a connection that has left the short path.
 type generalConn struct {
 	halfCloser
 	server  *server
@@ -111,7 +127,7 @@ type halfCloser interface {
 }
 
 func (s *server) newGeneralConn(conn halfCloser, unread []byte) *generalConn {
-	return &generalConn{halfCloser: conn, server: s, unread: unread, http2: bytes.HasPrefix(unread, []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"))}
+	return &generalConn{halfCloser: conn, server: s, unread: unread, http2: bytes.HasPrefix(unread, []byte("PRI "))}
 }
 
 // Read fails within the head of a request that has two lengths. net/http then refuses it, and closes the connection.
@@ -135,7 +151,7 @@ func (c *generalConn) Read(b []byte) (n int, err error) {
 }
 
 func (c *generalConn) Write(b []byte) (int, error) {
-	if !c.http2 && !c.handled.Load() {
+	if !c.handled.Load() {
 		c.server.awaitTick()
 	}
 	return c.halfCloser.Write(b)

@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"net/http"
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
@@ -53,12 +52,12 @@ func responsesFor(userAgent string) responses {
 }
 
 // dialectAt returns the dialect that is served at a request's path, or nil.
-func dialectAt(r *http.Request) dialect {
-	switch r.URL.Path {
+func dialectAt(path, userAgent string) dialect {
+	switch path {
 	case completionsPath:
 		return chat{}
 	case responsesPath:
-		return responsesFor(r.UserAgent())
+		return responsesFor(userAgent)
 	}
 	return nil
 }

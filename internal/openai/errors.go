@@ -34,6 +34,7 @@ var (
 	errTooLarge  = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
 	errStalled   = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
 	errBody      = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
+	errHeaders   = &Error{Status: 431, Code: "invalid_header", Message: "The request's headers are larger than 16 KiB."}
 	errReceipts  = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
 	errSlow      = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
 	errOverAge   = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ import (
 // until they have sent the whole body, and would otherwise see a broken connection instead of the error.
 const maxDrain = 8 * MaxBody
 
-// ServeHTTP is the general path, on net/http. It serves HTTP/2, and every request that the short path
+// ServeHTTP is the general path, on net/http. It serves every request in HTTP/1 that the short path
 // ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.turns.wait(generalStep) // one read can bring hundreds of requests
@@ -24,37 +25,52 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !r.ProtoAtLeast(1, 1) { // net/http ignores such a request's Transfer-Encoding, and a proxy might not
 		w.Header().Set("Connection", "close")
 	}
-	d := dialectAt(r)
+	d := dialectAt(r.URL.Path, r.UserAgent())
 	wantsAnswer := d != nil && r.Method == http.MethodPost
 	if !wantsAnswer || r.Header.Get("Expect") != "" { // "100 Continue" is a response too
 		s.awaitTick()
 	}
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
-	wasPreflight := allowOrigin(w, r)
-	if wasPreflight {
-		return
+	if r.Header.Get("Origin") != "" {
+		for field := range slices.Chunk(originHeaders(r.Method), 2) {
+			w.Header().Set(field[0], field[1])
+		}
+		if r.Method == http.MethodOptions {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
 	}
-	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
-	switch {
-	case wantsAnswer:
+	if wantsAnswer {
 		if e := s.complete(d, w, r, control); e != nil {
 			s.awaitTick()
 			s.refuse(w, r, control, e)
 		}
-	case strings.HasPrefix(r.URL.Path, responsesPath+"/") || strings.HasPrefix(r.URL.Path, "/v1/conversations"):
-		s.reject(w, errNotStored)
-	case d == nil && !oneModel && r.URL.Path != "/v1/models":
-		s.reject(w, errNotFound)
-	case d != nil || r.Method != http.MethodGet:
-		s.reject(w, errMethod)
-	case !oneModel:
-		writeJSON(w, http.StatusOK, appendModels(nil, s.backend.Models()))
-	case s.model(name) != nil:
-		writeJSON(w, http.StatusOK, appendModel(nil, name))
-	default:
-		s.reject(w, ErrUnknownModel)
+	} else if json, e := s.lookUp(r.Method, r.URL.Path); e != nil {
+		s.reject(w, e)
+	} else {
+		writeJSON(w, http.StatusOK, json)
 	}
+}
+
+// lookUp returns the JSON, or the error, for any request that does not ask a model.
+func (s *server) lookUp(method, path string) ([]byte, *Error) {
+	name, oneModel := strings.CutPrefix(path, "/v1/models/")
+	switch {
+	case strings.HasPrefix(path, responsesPath+"/") || strings.HasPrefix(path, "/v1/conversations"):
+		return nil, errNotStored
+	case dialectAt(path, "") != nil:
+		return nil, errMethod
+	case !oneModel && path != "/v1/models":
+		return nil, errNotFound
+	case method != http.MethodGet:
+		return nil, errMethod
+	case !oneModel:
+		return appendModels(nil, s.backend.Models()), nil
+	case s.model(name) != nil:
+		return appendModel(nil, name), nil
+	}
+	return nil, ErrUnknownModel
 }
 
 // complete serves one request for an answer. If it returns an error, it has written nothing, and the caller sends
@@ -153,12 +169,12 @@ func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.Re
 	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))
 	_ = control.EnableFullDuplex()
 	// A client that sent "Expect: 100-continue" may never send its body.
-	awaitsContinue := r.ProtoMajor == 1 && r.Header.Get("Expect") != ""
+	awaitsContinue := r.Header.Get("Expect") != ""
 	if e.closesConnection() || awaitsContinue {
 		w.Header().Set("Connection", "close")
 	}
 	s.reject(w, e)
-	mustDrain := r.ProtoMajor == 1 && e != errStalled && !awaitsContinue
+	mustDrain := e != errStalled && !awaitsContinue
 	if !mustDrain || control.Flush() != nil {
 		return
 	}

@@ -57,7 +57,7 @@ func FuzzSimpleHead(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := head{int(twin.ContentLength), twin.Header.Get("Authorization"), twin.Header.Get(ReceiptsHeader), dialectAt(twin)}
+		want := head{int(twin.ContentLength), twin.Header.Get("Authorization"), twin.Header.Get(ReceiptsHeader), dialectAt(twin.URL.Path, twin.UserAgent())}
 		if after, _ := io.ReadAll(in); got != want || twin.Close || !bytes.Equal(rest, after) {
 			t.Fatalf("read %+v and %q, not %+v and %q", got, rest, want, after)
 		}

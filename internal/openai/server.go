@@ -18,8 +18,8 @@
 //
 // Every connection starts on the short path (demux.go, conn.go, socket.go, head.go, reply.go and writers.go),
 // with or without TLS. That is a minimal HTTP/1.1 server for the usual request, which it serves more cheaply
-// than net/http. It hands whatever it does not recognise to the general path (handler.go), which is net/http:
-// HTTP/2, and every unusual request. journal/http-server.md has the measurements behind this design.
+// than net/http. It hands whatever it does not recognise to the general path (handler.go), which is net/http.
+// journal/http-server.md has the measurements behind this design. HTTP/2 is served by http2.go.
 package openai
 
 import (
@@ -77,7 +77,7 @@ type Options struct {
 	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
 }
 
-// A server holds the state that the short and the general path share. It is safe for concurrent use.
+// A server holds the state that the short path, the general path and HTTP/2 share. It is safe for concurrent use.
 type server struct {
 	Options
 	backend Backend
@@ -85,8 +85,8 @@ type server struct {
 	turns   turns
 
 	// large is a semaphore for parsing and hashing a request of more than largestStep bytes, which can take a few tenths
-	// of a second. It has places for half of the threads. Such requests take the general path, which notices if their
-	// clients leave while they wait.
+	// of a second. It has places for half of the threads. Such requests never take the short path, which would not
+	// notice if their clients left while they wait.
 	large chan struct{}
 
 	conns        atomic.Int64 // open sockets
@@ -147,14 +147,9 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	s := newServer(backend, o)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true) // for clients with prior knowledge; "Upgrade: h2c" is ignored
 	web := &http.Server{
-		Protocols: &protocols,
-		// A stream's own write deadline cannot end it while the whole connection is blocked.
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: s.ClientTimeout},
+		Protocols:         &protocols,
 		Handler:           s,
-		TLSConfig:         s.TLS.Clone(), // only to enable HTTP/2: the handshakes are done in newConn
 		ReadHeaderTimeout: s.ClientTimeout,
 		WriteTimeout:      s.ClientTimeout,
 		IdleTimeout:       idleTimeout,
@@ -239,15 +234,18 @@ func (s *server) admit() (reservation, bool) {
 	return reservation{server: s}, true
 }
 
-// grow extends the reservation to a body of the given size, and reports whether that fits in MaxBytes. The
-// bytes stay reserved either way, until release is called.
-func (t *reservation) grow(size int) bool {
-	more := int64(size-smallBody) - t.bytes
-	if more <= 0 {
-		return true
+// enlarge gives a body more capacity, up to limit, and reports whether that fits in MaxBytes. The bytes stay
+// reserved either way, until release is called.
+func (t *reservation) enlarge(body *[]byte, limit int) bool {
+	room := min(limit, max(smallBody, 4*len(*body)))
+	if more := int64(room-smallBody) - t.bytes; more > 0 {
+		t.bytes += more
+		if t.server.bytes.Add(more) > t.server.MaxBytes {
+			return false
+		}
 	}
-	t.bytes += more
-	return t.server.bytes.Add(more) <= t.server.MaxBytes
+	*body = append(make([]byte, 0, room), *body...)
+	return true
 }
 
 func (t *reservation) release() {
@@ -320,6 +318,12 @@ func (s *server) model(name string) *audit.Model {
 // time.
 const minUploadRate = 32 << 10
 
+// uploadDeadline returns when more of a body must have arrived, given when it began and how many bytes have come.
+func (s *server) uploadDeadline(began time.Time, received int) time.Time {
+	earned := time.Duration(received) * time.Second / minUploadRate
+	return began.Add(s.ClientTimeout + min(earned, time.Since(began)))
+}
+
 // readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is
 // allocated and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and
 // then stalling.
@@ -330,18 +334,10 @@ func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) 
 	}
 	var body []byte
 	for began := time.Now(); len(body) < limit; {
-		if len(body) == cap(body) {
-			room := min(limit, max(smallBody, 4*len(body)))
-			if !t.grow(room) {
-				return nil, ErrOverloaded
-			}
-			body = append(make([]byte, 0, room), body...)
+		if len(body) == cap(body) && !t.enlarge(&body, limit) {
+			return nil, ErrOverloaded
 		}
-		deadline := began.Add(s.ClientTimeout + time.Duration(len(body))*time.Second/minUploadRate)
-		if silence := time.Now().Add(s.ClientTimeout); silence.Before(deadline) {
-			deadline = silence
-		}
-		_ = setDeadline(deadline)
+		_ = setDeadline(s.uploadDeadline(began, len(body)))
 		n, err := from.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
 		if err == io.EOF && len(body) >= size {

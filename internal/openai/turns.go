@@ -35,7 +35,7 @@ const (
 	cheapStep stepKind = iota
 	costlyStep
 	connectingStep // accepting a connection, or its TLS handshake
-	generalStep    // a step of net/http's, where one connection can have hundreds waiting
+	generalStep    // a step of HTTP/2 or of net/http, where one read can bring hundreds of requests
 	stepKinds
 )
 

@@ -1,0 +1,372 @@
+package openai
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file and http2_stream.go serve HTTP/2. Package http2 parses and checks the frames and the headers. What is here is
+// the streams' states and flow control, and a writer that sends the waiting output of all of a connection's streams at
+// once. journal/http2.md compares it with net/http, which makes a write for each token.
+
+const (
+	maxStreams = 250      // at once, on a connection
+	maxWrite   = 64 << 10 // a write takes no more output once it has this much
+
+	// cancelRate is how many streams a client may cancel in a second, after a first maxStreams. Beyond that its connection
+	// is read more slowly. A cancelled stream frees its place at once, so maxStreams would not limit such a client's calls.
+	cancelRate = 500
+
+	// receiveWindow is so large that it never holds a client back. Bodies are limited by their reservations instead.
+	receiveWindow = 1 << 30
+
+	// These are the protocol's defaults.
+	defaultWindow = 65535
+	maxFrame      = 16 << 10
+	headerTable   = 4 << 10
+)
+
+// An http2Conn is a connection that speaks HTTP/2. One goroutine reads requests and starts their calls, and another writes.
+//
+// Locks are taken in the order mu, a call's lock, wokenMu. None is held during a read or a write.
+type http2Conn struct {
+	server *server
+	conn   net.Conn
+	raw    io.Closer     // what lies beneath TLS, whose own Close can block
+	alarm  chan struct{} // holds a value if the writer has work
+
+	wokenMu sync.Mutex
+	woken   []*stream // whose calls have new output
+
+	mu       sync.Mutex         // guards the rest, and the streams
+	streams  map[uint32]*stream // those that are open
+	lastID   uint32             // the highest that the client has used
+	ready    []*stream          // those that may have something to send, in turn
+	out      []byte             // frames for the next write
+	encoder  *hpack.Encoder     // writes to block
+	block    bytes.Buffer
+	window   int64 // how much DATA may still be sent on the connection
+	initial  int64 // the window with which a stream begins
+	received int   // how much of receiveWindow the client has used
+	idle     *time.Timer
+	ticking  bool // the writer will be woken at the next tick
+	closing  bool // out ends with GOAWAY, and no stream is open
+}
+
+// serveHTTP2 serves a connection until it is closed, or ctx ends. It reads from in, and closes only raw.
+func (s *server) serveHTTP2(ctx context.Context, conn net.Conn, in io.Reader, raw io.Closer) {
+	defer raw.Close()
+	c := &http2Conn{
+		server: s, conn: conn, raw: raw, alarm: make(chan struct{}, 1),
+		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow,
+	}
+	c.encoder = hpack.NewEncoder(&c.block)
+	framer := http2.NewFramer(nil, in)
+	framer.SetMaxReadFrameSize(maxFrame)
+	framer.SetReuseFrames()
+	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
+
+	unwatch := context.AfterFunc(ctx, func() { raw.Close() })
+	err := c.greet(in, framer)
+	unwatch()
+	if err != nil {
+		return
+	}
+	c.idle = time.AfterFunc(idleTimeout, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if len(c.streams) == 0 {
+			c.goAway(nil)
+		}
+	})
+	defer c.idle.Stop()
+	defer context.AfterFunc(ctx, func() { c.end(nil) })()
+	var writer sync.WaitGroup
+	writer.Go(c.write)
+	c.end(c.read(framer))
+	writer.Wait()
+}
+
+// greet reads the client's preface and settings, and answers with the server's.
+func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
+	_ = c.conn.SetDeadline(time.Now().Add(c.server.ClientTimeout))
+	defer c.conn.SetDeadline(time.Time{})
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(in, preface); err != nil || string(preface) != http2.ClientPreface {
+		return errProtocol
+	}
+	first, _ := framer.ReadFrame()
+	settings, ok := first.(*http2.SettingsFrame)
+	if !ok || settings == nil || settings.IsAck() {
+		return errProtocol
+	}
+	var hello bytes.Buffer
+	ours := http2.NewFramer(&hello, nil)
+	_ = ours.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
+	_ = ours.WriteWindowUpdate(0, receiveWindow-defaultWindow)
+	_ = ours.WriteSettingsAck()
+	if err := settings.ForeachSetting(c.apply); err != nil {
+		return err
+	}
+	_, err := c.conn.Write(hello.Bytes())
+	return err
+}
+
+var (
+	errProtocol  = http2.ConnectionError(http2.ErrCodeProtocol)
+	errCancelled = errors.New("the client has cancelled an open stream")
+)
+
+// read handles the client's frames, until it leaves or breaks the protocol.
+func (c *http2Conn) read(framer *http2.Framer) error {
+	cancels := rate.NewLimiter(cancelRate, maxStreams)
+	for {
+		frame, err := framer.ReadFrame()
+		if _, ok := frame.(*http2.DataFrame); !ok {
+			c.server.turns.wait(generalStep) // one read can bring hundreds of requests
+		}
+		var uploaded *stream
+		c.mu.Lock()
+		if err == nil {
+			uploaded, err = c.handle(frame)
+		}
+		if e, ok := err.(http2.StreamError); ok {
+			err = c.reset(e)
+		}
+		if len(c.out) > maxWrite { // the client asks for acknowledgements, and does not read them
+			err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+		}
+		c.mu.Unlock()
+		switch {
+		case err == errCancelled:
+			time.Sleep(cancels.Reserve().Delay())
+		case err != nil:
+			return err
+		case uploaded != nil:
+			uploaded.startInTurn()
+		}
+	}
+}
+
+// handle acts on a frame. If that completes the upload of a request, it returns the stream. The caller holds c.mu.
+func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
+	h := frame.Header()
+	st := c.streams[h.StreamID]
+	needsStream := h.Type == http2.FrameData || h.Type == http2.FrameRSTStream || h.Type == http2.FrameWindowUpdate
+	if c.closing || needsStream && h.StreamID > c.lastID {
+		return nil, errProtocol
+	}
+	// Frames for a stream that has closed are ignored, since they may have crossed our RST_STREAM.
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		switch {
+		case len(f.PseudoFields()) > 0 && h.StreamID > c.lastID && h.StreamID%2 == 1:
+			return c.open(f)
+		case len(f.PseudoFields()) > 0 || !f.StreamEnded() || h.StreamID > c.lastID:
+			return nil, errProtocol
+		case st != nil: // trailers, which only end the body
+			return st.receive(nil, true)
+		}
+	case *http2.DataFrame:
+		c.received += int(h.Length)
+		if c.received > receiveWindow/2 {
+			c.control(http2.FrameWindowUpdate, 0, uint32(c.received))
+			c.received = 0
+		}
+		if st != nil {
+			return st.receive(f.Data(), f.StreamEnded())
+		}
+	case *http2.RSTStreamFrame:
+		if st != nil {
+			st.close(audit.ClientGone)
+			return nil, errCancelled
+		}
+	case *http2.WindowUpdateFrame:
+		if h.StreamID == 0 {
+			c.window += int64(f.Increment)
+		} else if st != nil {
+			st.credit += int64(f.Increment)
+		}
+		switch {
+		case c.window > math.MaxInt32:
+			return nil, http2.ConnectionError(http2.ErrCodeFlowControl)
+		case st != nil && c.initial+st.credit > math.MaxInt32:
+			return nil, http2.StreamError{StreamID: h.StreamID, Code: http2.ErrCodeFlowControl}
+		case len(c.ready) > 0:
+			c.ringAtTick()
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			c.frame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+			c.ringAtTick()
+			return nil, f.ForeachSetting(c.apply)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.frame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
+			c.ringAtTick()
+		}
+	case *http2.PushPromiseFrame:
+		return nil, errProtocol
+	}
+	return nil, nil
+}
+
+// apply adopts one of the client's settings.
+func (c *http2Conn) apply(s http2.Setting) error {
+	switch s.ID {
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(s.Val)
+	case http2.SettingInitialWindowSize:
+		c.initial = int64(s.Val)
+	}
+	return s.Valid()
+}
+
+// reset ends a stream on which the client has broken the protocol. If it was open, that counts as a cancellation, or
+// else a client could get round cancelRate. The caller holds c.mu.
+func (c *http2Conn) reset(e http2.StreamError) error {
+	if c.closing || e.StreamID%2 == 0 {
+		return errProtocol
+	}
+	c.lastID = max(c.lastID, e.StreamID)
+	c.control(http2.FrameRSTStream, e.StreamID, uint32(e.Code))
+	if st := c.streams[e.StreamID]; st != nil {
+		st.close(audit.ClientGone)
+		return errCancelled
+	}
+	return nil
+}
+
+// frame adds a frame to the next write. The caller holds c.mu.
+func (c *http2Conn) frame(kind http2.FrameType, flags http2.Flags, id uint32, payload []byte) {
+	c.out = append(binary.BigEndian.AppendUint32(c.out, uint32(len(payload))<<8|uint32(kind)), byte(flags))
+	c.out = append(binary.BigEndian.AppendUint32(c.out, id), payload...)
+}
+
+// control sends a frame whose payload is one number. The caller holds c.mu.
+func (c *http2Conn) control(kind http2.FrameType, id, value uint32) {
+	c.frame(kind, 0, id, binary.BigEndian.AppendUint32(nil, value))
+	c.ringAtTick()
+}
+
+// ring wakes the writer. It never blocks.
+func (c *http2Conn) ring() {
+	select {
+	case c.alarm <- struct{}{}:
+	default:
+	}
+}
+
+// ringAtTick wakes the writer for something that the backend has not timed. Under a release schedule that waits for a
+// tick, even if it is only the answer to a ping: see [Options.UntilTick]. The caller holds c.mu.
+func (c *http2Conn) ringAtTick() {
+	if c.server.UntilTick == nil {
+		c.ring()
+	} else if !c.ticking {
+		c.ticking = true
+		go func() {
+			c.server.awaitTick()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.ticking = false
+			c.ring()
+		}()
+	}
+}
+
+var wires = sync.Pool{New: func() any { return new([]byte) }}
+
+// write sends whatever there is each time that it is woken, and at last closes the connection. Output that arrives during
+// one write all goes out in the next.
+func (c *http2Conn) write() {
+	defer c.raw.Close()
+	for last := false; !last; {
+		<-c.alarm
+		c.server.turns.wait(cheapStep) // one frame can wake thousands of writers
+		wire := wires.Get().(*[]byte)
+		*wire, last = c.gather((*wire)[:0])
+		if len(*wire) > 0 {
+			_ = c.conn.SetWriteDeadline(time.Now().Add(c.server.ClientTimeout))
+			if _, err := c.conn.Write(*wire); err != nil {
+				c.end(err)
+				return
+			}
+			_ = c.conn.SetWriteDeadline(time.Time{}) // TLS may write by itself
+		}
+		wires.Put(wire)
+	}
+}
+
+// gather appends the frames of the next write to wire, and reports whether they are the connection's last.
+func (c *http2Conn) gather(wire []byte) (_ []byte, last bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wokenMu.Lock()
+	for _, st := range c.woken {
+		st.enqueue()
+	}
+	c.woken = slices.Delete(c.woken, 0, len(c.woken))
+	c.wokenMu.Unlock()
+
+	c.out = append(wire, c.out...)
+	visited := 0
+	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {
+		st := c.ready[visited]
+		st.queued = false
+		st.send()
+	}
+	c.ready = slices.Delete(c.ready, 0, visited)
+	if len(c.out) >= maxWrite {
+		c.ring()
+	}
+	wire, c.out = c.out, nil
+	return wire, c.closing
+}
+
+// end is [http2Conn.goAway] for a caller that does not hold c.mu.
+func (c *http2Conn) end(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.goAway(err)
+}
+
+// goAway cancels every stream because of err, which may be nil. It has the writer tell the client and close the connection.
+func (c *http2Conn) goAway(err error) {
+	if c.closing {
+		return
+	}
+	why, code := audit.ClientGone, http2.ErrCodeNo
+	if e, ok := err.(http2.ConnectionError); ok {
+		code = http2.ErrCode(e)
+	} else if errors.Is(err, http2.ErrFrameTooLarge) {
+		code = http2.ErrCodeFrameSize
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		why = audit.SlowReader
+	}
+	c.closing = true
+	for _, st := range c.streams {
+		st.close(why)
+	}
+	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.lastID)<<32|uint64(code)))
+	c.ring()
+	time.AfterFunc(cutTimeout, func() { c.raw.Close() }) // in case the client is not reading
+}
