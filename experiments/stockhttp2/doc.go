@@ -1,0 +1,9 @@
+// Package stockhttp2 is the design that journal/http2.md rejects: HTTP/2 from Go's stock server, with each connection's
+// writes merged for a moment. It replaces two files of the product. From the repository's root:
+//
+//	go build -overlay experiments/stockhttp2/overlay.json -o stock ./cmd/tapseal
+//	TAPSEAL_MERGE=1ms ./stock up --dir D --https
+//	./stock load --dir D --http2 --rate 30000
+//
+// Without TAPSEAL_MERGE, nothing is merged.
+package stockhttp2
