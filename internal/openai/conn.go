@@ -36,7 +36,7 @@ type buffer [smallBody]byte
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // newConn prepares a connection for the short path, which includes the TLS handshake if the server has TLS.
-// If the client chose HTTP/2 there, or the handshake failed, it returns a connection to hand over instead.
+// If the handshake failed, it returns a connection for net/http instead.
 func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general net.Conn) {
 	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {
@@ -47,8 +47,6 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 		socket.handshaking = false
 		if err != nil {
 			s.awaitTick()
-		}
-		if err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
 			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
 		}
 		c.Conn = secure
@@ -60,12 +58,20 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 // run serves the connection, and returns nil once it is closed. If a request needs net/http, it returns a
 // connection from which that request can be read again.
 func (c *conn) run(ctx context.Context) net.Conn {
-	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
+	defer unwatch()
 	c.extendIdleDeadline()
 	for open := true; open; {
 		buf, n := c.receive()
 		if buf == nil || !c.awaitReply(ctx) {
 			break
+		}
+		if bytes.HasPrefix(buf[:n], []byte("PRI ")) { // the preface of HTTP/2, with or without TLS; "Upgrade: h2c" is ignored
+			unread := bytes.NewReader(bytes.Clone(buf[:n]))
+			buffers.Put(buf)
+			unwatch() // it says goodbye first
+			c.serveHTTP2(ctx, unread)
+			return nil
 		}
 		h, body, simple := parseSimpleHead(buf[:n])
 		pipelined := len(body) > h.length

@@ -1,14 +1,11 @@
 package openai
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // A demuxListener divides connections between the short path, which is this package's own minimal
@@ -44,12 +41,14 @@ func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *
 	return d
 }
 
-// route serves a connection on the short path for as long as it can, and then hands it over.
+// route serves a connection on the short path for as long as it can, and then hands it to net/http.
 func (d *demuxListener) route(accepted net.Conn) {
 	tcp, ok := accepted.(*net.TCPConn)
 	if !ok { // the short path makes its own system calls
 		if d.server.TLS != nil {
-			accepted = tls.Server(accepted, d.server.TLS)
+			config := d.server.TLS.Clone()
+			config.NextProtos = nil // so does HTTP/2
+			accepted = tls.Server(accepted, config)
 		}
 		d.handOver(accepted)
 		return
@@ -72,21 +71,7 @@ func (d *demuxListener) route(accepted net.Conn) {
 	})
 }
 
-// handOver serves a connection that speaks HTTP/2, and gives any other to net/http.
 func (d *demuxListener) handOver(conn net.Conn) {
-	switch c := conn.(type) {
-	case *tls.Conn:
-		_ = c.SetDeadline(time.Now().Add(d.server.ClientTimeout)) // a connection that is not TCP has had no handshake yet
-		if c.HandshakeContext(d.ctx) == nil && c.ConnectionState().NegotiatedProtocol == "h2" {
-			d.running.Go(func() { d.server.serveHTTP2(d.ctx, c, c, c.NetConn()) }) // with a smaller stack
-			return
-		}
-	case *generalConn:
-		if c.http2 { // by prior knowledge; "Upgrade: h2c" is ignored
-			d.server.serveHTTP2(d.ctx, c.halfCloser, bufio.NewReader(c), c)
-			return
-		}
-	}
 	d.server.handedOver.Inc()
 	select {
 	case d.general <- conn:
@@ -107,12 +92,11 @@ func (d *demuxListener) Accept() (net.Conn, error) {
 	}
 }
 
-// A generalConn is a connection that has left the short path.
+// A generalConn is a connection that has left the short path for net/http.
 type generalConn struct {
 	halfCloser
 	server  *server
 	unread  []byte // what the short path had already read
-	http2   bool   // the client began with the preface of HTTP/2, in which lengths do not divide requests
 	lengths lengthCheck
 
 	// handled says that a handler has the current request. Until then, whatever is written is one of net/http's own refusals.
@@ -127,7 +111,7 @@ type halfCloser interface {
 }
 
 func (s *server) newGeneralConn(conn halfCloser, unread []byte) *generalConn {
-	return &generalConn{halfCloser: conn, server: s, unread: unread, http2: bytes.HasPrefix(unread, []byte("PRI "))}
+	return &generalConn{halfCloser: conn, server: s, unread: unread}
 }
 
 // Read fails within the head of a request that has two lengths. net/http then refuses it, and closes the connection.
@@ -143,9 +127,6 @@ func (c *generalConn) Read(b []byte) (n int, err error) {
 	}
 	if len(c.unread) == 0 {
 		c.unread = nil
-	}
-	if c.http2 {
-		return n, err
 	}
 	return c.lengths.scan(b[:n]), err
 }

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -8,9 +9,9 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -21,8 +22,8 @@ import (
 )
 
 // This file and http2_stream.go serve HTTP/2. Package http2 parses and checks the frames and the headers. What is here is
-// the streams' states and flow control, and a writer that sends the waiting output of all of a connection's streams at
-// once. journal/http2.md compares it with net/http, which makes a write for each token.
+// the streams' states and flow control, and one write for the waiting output of all of a connection's
+// streams. journal/http2.md compares it with net/http, which makes a write for each token.
 
 const (
 	maxStreams = 250      // at once, on a connection
@@ -41,14 +42,15 @@ const (
 	headerTable   = 4 << 10
 )
 
-// An http2Conn is a connection that speaks HTTP/2. One goroutine reads requests and starts their calls, and another writes.
+// An http2Conn is a connection that speaks HTTP/2. Its goroutine reads requests, and starts their calls. The server's
+// shared [writers] write, and wakes decides which of them owns the connection, exactly as it does for a [reply].
 //
 // Locks are taken in the order mu, a call's lock, wokenMu. None is held during a read or a write.
 type http2Conn struct {
 	server *server
-	conn   net.Conn
-	raw    io.Closer     // what lies beneath TLS, whose own Close can block
-	alarm  chan struct{} // holds a value if the writer has work
+	conn   net.Conn // the socket, or TLS on top of it
+	socket *socket
+	wakes  atomic.Int64
 
 	wokenMu sync.Mutex
 	woken   []*stream // whose calls have new output
@@ -64,16 +66,21 @@ type http2Conn struct {
 	initial  int64 // the window with which a stream begins
 	received int   // how much of receiveWindow the client has used
 	idle     *time.Timer
-	ticking  bool // the writer will be woken at the next tick
-	closing  bool // out ends with GOAWAY, and no stream is open
+	ticking  bool          // a writer will be woken at the next tick
+	closing  bool          // out ends with GOAWAY, and no stream is open
+	flushed  chan struct{} // closed once nothing more will be written
 }
 
-// serveHTTP2 serves a connection until it is closed, or ctx ends. It reads from in, and closes only raw.
-func (s *server) serveHTTP2(ctx context.Context, conn net.Conn, in io.Reader, raw io.Closer) {
-	defer raw.Close()
+// serveHTTP2 serves a connection until it is closed, or ctx ends. Its first bytes have already been read, into unread.
+func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
+	defer from.socket.Close()
 	c := &http2Conn{
-		server: s, conn: conn, raw: raw, alarm: make(chan struct{}, 1),
-		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow,
+		server: from.server, conn: from.Conn, socket: from.socket,
+		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow, flushed: make(chan struct{}),
+	}
+	in := io.MultiReader(unread, c.conn)
+	if c.server.TLS == nil { // which has a buffer of its own
+		in = bufio.NewReader(in)
 	}
 	c.encoder = hpack.NewEncoder(&c.block)
 	framer := http2.NewFramer(nil, in)
@@ -81,7 +88,7 @@ func (s *server) serveHTTP2(ctx context.Context, conn net.Conn, in io.Reader, ra
 	framer.SetReuseFrames()
 	framer.ReadMetaHeaders, framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
 
-	unwatch := context.AfterFunc(ctx, func() { raw.Close() })
+	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
 	err := c.greet(in, framer)
 	unwatch()
 	if err != nil {
@@ -96,16 +103,14 @@ func (s *server) serveHTTP2(ctx context.Context, conn net.Conn, in io.Reader, ra
 	})
 	defer c.idle.Stop()
 	defer context.AfterFunc(ctx, func() { c.end(nil) })()
-	var writer sync.WaitGroup
-	writer.Go(c.write)
 	c.end(c.read(framer))
-	writer.Wait()
+	<-c.flushed
 }
 
 // greet reads the client's preface and settings, and answers with the server's.
 func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
-	_ = c.conn.SetDeadline(time.Now().Add(c.server.ClientTimeout))
-	defer c.conn.SetDeadline(time.Time{})
+	_ = c.conn.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
+	defer c.conn.SetReadDeadline(time.Time{})
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(in, preface); err != nil || string(preface) != http2.ClientPreface {
 		return errProtocol
@@ -151,7 +156,7 @@ func (c *http2Conn) read(framer *http2.Framer) error {
 		if e, ok := err.(http2.StreamError); ok {
 			err = c.reset(e)
 		}
-		if len(c.out) > maxWrite { // the client asks for acknowledgements, and does not read them
+		if len(c.out) > maxWrite { // the client asks for acknowledgements faster than they leave
 			err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 		}
 		c.mu.Unlock()
@@ -268,19 +273,18 @@ func (c *http2Conn) control(kind http2.FrameType, id, value uint32) {
 	c.ringAtTick()
 }
 
-// ring wakes the writer. It never blocks.
-func (c *http2Conn) ring() {
-	select {
-	case c.alarm <- struct{}{}:
-	default:
+// ring has a writer flush the connection. It never blocks. begun is false if a response's first part is waiting.
+func (c *http2Conn) ring(begun bool) {
+	if c.wakes.Add(1) == 1 {
+		c.server.writers.add(c, begun)
 	}
 }
 
-// ringAtTick wakes the writer for something that the backend has not timed. Under a release schedule that waits for a
+// ringAtTick is ring for something that the backend has not timed. Under a release schedule that waits for a
 // tick, even if it is only the answer to a ping: see [Options.UntilTick]. The caller holds c.mu.
 func (c *http2Conn) ringAtTick() {
 	if c.server.UntilTick == nil {
-		c.ring()
+		c.ring(true)
 	} else if !c.ticking {
 		c.ticking = true
 		go func() {
@@ -288,36 +292,44 @@ func (c *http2Conn) ringAtTick() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.ticking = false
-			c.ring()
+			c.ring(true)
 		}()
 	}
 }
 
-var wires = sync.Pool{New: func() any { return new([]byte) }}
-
-// write sends whatever there is each time that it is woken, and at last closes the connection. Output that arrives during
-// one write all goes out in the next.
-func (c *http2Conn) write() {
-	defer c.raw.Close()
-	for last := false; !last; {
-		<-c.alarm
-		c.server.turns.wait(cheapStep) // one frame can wake thousands of writers
-		wire := wires.Get().(*[]byte)
-		*wire, last = c.gather((*wire)[:0])
-		if len(*wire) > 0 {
-			_ = c.conn.SetWriteDeadline(time.Now().Add(c.server.ClientTimeout))
-			if _, err := c.conn.Write(*wire); err != nil {
-				c.end(err)
-				return
-			}
-			_ = c.conn.SetWriteDeadline(time.Time{}) // TLS may write by itself
+// flush sends the waiting output of every stream in one write. If the socket's buffer is full, the connection gets a
+// goroutine of its own until the client catches up.
+func (c *http2Conn) flush(w *writer) {
+	seen := c.wakes.Load()
+	last := c.gather(w)
+	var err error
+	if len(w.wire) > 0 {
+		_, err = c.conn.Write(w.wire)
+	}
+	if err == nil && !last && c.socket.caughtUp() {
+		c.disown(seen)
+		return
+	}
+	go func() {
+		if c.socket.flush() == nil && err == nil && !last {
+			c.disown(seen)
+			return
 		}
-		wires.Put(wire)
+		c.end(nil)
+		c.socket.Close()
+		close(c.flushed)
+	}()
+}
+
+// disown is as [reply.disown].
+func (c *http2Conn) disown(seen int64) {
+	if c.wakes.Add(-seen) > 0 {
+		c.server.writers.add(c, true)
 	}
 }
 
-// gather appends the frames of the next write to wire, and reports whether they are the connection's last.
-func (c *http2Conn) gather(wire []byte) (_ []byte, last bool) {
+// gather puts the frames of the next write in w.wire, and reports whether they are the connection's last.
+func (c *http2Conn) gather(w *writer) (last bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.wokenMu.Lock()
@@ -327,19 +339,19 @@ func (c *http2Conn) gather(wire []byte) (_ []byte, last bool) {
 	c.woken = slices.Delete(c.woken, 0, len(c.woken))
 	c.wokenMu.Unlock()
 
-	c.out = append(wire, c.out...)
+	c.out = append(w.wire[:0], c.out...)
 	visited := 0
 	for n := len(c.ready); visited < n && len(c.out) < maxWrite; visited++ {
 		st := c.ready[visited]
 		st.queued = false
-		st.send()
+		st.send(w)
 	}
 	c.ready = slices.Delete(c.ready, 0, visited)
 	if len(c.out) >= maxWrite {
-		c.ring()
+		c.ring(true)
 	}
-	wire, c.out = c.out, nil
-	return wire, c.closing
+	w.wire, c.out = c.out, nil
+	return c.closing
 }
 
 // end is [http2Conn.goAway] for a caller that does not hold c.mu.
@@ -349,7 +361,7 @@ func (c *http2Conn) end(err error) {
 	c.goAway(err)
 }
 
-// goAway cancels every stream because of err, which may be nil. It has the writer tell the client and close the connection.
+// goAway cancels every stream because of err, which may be nil. It has a writer tell the client and close the connection.
 func (c *http2Conn) goAway(err error) {
 	if c.closing {
 		return
@@ -359,7 +371,7 @@ func (c *http2Conn) goAway(err error) {
 		code = http2.ErrCode(e)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		code = http2.ErrCodeFrameSize
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+	} else if c.socket.timedOut() {
 		why = audit.SlowReader
 	}
 	c.closing = true
@@ -367,6 +379,6 @@ func (c *http2Conn) goAway(err error) {
 		st.close(why)
 	}
 	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.lastID)<<32|uint64(code)))
-	c.ring()
-	time.AfterFunc(cutTimeout, func() { c.raw.Close() }) // in case the client is not reading
+	c.ring(true)
+	time.AfterFunc(cutTimeout, func() { c.socket.Close() }) // in case the client is not reading
 }

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bytes"
 	"cmp"
 	"net/http"
 	"net/url"
@@ -38,12 +39,12 @@ type stream struct {
 	// The response.
 	call   *Call
 	woken  atomic.Bool // it is in conn.woken, or needs no waking because it has closed
+	known  bool        // it has been in conn.woken before; guarded by conn.wokenMu
 	early  bool        // it was woken before it had its call
 	queued bool        // it is in conn.ready
 	begun  bool        // its headers have been sent
 	unsent []byte      // the part of the body that has been taken from the call, and not yet sent
 	last   bool        // the body ends with unsent
-	spare  []byte      // a buffer for the call's next output
 	credit int64       // what the client has added to its window, less what has been sent
 
 	// The client must have sent more of the body, or made room for all of unsent, by the deadline, unless that is zero.
@@ -196,9 +197,10 @@ func (st *stream) startInTurn() {
 func (st *stream) wake() {
 	if c := st.conn; !st.woken.Swap(true) {
 		c.wokenMu.Lock()
-		c.woken = append(c.woken, st)
+		begun := st.known
+		c.woken, st.known = append(c.woken, st), true
 		c.wokenMu.Unlock()
-		c.ring()
+		c.ring(begun)
 	}
 }
 
@@ -266,7 +268,7 @@ func (c *http2Conn) headers(id uint32, fields ...string) {
 
 // send adds as much of the response to the next write as that and the client's windows have room for. It takes nothing
 // from the call while earlier output is unsent, so the call sees how far behind its client is.
-func (st *stream) send() {
+func (st *stream) send(w *writer) {
 	c := st.conn
 	if st.closed {
 		return
@@ -277,17 +279,15 @@ func (st *stream) send() {
 		st.early = true
 		return
 	} else if !behind {
-		out := st.call.take(st.spare)
-		st.spare = out.body
-		if cap(st.spare) > 4<<10 { // an open stream should not hold a large buffer
-			st.spare = nil
-		}
+		out := st.call.take(w.body)
+		w.body = out.body
 		st.accept(out)
 	}
 	for len(st.unsent) > 0 || st.last {
 		n := max(0, min(int64(len(st.unsent)), maxFrame, c.window, c.initial+st.credit))
 		if len(st.unsent) > 0 && (n == 0 || len(c.out) >= maxWrite) {
 			if st.deadline.IsZero() {
+				st.unsent = bytes.Clone(st.unsent) // it may be in the writer's memory
 				st.setDeadline(time.Now().Add(c.server.ClientTimeout))
 			}
 			st.enqueue()

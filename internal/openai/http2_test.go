@@ -283,7 +283,7 @@ func TestCancellingStreamsDoesNotLetAClientStartCallsWithoutLimit(t *testing.T) 
 }
 
 func TestAClientThatReadsNoAcknowledgementsIsHungUpOn(t *testing.T) {
-	c := newStage(t, openai.Options{ClientTimeout: time.Hour}).dialHTTP2()
+	c := newStage(t, openai.Options{ClientTimeout: time.Second}).dialHTTP2()
 	pings := []byte(strings.Repeat(http2Frame(6, 0, 0, "12345678"), 1000))
 	for {
 		if _, err := c.conn.Write(pings); err != nil {

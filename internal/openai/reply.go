@@ -41,7 +41,7 @@ func newReply(c *conn, t reservation) *reply {
 // wake tells the reply that its call has output. It never blocks.
 func (r *reply) wake() {
 	if r.wakes.Add(1) == 1 {
-		r.writers.add(r)
+		r.writers.add(r, r.begun)
 	}
 }
 
@@ -49,7 +49,7 @@ func (r *reply) wake() {
 // there have been more since, the reply goes back into the writers' queue.
 func (r *reply) disown(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
-		r.writers.add(r)
+		r.writers.add(r, r.begun)
 	}
 }
 

@@ -142,13 +142,10 @@ func maxConns() int {
 }
 
 // Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.
-// Only TCP connections take the short path, and count against [Options.MaxConns].
+// Only TCP connections take the short path, speak HTTP/2, and count against [Options.MaxConns].
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
 	web := &http.Server{
-		Protocols:         &protocols,
 		Handler:           s,
 		ReadHeaderTimeout: s.ClientTimeout,
 		WriteTimeout:      s.ClientTimeout,

@@ -21,7 +21,7 @@ type socket struct {
 	raw    syscall.RawConn
 	server *server
 
-	// ordinary makes the socket behave like any other connection, for the TLS handshake, HTTP/2 and net/http. It
+	// ordinary makes the socket behave like any other connection, for the TLS handshake and for net/http. It
 	// changes only while nobody else uses the socket, and there is no backlog.
 	ordinary bool
 

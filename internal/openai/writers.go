@@ -9,7 +9,7 @@ import (
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
 const writerBatch = 16
 
-// writers is a small pool of goroutines that write each [reply] to its socket, on the short path. They start
+// writers is a small pool of goroutines that write to the sockets of the short path and of HTTP/2. They start
 // on demand, and exit when the queues are empty. The tap releases output for many clients at the same
 // moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
 //
@@ -28,10 +28,13 @@ type writers struct {
 // promptly only while some thread is idle.
 func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 
+// A flusher is a [reply], or an [http2Conn] with all of its replies. Its flush sends what is waiting, and never blocks.
+type flusher interface{ flush(*writer) }
+
 // add queues a reply that the caller owns, and passes its ownership to the writers.
-func (ws *writers) add(r *reply) {
+func (ws *writers) add(r flusher, begun bool) {
 	ws.mu.Lock()
-	if r.begun {
+	if begun {
 		ws.later.push(r)
 	} else {
 		ws.first.push(r)
@@ -54,7 +57,7 @@ func (ws *writers) add(r *reply) {
 func (ws *writers) run() {
 	w := writerPool.Get().(*writer)
 	defer writerPool.Put(w)
-	var mine [writerBatch]*reply
+	var mine [writerBatch]flusher
 	for n := ws.next(mine[:]); n > 0; n = ws.next(mine[:]) {
 		for _, r := range mine[:n] {
 			r.flush(w)
@@ -64,7 +67,7 @@ func (ws *writers) run() {
 
 // next fills mine from the queues, and returns how many replies it took. If that is zero, the calling
 // writer no longer counts as running, and must exit.
-func (ws *writers) next(mine []*reply) int {
+func (ws *writers) next(mine []flusher) int {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	// Up to half of the batch is kept for streams that have begun, so that new replies cannot starve them.
@@ -79,15 +82,15 @@ func (ws *writers) next(mine []*reply) int {
 
 // A queue holds replies in the order of their arrival, and reuses its memory.
 type queue struct {
-	replies []*reply
+	replies []flusher
 	taken   int // how many at the front are gone
 }
 
-func (q *queue) len() int      { return len(q.replies) - q.taken }
-func (q *queue) push(r *reply) { q.replies = append(q.replies, r) }
+func (q *queue) len() int       { return len(q.replies) - q.taken }
+func (q *queue) push(r flusher) { q.replies = append(q.replies, r) }
 
 // pop moves replies from the front of the queue to dst, and returns how many it moved.
-func (q *queue) pop(dst []*reply) int {
+func (q *queue) pop(dst []flusher) int {
 	n := copy(dst, q.replies[q.taken:])
 	q.taken += n
 	if q.taken >= q.len() { // so that each reply is moved once, on average

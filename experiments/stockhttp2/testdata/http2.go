@@ -15,12 +15,13 @@ import (
 var mergeFor, _ = time.ParseDuration(os.Getenv("TAPSEAL_MERGE"))
 
 // serveHTTP2 serves a connection with the server that net/http bundles.
-func (s *server) serveHTTP2(ctx context.Context, conn net.Conn, in io.Reader, raw io.Closer) {
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	_ = conn.SetDeadline(time.Time{})
+func (c *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
+	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	c.socket.ordinary = true
+	_ = c.SetDeadline(time.Time{})
 	// With the default window of a megabyte, a busy connection would spend writes on renewing it.
 	stock := &http2.Server{MaxUploadBufferPerConnection: 1 << 30, MaxReadFrameSize: 16 << 10, IdleTimeout: idleTimeout}
-	stock.ServeConn(&mergingConn{Conn: conn, in: in}, &http2.ServeConnOpts{Context: ctx, Handler: s, BaseConfig: new(http.Server)})
+	stock.ServeConn(&mergingConn{Conn: c.Conn, in: io.MultiReader(unread, c.Conn)}, &http2.ServeConnOpts{Context: ctx, Handler: c.server, BaseConfig: new(http.Server)})
 }
 
 // A mergingConn collects what is written during mergeFor, and sends it as one TLS record. It does not bound what it holds
