@@ -5,7 +5,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,11 +12,9 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"time"
 
@@ -95,8 +92,7 @@ func (p *process) stop() {
 // send returns the p99 of ordinary requests.
 func (p *process) send(ctx context.Context, c load.Config) time.Duration {
 	if p.name == "h2" {
-		sendHTTP2(ctx, p.url, c)
-		return 0
+		c.Streams = 100
 	}
 	c.Links, c.TLS = []string{p.url}, insecure
 	result := must(load.Run(ctx, c))
@@ -140,30 +136,6 @@ func openStreams(name string) string {
 	return fmt.Sprintf("%4.1f %4.1f %4.1f %3.0f", 1e6*(after.CPU-before.CPU)/float64(after.Releases-before.Releases),
 		float64(before.Live-idle.Live)/open/1e3, float64(before.Resident-idle.Resident)/open/1e3,
 		100*float64(p.usage("").Open)/float64(after.Open))
-}
-
-// sendHTTP2 sends streams of the reference load's mean sizes, since the generator speaks only HTTP/1.1.
-func sendHTTP2(ctx context.Context, url string, c load.Config) {
-	body := []byte(`{"model":"nano","stream":true,"max_tokens":211,"messages":[{"role":"user","content":"` + strings.Repeat("some words, ", 385) + `"}]}`)
-	clients := make([]http.Client, 64)
-	for i := range clients {
-		clients[i].Transport = &http.Transport{TLSClientConfig: insecure.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
-	}
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	for i, began := 0, time.Now(); i < int(c.Rate*(c.Warmup+c.Duration).Seconds()); i++ {
-		time.Sleep(time.Until(began.Add(time.Duration(float64(i) / c.Rate * float64(time.Second)))))
-		requests.Go(func() {
-			request := must(http.NewRequestWithContext(ctx, "POST", url+"/v1/chat/completions", bytes.NewReader(body)))
-			response, err := clients[i%len(clients)].Do(request)
-			if err == nil {
-				_, err = io.Copy(io.Discard, response.Body)
-			}
-			if ctx.Err() == nil && (err != nil || response.StatusCode != 200 || response.ProtoMajor != 2) {
-				log.Fatal("an HTTP/2 request failed: ", err)
-			}
-		})
-	}
 }
 
 func check(err error) {

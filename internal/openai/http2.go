@@ -52,6 +52,8 @@ type http2Conn struct {
 	socket *socket
 	wakes  atomic.Int64
 
+	uploaded []*stream // whole requests that have not been started; owned by the goroutine that reads
+
 	wokenMu sync.Mutex
 	woken   []*stream // whose calls have new output
 
@@ -78,10 +80,7 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 		server: from.server, conn: from.Conn, socket: from.socket,
 		streams: map[uint32]*stream{}, window: defaultWindow, initial: defaultWindow, flushed: make(chan struct{}),
 	}
-	in := io.MultiReader(unread, c.conn)
-	if c.server.TLS == nil { // which has a buffer of its own
-		in = bufio.NewReader(in)
-	}
+	in := bufio.NewReader(io.MultiReader(unread, c))
 	c.encoder = hpack.NewEncoder(&c.block)
 	framer := http2.NewFramer(nil, in)
 	framer.SetMaxReadFrameSize(maxFrame)
@@ -107,6 +106,16 @@ func (from *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	<-c.flushed
 }
 
+// Read starts the requests that have been uploaded, and then reads more of the connection. So a request reaches the
+// backend only after the frames that came with it, and not at all if one of those cancels it.
+func (c *http2Conn) Read(b []byte) (int, error) {
+	for _, st := range c.uploaded {
+		st.startInTurn()
+	}
+	c.uploaded = slices.Delete(c.uploaded, 0, len(c.uploaded))
+	return c.conn.Read(b)
+}
+
 // greet reads the client's preface and settings, and answers with the server's.
 func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	_ = c.conn.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
@@ -117,7 +126,7 @@ func (c *http2Conn) greet(in io.Reader, framer *http2.Framer) error {
 	}
 	first, _ := framer.ReadFrame()
 	settings, ok := first.(*http2.SettingsFrame)
-	if !ok || settings == nil || settings.IsAck() {
+	if !ok || settings.IsAck() {
 		return errProtocol
 	}
 	var hello bytes.Buffer
@@ -146,12 +155,11 @@ func (c *http2Conn) read(framer *http2.Framer) error {
 	for {
 		frame, err := framer.ReadFrame()
 		if _, ok := frame.(*http2.DataFrame); !ok {
-			c.server.turns.wait(generalStep) // one read can bring hundreds of requests
+			c.server.turns.wait(generalStep) // a few bytes of headers can stand for thousands
 		}
-		var uploaded *stream
 		c.mu.Lock()
 		if err == nil {
-			uploaded, err = c.handle(frame)
+			err = c.handle(frame)
 		}
 		if e, ok := err.(http2.StreamError); ok {
 			err = c.reset(e)
@@ -160,24 +168,21 @@ func (c *http2Conn) read(framer *http2.Framer) error {
 			err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 		}
 		c.mu.Unlock()
-		switch {
-		case err == errCancelled:
+		if err == errCancelled {
 			time.Sleep(cancels.Reserve().Delay())
-		case err != nil:
+		} else if err != nil {
 			return err
-		case uploaded != nil:
-			uploaded.startInTurn()
 		}
 	}
 }
 
-// handle acts on a frame. If that completes the upload of a request, it returns the stream. The caller holds c.mu.
-func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
+// handle acts on a frame. The caller holds c.mu.
+func (c *http2Conn) handle(frame http2.Frame) error {
 	h := frame.Header()
 	st := c.streams[h.StreamID]
 	needsStream := h.Type == http2.FrameData || h.Type == http2.FrameRSTStream || h.Type == http2.FrameWindowUpdate
 	if c.closing || needsStream && h.StreamID > c.lastID {
-		return nil, errProtocol
+		return errProtocol
 	}
 	// Frames for a stream that has closed are ignored, since they may have crossed our RST_STREAM.
 	switch f := frame.(type) {
@@ -186,7 +191,7 @@ func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
 		case len(f.PseudoFields()) > 0 && h.StreamID > c.lastID && h.StreamID%2 == 1:
 			return c.open(f)
 		case len(f.PseudoFields()) > 0 || !f.StreamEnded() || h.StreamID > c.lastID:
-			return nil, errProtocol
+			return errProtocol
 		case st != nil: // trailers, which only end the body
 			return st.receive(nil, true)
 		}
@@ -202,7 +207,7 @@ func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
 	case *http2.RSTStreamFrame:
 		if st != nil {
 			st.close(audit.ClientGone)
-			return nil, errCancelled
+			return errCancelled
 		}
 	case *http2.WindowUpdateFrame:
 		if h.StreamID == 0 {
@@ -212,9 +217,9 @@ func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
 		}
 		switch {
 		case c.window > math.MaxInt32:
-			return nil, http2.ConnectionError(http2.ErrCodeFlowControl)
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		case st != nil && c.initial+st.credit > math.MaxInt32:
-			return nil, http2.StreamError{StreamID: h.StreamID, Code: http2.ErrCodeFlowControl}
+			return http2.StreamError{StreamID: h.StreamID, Code: http2.ErrCodeFlowControl}
 		case len(c.ready) > 0:
 			c.ringAtTick()
 		}
@@ -222,7 +227,7 @@ func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
 		if !f.IsAck() {
 			c.frame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 			c.ringAtTick()
-			return nil, f.ForeachSetting(c.apply)
+			return f.ForeachSetting(c.apply)
 		}
 	case *http2.PingFrame:
 		if !f.IsAck() {
@@ -230,9 +235,9 @@ func (c *http2Conn) handle(frame http2.Frame) (uploaded *stream, err error) {
 			c.ringAtTick()
 		}
 	case *http2.PushPromiseFrame:
-		return nil, errProtocol
+		return errProtocol
 	}
-	return nil, nil
+	return nil
 }
 
 // apply adopts one of the client's settings.

@@ -55,8 +55,8 @@ type stream struct {
 // connectionHeaders are those of HTTP/1 that make a request malformed in HTTP/2.
 var connectionHeaders = []string{"connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"}
 
-// open begins a stream, and answers it unless it asks a model. It returns what [http2Conn.handle] does.
-func (c *http2Conn) open(f *http2.MetaHeadersFrame) (uploaded *stream, err error) {
+// open begins a stream, and answers it unless it asks a model.
+func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 	s := c.server
 	st := &stream{conn: c, id: f.StreamID, method: f.PseudoValue("method"), ended: f.StreamEnded(), head: head{length: -1}}
 	target, err := url.ParseRequestURI(f.PseudoValue("path"))
@@ -83,9 +83,9 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) (uploaded *stream, err error
 		}
 	}
 	if malformed {
-		return nil, http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
 	} else if len(c.streams) == maxStreams {
-		return nil, http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.streams[st.id], c.lastID = st, st.id
 
@@ -112,14 +112,13 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) (uploaded *stream, err error
 		st.began, st.ended = time.Now(), false
 		return st.receive(nil, f.StreamEnded())
 	}
-	return nil, nil
+	return nil
 }
 
-// receive takes the next part of the request's body, which is valid until the next frame is read. It returns what
-// [http2Conn.handle] does.
-func (st *stream) receive(data []byte, last bool) (uploaded *stream, err error) {
+// receive takes the next part of the request's body, and copies it.
+func (st *stream) receive(data []byte, last bool) error {
 	if st.ended {
-		return nil, http2.StreamError{StreamID: st.id, Code: http2.ErrCodeStreamClosed}
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeStreamClosed}
 	}
 	st.ended = last
 	s, size, limit := st.conn.server, len(st.body)+len(data), st.length
@@ -128,17 +127,17 @@ func (st *stream) receive(data []byte, last bool) (uploaded *stream, err error) 
 	}
 	switch {
 	case !st.uploading:
-		return nil, nil
+		return nil
 	case st.length >= 0 && (size > st.length || last && size < st.length):
-		return nil, http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
 	case size > limit:
 		st.answer(nil, errTooLarge)
-		return nil, nil
-	case last && len(st.body) == 0: // the usual request is parsed where it lies
-		st.body = data
+		return nil
+	case last && len(st.body) == 0: // the usual request, which needs no room to grow
+		st.body = bytes.Clone(data)
 	case size > cap(st.body) && !st.reservation.enlarge(&st.body, limit): // which adds more than a frame can hold
 		st.answer(nil, ErrOverloaded)
-		return nil, nil
+		return nil
 	default:
 		st.body = append(st.body, data...)
 	}
@@ -146,25 +145,32 @@ func (st *stream) receive(data []byte, last bool) (uploaded *stream, err error) 
 		if len(data) > 0 || st.deadline.IsZero() {
 			st.setDeadline(s.uploadDeadline(st.began, size))
 		}
-		return nil, nil
+		return nil
 	}
 	st.uploading = false
 	st.setDeadline(time.Time{})
 	if size > largestStep {
 		st.gone = make(chan struct{})
 	}
-	return st, nil
+	st.conn.uploaded = append(st.conn.uploaded, st)
+	return nil
 }
 
-// startInTurn starts the call of a request that has been uploaded. A large one waits for its place in the background, so
-// that the connection is still read. The caller is the connection's reader, and does not hold its mu.
+// startInTurn starts the call of a request that has been uploaded, unless it has been cancelled. A large one waits for
+// its place in the background, so that the connection is still read. The caller is the connection's reader, and does
+// not hold its mu.
 func (st *stream) startInTurn() {
 	c, s, body := st.conn, st.conn.server, st.body
 	st.body = nil
 	start := func() {
-		call, e := s.start(st.dialect, body, st.authorization, st.receipts, st.wake)
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if st.closed {
+			return
+		}
+		c.mu.Unlock()
+		call, e := s.start(st.dialect, body, st.authorization, st.receipts, st.wake)
+		c.mu.Lock()
 		st.call = call
 		switch {
 		case st.closed && e == nil:
@@ -177,9 +183,11 @@ func (st *stream) startInTurn() {
 		}
 	}
 	if st.gone == nil {
+		step := generalStep
 		if len(body) > smallStep {
-			s.turns.wait(costlyStep)
+			step = costlyStep
 		}
+		s.turns.wait(step)
 		start()
 		return
 	}

@@ -272,14 +272,30 @@ func TestCancellingStreamsDoesNotLetAClientStartCallsWithoutLimit(t *testing.T) 
 		c, began := s.dialHTTP2(), time.Now()
 		for i := range uint32(burst + more) {
 			c.post(2*i+1, streamed)
-			cancel(c, 2*i+1)
 			await(t, s.calls)
+			cancel(c, 2*i+1)
 			await(t, s.cancels)
 		}
 		if took := time.Since(began); took < (more-1)*time.Second/rate {
 			t.Errorf("%d streams were cancelled %s in %v", burst+more, name, took)
 		}
 	}
+}
+
+func TestARequestThatArrivesWithItsCancellationIsNeverStarted(t *testing.T) {
+	s := newStage(t, openai.Options{})
+	c := s.dialHTTP2()
+	c.conn.Write([]byte(framedRequest(1) + http2Frame(3, 0, 1, "\x00\x00\x00\x08") + framedRequest(3)))
+	await(t, s.calls).Fail(openai.ErrUnavailable)
+	c.wantStatus(3, http.StatusServiceUnavailable)
+	if len(s.calls)+len(s.cancels) > 0 {
+		t.Error("both were started")
+	}
+}
+
+// framedRequest returns the headers and the body of a request.
+func framedRequest(id byte) string {
+	return http2Frame(1, 4, id, "\x83\x86\x04\x0d/v1/responses") + http2Frame(0, 1, id, `{"model":"nano","input":"a","stream":true}`)
 }
 
 func TestAClientThatReadsNoAcknowledgementsIsHungUpOn(t *testing.T) {
@@ -313,6 +329,7 @@ func TestALargeRequestHoldsUpNoOtherStreamAndCostsNothingOnceCancelled(t *testin
 		id += 2
 	}
 	c.post(id, large)
+	c.wantSilence() // so that it is waiting for a place
 	c.WriteRSTStream(id, http2.ErrCodeCancel)
 	c.post(id+2, unstreamed)
 	c.wantStatus(id+2, http.StatusServiceUnavailable)
@@ -334,8 +351,9 @@ func TestUnderAScheduleAPingIsAnsweredOnATick(t *testing.T) {
 	c := s.dialHTTP2()
 	c.WritePing(false, [8]byte{})
 	await(t, waiting)
-	// A cancellation must not wake the writer either.
+	// A cancellation must not wake a writer either.
 	c.post(1, streamed)
+	await(t, s.calls)
 	c.WriteRSTStream(1, http2.ErrCodeCancel)
 	await(t, s.cancels)
 	c.conn.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
@@ -373,11 +391,8 @@ func TestAServerThatStopsEndsItsStreamsAndSaysSo(t *testing.T) {
 
 // FuzzFrames holds that whatever frames a client sends, its calls end and its room comes back once it has left.
 func FuzzFrames(f *testing.F) {
-	request := func(id byte) string {
-		return http2Frame(1, 4, id, "\x83\x86\x04\x0d/v1/responses") + http2Frame(0, 1, id, `{"model":"nano","input":"a","stream":true}`)
-	}
-	f.Add(request(1) + request(3) + http2Frame(3, 0, 1, "\x00\x00\x00\x08") + http2Frame(8, 0, 3, "\x00\x00\x00\x01"))
-	f.Add(http2Frame(4, 0, 0, "\x00\x04\x00\x00\x00\x01") + request(1) + http2Frame(1, 5, 3, "\x82\x86\x84") + http2Frame(1, 5, 1, ""))
+	f.Add(framedRequest(1) + framedRequest(3) + http2Frame(3, 0, 1, "\x00\x00\x00\x08") + http2Frame(8, 0, 3, "\x00\x00\x00\x01"))
+	f.Add(http2Frame(4, 0, 0, "\x00\x04\x00\x00\x00\x01") + framedRequest(1) + http2Frame(1, 5, 3, "\x82\x86\x84") + http2Frame(1, 5, 1, ""))
 	f.Add(http2Frame(1, 4, 1, "\x83\x86\x04\x0d/v1/responses\x5c\x012") + http2Frame(0, 8, 1, "\x01{ ") + http2Frame(6, 0, 0, "12345678"))
 	var open atomic.Int64
 	registry := prometheus.NewRegistry()
