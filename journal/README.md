@@ -30,6 +30,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
+| [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |

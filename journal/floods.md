@@ -77,4 +77,4 @@ We ran the reviewer's sender and receiver for 15 s each, on loopback, with ticks
 | The answers to its HTTP/2 pings | 733 | **684** |
 
 **So this stops that attack, and does not close the channel.** A change of five lines in the receiver restored it. Handshakes, the closing of a connection, TCP's windows and HTTP/2's own refusals are not on a tick either.
-We could hold back some of those, but not the kernel's. The threat model therefore names the channel, with this rate.
+We could hold back some of those, but not the kernel's. The threat model therefore names the channel, with this rate. [Pings now wait for a tick too](http2.md#hostile-clients).

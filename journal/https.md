@@ -25,7 +25,7 @@ Deleting it would have left the first row. So every connection now starts on the
 `net/http` still gets what it always got: HTTP/2, and any request that is at all unusual. A connection that goes there stays there, even if it only listed the models.
 
 That leaves out clients which choose HTTP/2, such as browsers, curl and Go's. A release [costs three or four times as much](http-server.md#the-options) for them, and nothing here measures or improves that.
-The tap could prefer HTTP/1.1 in the handshake, but a browser would then be limited to six streams. Writing an HTTP/2 server of our own would not keep the tap small.
+The tap could prefer HTTP/1.1 in the handshake, but a browser would then be limited to six streams. Writing an HTTP/2 server of our own would not keep the tap small. [Later we did](http2.md).
 
 The shared writers must never block, and `crypto/tls` cannot resume a record that was half written. So beneath it lies a socket whose `Write` takes everything, and keeps a backlog if the kernel is full.
 A client can make TLS write by sending key updates, so the socket reads nothing while it has a backlog.
