@@ -64,4 +64,8 @@ At first each connection had a writing goroutine, with a deadline for each write
 The first row was a mistake of ours. We began with the limit on cancellations alone, and in the flood of resets 11 of 225 ordinary requests were refused, since 200 connections could each start 250 exchanges at once.
 `net/http` had avoided that by accident: its handlers ran too late. Now none is refused, and the first token takes 56 and 393 ms on one thread, where it took 55 and 309.
 
-h2spec passes 139 of its 145 cases. Two want an error for data on a closed stream, which we ignore. Two concern priorities, which RFC 9113 has dropped. Two send a wrong length to a path that is refused before its body is read.
+Requests that are cancelled later do reach the gateway, and are then a surge like any other. `go test ./test/wayout -run FloodsOfHTTP2` floods a tap so, and in two other ways, and it keeps its lane and gets no finding.
+But under the late resets it refused 8% of the ordinary requests with one thread and 21% with two. The stock server, which is too slow to start most of the flood's requests, refused none, with a p99 of 0.5 and 2.9 s against our 3.0 and 1.6.
+
+h2spec passes 138 of its 145 cases. Two want an error for data on a closed stream, which we ignore. Two concern priorities, which RFC 9113 has dropped. Two send a wrong length to a path that is refused before its body is read.
+One sends a wrong preface, which we refuse in HTTP/1.1. We also tried Node, Chromium and curl, which lost the 413 for a large upload for as long as we followed that with a reset, as the protocol allows.

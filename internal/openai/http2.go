@@ -184,7 +184,7 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 	if c.closing || needsStream && h.StreamID > c.lastID {
 		return errProtocol
 	}
-	// Frames for a stream that has closed are ignored, since they may have crossed our RST_STREAM.
+	// Frames for a stream that has closed are ignored, since the client may not know that yet.
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		switch {

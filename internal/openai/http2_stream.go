@@ -305,9 +305,7 @@ func (st *stream) send(w *writer) {
 		st.unsent, c.window, st.credit = st.unsent[n:], c.window-n, st.credit-n
 		if st.last && len(st.unsent) == 0 {
 			c.frame(http2.FrameData, http2.FlagDataEndStream, st.id, data)
-			if !st.ended { // the rest of the request is not needed
-				c.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeNo))
-			}
+			// Any more of the request is ignored. The protocol allows a reset here, but curl would report that in place of the response.
 			st.close(audit.ClientGone)
 			return
 		}

@@ -195,8 +195,7 @@ func TestAStalledUploadIsTimedOutButAWaitingStreamIsNot(t *testing.T) {
 	c.WriteData(3, false, []byte("{"))
 	c.wantStatus(3, 408)
 	next[*http2.DataFrame](c)
-	c.wantReset(3, http2.ErrCodeNo)
-	c.WriteData(3, true, []byte("}")) // which crossed the reset
+	c.WriteData(3, true, []byte("}")) // which comes too late
 	call.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
 	c.wantStatus(1, 200)
 }
@@ -298,15 +297,19 @@ func framedRequest(id byte) string {
 	return http2Frame(1, 4, id, "\x83\x86\x04\x0d/v1/responses") + http2Frame(0, 1, id, `{"model":"nano","input":"a","stream":true}`)
 }
 
-func TestAClientThatReadsNoAcknowledgementsIsHungUpOn(t *testing.T) {
-	c := newStage(t, openai.Options{ClientTimeout: time.Second}).dialHTTP2()
+func TestAcknowledgementsDoNotPileUp(t *testing.T) {
 	pings := []byte(strings.Repeat(http2Frame(6, 0, 0, "12345678"), 1000))
-	for {
-		if _, err := c.conn.Write(pings); err != nil {
-			if err.(net.Error).Timeout() {
-				t.Error(err)
-			}
-			return
+	for name, o := range map[string]openai.Options{
+		"if they are not read": {ClientTimeout: time.Second},
+		"before a tick":        {UntilTick: func() time.Duration { return time.Hour }},
+	} {
+		c := newStage(t, o).dialHTTP2()
+		var err error
+		for err == nil {
+			_, err = c.conn.Write(pings)
+		}
+		if err.(net.Error).Timeout() {
+			t.Errorf("%s: the client was not hung up on", name)
 		}
 	}
 }
