@@ -58,7 +58,7 @@ func (c *client) run() {
 	defer c.disconnect()
 	for a := range c.work {
 		c.due = c.Start.Add(a.at)
-		c.sample = sample{tokens: a.answer, stream: a.stream}
+		c.sample = sample{tokens: a.answer, stream: a.stream, unsent: time.Since(c.due)}
 		if err := c.exchange(&a); err != nil {
 			c.disconnect()
 			c.sample.outcome, c.sample.reason = classify(err)

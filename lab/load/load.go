@@ -84,9 +84,12 @@ func Links(a *audit.Accord) (links []string) {
 }
 
 // Threads returns a GOMAXPROCS that is ample for the run. With more threads, the runtime spends its time
-// waking them, and every burst of tokens takes the processors away from the servers.
+// waking them, and every burst of tokens takes the processors away from the servers. With fewer, the generator falls
+// seconds behind its schedule once the machine is busy, and that looks like a collapse of the servers.
 func (c *Config) Threads() int {
-	cost := 200 * time.Microsecond // for a request
+	// A request takes at most 200 µs. But on a busy machine a thread waits for a core twice as long as it runs, and the
+	// runtime counts it as busy meanwhile.
+	cost := 600 * time.Microsecond
 	if c.Pace > 0 {
 		cost += AnswerMean * 16 * time.Microsecond
 	}

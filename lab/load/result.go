@@ -45,6 +45,8 @@ type GroupResult struct {
 	Total      Latency          `json:"total"`
 	Refusal    Latency          `json:"refusal"`
 	Reasons    map[string]int64 `json:"reasons,omitempty"` // why requests were not answered
+	// Unsent is how long requests waited in the generator, for a connection or a thread. The other latencies include it.
+	Unsent Latency `json:"unsent"`
 	// Timeline has an entry for each second. A request counts in the second in which it was due.
 	Timeline []*Second `json:"timeline"`
 }
@@ -71,6 +73,7 @@ type sample struct {
 	reason            string // why it was not answered: from a small set, and never a prompt's or an answer's text
 	tokens            int
 	first, gap, total time.Duration
+	unsent            time.Duration // until a client took it up
 	latest            time.Duration // when text last arrived; like first and total, since the request was due
 	stream            bool
 }
@@ -124,6 +127,7 @@ func (t *GroupResult) record(second int, s *sample) {
 	at := t.second(second)
 	t.count(s.outcome)
 	at.count(s.outcome)
+	t.Unsent.record(s.unsent)
 	if s.outcome != answered {
 		t.Reasons[s.reason]++
 		if s.outcome == refused {
@@ -181,6 +185,7 @@ func (r *Result) Merge(other *Result) error {
 		t.Gap.merge(from.Gap)
 		t.Total.merge(from.Total)
 		t.Refusal.merge(from.Refusal)
+		t.Unsent.merge(from.Unsent)
 		for reason, n := range from.Reasons {
 			t.Reasons[reason] += n
 		}
@@ -244,6 +249,7 @@ func (r *Result) Print(w io.Writer) error {
 		row("longest gap", t.Gap)
 		row("total", t.Total)
 		row("refusal", t.Refusal)
+		row("unsent", t.Unsent)
 		fmt.Fprintf(table, "  the worst second's p99 was %.1f ms\n", ms(t.WorstSecond()))
 	}
 	return table.Flush()
