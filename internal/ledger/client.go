@@ -99,8 +99,8 @@ func New(self *node.Self) *Client {
 	return c
 }
 
-// NewWary is like [New], but the client believes a refusal, such as ErrFrozen, only once two replicas have given it, and
-// does not stay with a slow replica. It is for a checker, which one replica could otherwise talk out of voting, or make late.
+// NewWary is like [New], but the client does not stay with a slow replica. It is for a checker, which one replica could
+// otherwise make late.
 func NewWary(self *node.Self) *Client {
 	c := New(self)
 	c.wary = true
@@ -163,7 +163,7 @@ type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 // It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on the next
 // replica. A stalled attempt is not cancelled, and may still be the first to answer. If try finds that a reply fails
 // verification, that counts as a failure of that replica only, and the next one is asked. A refusal such as ErrNotYet
-// is unsigned, and is believed from the first replica that gives it, unless the client is wary.
+// is unsigned, so it is believed only once two replicas have given it. Otherwise one could talk any node out of its work.
 func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(caller, callTimeout)
 	defer cancel()
@@ -216,7 +216,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		case <-stalls:
 		case a := <-answers:
 			refusal := permanentError(a.err)
-			if code := status.Code(a.err); refusal != nil && c.wary {
+			if code := status.Code(a.err); refusal != nil && len(c.replicas) > 1 {
 				if other, given := refusedBy[code]; !given || other == a.replica {
 					refusedBy[code], refusal = a.replica, nil
 				}

@@ -113,9 +113,8 @@ func Follow(ctx context.Context, self *node.Self) error {
 	client := New(self)
 	_, err := client.Await(ctx, func(status Status) bool {
 		answered.Store(new(time.Now()))
-		self.SetSealed(status.Sealed)
 		save()
-		client.followRetirements(ctx, status)
+		client.followProgress(ctx, status)
 		return false
 	})
 	stop()
@@ -123,12 +122,13 @@ func Follow(ctx context.Context, self *node.Self) error {
 	return cmp.Or(context.Cause(self.Current()), err)
 }
 
-// followRetirements passes the audit's progress to [node.Self.Advance], if that may end a retirement. One replica's word
-// is not enough to make a tap exit, so it takes what two of a majority say. A tap's answer is already a majority's. After
-// a failure, the next status brings another attempt.
-func (c *Client) followRetirements(ctx context.Context, status Status) {
+// followProgress tells the node of a new seal, and passes the audit's progress to [node.Self.Advance] if that may end a
+// retirement. One replica's word is not enough to make a tap exit, or a checker count its probes in the wrong epoch, so it
+// takes what two of a majority say. A tap's answer is already a majority's. After a failure, the next status brings another attempt.
+func (c *Client) followProgress(ctx context.Context, status Status) {
 	progress := audit.Progress{Sealed: status.Sealed, Settled: status.Settled}
-	if !c.self.Awaits(progress) {
+	awaited := c.self.Awaits(progress)
+	if !awaited && progress.Sealed+1 == c.self.Epoch() {
 		return
 	}
 	if c.replicas != nil {
@@ -146,7 +146,10 @@ func (c *Client) followRetirements(ctx context.Context, status Status) {
 		slices.Sort(settled)
 		progress = audit.Progress{Sealed: sealed[len(answers)-2], Settled: settled[len(answers)-2]}
 	}
-	c.self.Advance(progress)
+	c.self.SetSealed(progress.Sealed)
+	if awaited {
+		c.self.Advance(progress)
+	}
 }
 
 func saveAmended(a *audit.Accord, data string) error {

@@ -70,22 +70,15 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 	agreed, answers := make([]ReleaseStatus, len(releases)), map[string][]ReleaseStatus{}
 	asked := &Client{self: c.self, replicas: c.replicas} // a client of its own, so that preferred says who answered
 	asked.preferred.Store(c.preferred.Load())
-	for refusedBy := ""; ; {
+	for {
 		statuses, err := asked.askReleases(ctx, releases, complain)
-		if errors.Is(err, ErrUnavailable) || len(c.replicas) == 1 {
+		if err != nil || len(c.replicas) == 1 {
 			return statuses, err
 		}
 		name := asked.replicas[asked.preferred.Load()]
-		if err != nil && refusedBy != "" && refusedBy != name {
-			return nil, err
-		}
 		// Go round the other replicas, starting after this one.
 		at := slices.Index(c.replicas, name)
 		asked = &Client{self: c.self, replicas: slices.Concat(c.replicas[at+1:], c.replicas[:at])}
-		if err != nil { // A refusal needs a second replica's word too, or a liar could drop any complaint.
-			refusedBy = name
-			continue
-		}
 		delete(answers, name)
 		for _, earlier := range answers {
 			for i := range earlier {
