@@ -102,11 +102,33 @@ func newLoop(s *Store) (*loop, error) {
 }
 
 // runRaft takes part in Raft until ctx ends.
-func (s *Store) runRaft(ctx context.Context) error {
+//
+// The library trusts its peers, and panics at a message that no honest one sends. That must not end the process, which also
+// holds the lanes and the evidence. So the library starts again from what is on the disk, as after a pause. Callers that
+// were waiting for it time out.
+func (s *Store) runRaft(ctx context.Context) {
+	var requests uint64
+	for ; ctx.Err() == nil; sleep.For(ctx, diskRetry) {
+		if err := s.runLoop(ctx, &requests); err != nil {
+			s.setStatus(status{err: fmt.Errorf("%w: Raft failed, as it does if another replica lies to it: %w", ErrUnavailable, err)})
+		}
+	}
+}
+
+// runLoop runs the library until it fails or ctx ends. requests counts the proposals and reads of all the loops, so that an
+// answer to one of the last loop's is not taken for another's.
+func (s *Store) runLoop(ctx context.Context, requests *uint64) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
 	l, err := newLoop(s)
 	if err != nil {
 		return err
 	}
+	l.pending.counter = *requests
+	defer func() { *requests = l.pending.counter }()
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -124,7 +146,9 @@ func (s *Store) runRaft(ctx context.Context) error {
 	l.pending.addRead(first)
 	caughtUp := first.done
 	l.publish()
-	close(s.voting)
+	if !s.isVoting() {
+		close(s.voting)
+	}
 
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()

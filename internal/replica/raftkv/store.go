@@ -132,7 +132,8 @@ func (s *Store) Run(ctx context.Context) error {
 	if !s.guard(ctx) {
 		return nil
 	}
-	return s.runRaft(ctx)
+	s.runRaft(ctx)
+	return nil
 }
 
 // Err is nil while the store is serving. Otherwise it says what the store is waiting for.
