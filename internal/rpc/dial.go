@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -50,7 +51,7 @@ func (e *Endpoint) Dial(name string) *grpc.ClientConn {
 // DialNew is like Dial, but the connection is the caller's own, to keep
 // bulk traffic apart from urgent traffic. The caller closes it.
 func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
-	conn, err := grpc.NewClient("passthrough:///"+name,
+	conn, err := grpc.NewClient("passthrough:///"+name, append(slices.Clip(e.Hooks.Dial),
 		grpc.WithContextDialer(e.dialTCP),
 		grpc.WithTransportCredentials(handshake{credentials.NewTLS(e.TLS(name)), e, nil}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
@@ -59,7 +60,7 @@ func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage)),
 		grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
-	)
+	)...)
 	if err != nil {
 		panic(err) // only bad options fail here
 	}

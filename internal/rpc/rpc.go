@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -59,6 +60,8 @@ type Config struct {
 type Endpoint struct {
 	// Bind is where Serve listens, if that is not the node's address in the accord.
 	Bind string
+	// Hooks must be set before the endpoint is used. A deployed node has none.
+	Hooks Hooks
 
 	config    Config
 	cert      tls.Certificate
@@ -72,6 +75,13 @@ type Endpoint struct {
 
 	mu     sync.Mutex
 	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name
+}
+
+// Hooks let a test change whatever a node sends, and so make it lie: see test/liar.
+type Hooks struct {
+	Dial    []grpc.DialOption                                               // for the node's calls
+	Service func(*grpc.ServiceDesc) *grpc.ServiceDesc                       // for its replies
+	Post    func(peer string, m proto.Message, post func(...proto.Message)) // for its framed streams
 }
 
 // NewEndpoint returns an endpoint that has no connections yet.

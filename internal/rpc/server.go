@@ -108,6 +108,9 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 // begin refused fails before its message is read, which is sooner than an interceptor could act. And
 // replies count against the caller's quota.
 func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
+	if wrap := srv.endpoint.Hooks.Service; wrap != nil {
+		service = wrap(service)
+	}
 	guarded := *service
 	guarded.Methods, guarded.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
 	for i, m := range service.Methods {

@@ -178,6 +178,16 @@ func (s *Stream) SendHeader(metadata.MD) error {
 // caller must limit how many messages are unanswered.
 // If it fails, the stream ends, and RecvMsg says why.
 func (s *Stream) Post(messages ...proto.Message) {
+	if s.endpoint.Hooks.Post == nil {
+		s.post(messages...)
+		return
+	}
+	for _, m := range messages {
+		s.endpoint.Hooks.Post(s.peer.Name, m, s.post)
+	}
+}
+
+func (s *Stream) post(messages ...proto.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shareAmendments()

@@ -65,6 +65,7 @@ type host struct {
 	accord *audit.Accord // its accord.toml
 	flags  []string      // from RestartWith
 	wrap   func(daemon.Role) daemon.Role
+	hooks  rpc.Hooks
 	run    *run
 	failed error // why it ended by itself, which fails the test
 }
@@ -281,6 +282,7 @@ func (c *Cluster) start(h *host) {
 	}
 	if err == nil {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
+		r.self.RPC.Hooks = h.hooks
 	}
 	work := cheats.Role(flags.Flags)
 	if h.wrap != nil {
@@ -382,6 +384,14 @@ func (c *Cluster) Wrap(name string, wrap func(usual daemon.Role) daemon.Role) {
 	h.wrap = wrap
 }
 
+// SetHooks gives a node hooks on all that it sends, from its next start.
+func (c *Cluster) SetHooks(name string, hooks rpc.Hooks) {
+	h := c.hostsOf([]string{name})[0]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.hooks = hooks
+}
+
 // Machine returns a machine of the test's own on the cluster's network, for a proxy, a load balancer or a webhook.
 // Cuts can name it. Whatever listens there is closed when the test ends.
 func (c *Cluster) Machine(name string) node.Machine { return c.host(name).NewProcess() }
@@ -415,6 +425,9 @@ func (c *Cluster) cleanUp() {
 
 	if bytes.Contains(c.log.text.Bytes(), []byte("serving only saved evidence")) && !c.log.haltAllowed {
 		c.t.Error("a replica halted")
+	}
+	if bytes.Contains(c.log.text.Bytes(), []byte("Raft failed")) && !c.log.haltAllowed {
+		c.t.Error("Raft failed, and no replica was lying")
 	}
 	if c.t.Failed() || os.Getenv("TAPSEAL_KEEP_LOGS") != "" {
 		kept, err := os.CreateTemp("", "tapseal-bubble-*.log")

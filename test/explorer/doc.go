@@ -9,5 +9,7 @@
 // only a few of each at once makes long runs of one kind likely, such as four vaults replaced while a gateway is away.
 // Keys and the order of goroutines are not seeded, so a seed that failed may need a few runs to fail again: use -count.
 //
+// liar_test.go has runs of another kind, for P9: there is no fault, but one replica lies in its messages.
+//
 // Read explorer_test.go first. faults_test.go and admin_test.go have the actions, and watch_test.go the checks.
 package explorer

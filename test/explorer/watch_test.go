@@ -106,14 +106,18 @@ func (r *run) readEpochs(ctx context.Context, replica string) error {
 }
 
 func (r *run) sawEpoch(who string, e *audit.Summary) {
+	r.tellEpoch(who, e)
+	if v := e.Verdicts(); e.Failures() > 0 {
+		r.violate("VIOLATION P7: epoch %d has %d mismatches and %d missed reveals", e.Epoch, v.Mismatch, v.Missed)
+	}
+}
+
+func (r *run) tellEpoch(who string, e *audit.Summary) {
 	v := e.Verdicts()
 	r.checker.SawEpoch(who, map[string]any{
 		"epoch": e.Epoch, "root": e.Root, "exchanges": e.Totals.Exchanges, "bytes": e.Totals.Bytes, "state": e.State(),
 		"challenges": v.Challenges, "match": v.Match, "mismatch": v.Mismatch, "reveal_missed": v.Missed,
 	})
-	if e.Failures() > 0 {
-		r.violate("VIOLATION P7: epoch %d has %d mismatches and %d missed reveals", e.Epoch, v.Mismatch, v.Missed)
-	}
 }
 
 // readBundle gives the checker a drawn epoch's votes so far, and its whole bundle if it is closed.
@@ -124,6 +128,13 @@ func (r *run) readBundle(ctx context.Context, epoch uint64) error {
 		return err
 	}
 	r.tellAmendments()
+	r.tellBundle(asked, b)
+	return nil
+}
+
+// tellBundle gives the checker a bundle that must have all that was known when it was asked for.
+func (r *run) tellBundle(asked time.Time, b *audit.Bundle) {
+	epoch := b.Published.Seal.Epoch
 	rows, closed, bases := []map[string]any{}, true, b.Published.Seal.Bases(r.Accord())
 	for i, c := range b.Challenges {
 		votes, verdict := map[string]string{}, c.Verdict().Outcome().String()
@@ -133,10 +144,9 @@ func (r *run) readBundle(ctx context.Context, epoch uint64) error {
 		rows, closed = append(rows, map[string]any{"by": bases[i].String(), "verdict": verdict, "votes": votes}), closed && verdict != "pending"
 	}
 	r.checker.SawChallenges(asked, epoch, rows)
-	if closed {
+	if closed && epoch <= r.checker.Audited()+1 {
 		r.checker.SawBundle(asked, epoch, audit.Marshal(b))
 	}
-	return nil
 }
 
 // readFindings makes a reading, as the console does, and checks its findings and its standing.

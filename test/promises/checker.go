@@ -48,6 +48,14 @@ func (c *Checker) Amend(accord []byte) error { return c.r.accord.Amend(accord) }
 // ReplicaAway says that a replica can certainly store nothing, until the result is called.
 func (c *Checker) ReplicaAway(name string) (back func()) { return c.r.absences.begin(name, "", false) }
 
+// CheatingLink is the link whose gateways serve another model, in a run with a cheat.
+const CheatingLink = cheatingLink
+
+// Expect says which replica lies, and whether the operator cheats on [CheatingLink]. Call it before anything else.
+func (c *Checker) Expect(lyingReplica string, cheat bool) {
+	c.r.Cheat, c.r.history.cheat, c.r.history.lyingReplica = cheat, cheat, lyingReplica
+}
+
 // Request draws a request for a model, and returns a function that sends it to a link, checks what comes back, and
 // reports whether that was a whole answer. Any tap may answer. Only nano is taken to be always declared.
 func (c *Checker) Request(rng *rand.Rand, model string) func(ctx context.Context, client *http.Client, link string) (whole bool) {

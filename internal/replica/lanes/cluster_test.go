@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/liar"
 )
 
 var smallLimits = limits{journal: 32 << 10, rangeRecords: 200, blobBytes: 100}
@@ -45,6 +46,7 @@ type cluster struct {
 	// not nil, is a replica whose messages are falsified. See liar_test.go.
 	sceptical bool
 	liar      *replica
+	anyLies   *liar.Liar    // if set, it falsifies all of the liar's messages, in any way
 	fencing   bool          // the liar's aim is to end lanes, and not to lose records; see fence_test.go
 	silence   time.Duration // how long a tap may go unheard
 
@@ -196,6 +198,7 @@ func (c *cluster) serve(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 		if slow && c.chance(0.5) {
 			p.sleep(c.upTo(1500 * time.Millisecond))
 		}
+		q := anyLie(c, c.replicas[from], to, q)
 		a, err := inc.answer(context.Background(), from, q)
 		p.sleep(c.upTo(time.Millisecond))
 		if err == nil {
@@ -208,6 +211,11 @@ func (c *cluster) serve(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 		}
 		if a != nil && r == c.liar && c.fencing {
 			c.pretendFenced(a)
+		} else if a != nil && c.anyLies != nil {
+			a = anyLie(c, r, from, a)
+			if len(a.Incarnations) != len(c.replicas) { // as in peers.ask
+				a = nil
+			}
 		} else if a != nil && r == c.liar {
 			c.falsify(q, a)
 		}
@@ -301,6 +309,8 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			ack.Incarnations = c.slander(r, ack.Incarnations)
 			if head, _ := parseHead(batch.Head); r == c.liar && c.fencing {
 				ack.Status, ack.Size = pick(c.world, pb.Ack_FENCED, pb.Ack_HELD, pb.Ack_LATER), head.Size+pick[uint64](c.world, 0, 1<<20)
+			} else if c.anyLies != nil {
+				ack = anyLie(c, r, -1, ack)
 			} else if r == c.liar && ack.Incarnations != nil {
 				ack.Status, ack.Size = pb.Ack_HELD, head.Size // even through a fence
 			}

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/liar"
 )
 
 // TestSimulationWithALiar runs schedules of four and six replicas in which one lies to the taps and to its peers, while
@@ -27,6 +30,30 @@ func TestSimulationWithALiar(t *testing.T) {
 		s.injectFaults(12 * time.Second)
 		return s.trace
 	})
+}
+
+// TestSimulationWithALiarInEveryMessage has no other fault, and a liar that changes every question, answer and acknowledgement
+// that it sends, with no idea what they mean. The honest replicas must keep every committed record, and no lane may end (P9).
+func TestSimulationWithALiarInEveryMessage(t *testing.T) {
+	runSchedules(t, evenKeys(t), 6, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+		s := startSchedule(t, keys, seed, logf, true)
+		defer s.stop()
+		s.run(200 * time.Millisecond)
+		s.liar = s.replicas[0]
+		s.anyLies = liar.New(s.keys.Accord, func(st audit.Statement) { s.keys.Sign(st, "replica-0") }, uint64(seed))
+		s.after = func() { s.check(); s.checkNothingIsGivenUp() }
+		s.run(8 * time.Second)
+		return s.trace
+	})
+}
+
+// anyLie returns a message from one replica to another, or to a tap, which is false if the sender is the liar.
+func anyLie[M proto.Message](c *cluster, from *replica, to int, m M) M {
+	if c.anyLies == nil || from != c.liar || to == from.index {
+		return m
+	}
+	c.anyLies.Hear(m)
+	return c.anyLies.Change(m, fmt.Sprint(to), pick(c.world, liar.Changes...)).(M)
 }
 
 // addLedgerHooks gives a replica the hooks that package replica would, from the modelled ledger.

@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"iter"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -142,7 +143,7 @@ func (p *process) spawn(do func()) {
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if r := recover(); r != nil && r != (killed{}) {
-				panic(r)
+				panic(fmt.Sprintf("%v\n%s", r, debug.Stack())) // iter.Pull would lose the stack
 			}
 		}()
 		t.yield = yield

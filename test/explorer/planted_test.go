@@ -1,0 +1,45 @@
+//go:build linux
+
+package explorer
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// TestTheLiarExploitsPlantedBugs takes away one defence at a time, in a copy of the source, and requires that some run with a
+// liar then breaks the clause of P9 which that defence protects.
+func TestTheLiarExploitsPlantedBugs(t *testing.T) {
+	for _, p := range []struct{ name, file, right, wrong, want string }{
+		{"believe one replica that a receipt is missing", "internal/ledger/releases.go", "err != nil || len(c.replicas) == 1", "true", "call a true receipt missing"},
+		{"take the cosignatures of another root", "audit/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
+		{"let a replica vote", "audit/verdict.go", "a.checkSigned(v, v.Epoch, Checker)", "a.checkSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
+		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},
+		{"read from the first replica that answers", "internal/office/evidence/survey.go", "return len(r.replicas)/2 + 1", "return 1", "VIOLATION P9: a complete reading"},
+		{"count one replica's measurement twice", "audit/incident.go", "append(measured[m.Topic], *m)", "append(measured[m.Topic], *m, *m)", "is blamed"},
+		{"believe one replica's refusal", "internal/ledger/client.go", "refusal != nil && len(c.replicas) > 1", "false", "ended by itself"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("../..", p.file))
+			if err != nil {
+				t.Fatal(err)
+			}
+			changed := longtest.Changed(t, path, p.right, p.wrong) // This much is quick, and shows that the bug can still be planted.
+			longtest.Only(t)
+			overlay := longtest.Overlay(t, map[string]string{path: changed})
+			want := regexp.MustCompile(".*" + p.want + ".*")
+			for _, seeds := range []string{"1-4", "5-12", "13-28", "29-60"} {
+				out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-timeout=1h", ".", "-run=OneLyingReplica", "-seeds="+seeds).CombinedOutput()
+				if caught := want.Find(out); caught != nil {
+					t.Logf("seeds %s: %s", seeds, caught)
+					return
+				}
+			}
+			t.Error("not caught")
+		})
+	}
+}
