@@ -169,10 +169,11 @@ func TestASlowAnswerIsStillTaken(t *testing.T) {
 	})
 }
 
-func TestARefusalIsFinal(t *testing.T) {
+func TestARefusalByTwoReplicasIsFinal(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := nodetest.New(t, nil)
-		client := serve(t, c, &fake{err: status.Error(codes.FailedPrecondition, "epoch 1 is not published")}, nil, nil)
+		notYet := status.Error(codes.FailedPrecondition, "epoch 1 is not published")
+		client := serve(t, c, &fake{err: notYet}, &fake{err: notYet}, nil)
 		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrNotYet) {
 			t.Fatal(err)
 		}

@@ -53,13 +53,11 @@ func TestOneReplicaCannotTellACheckerThatVotingIsOver(t *testing.T) {
 		frozen := func() *fake { return &fake{err: status.Error(codes.OutOfRange, "frozen")} }
 		c := nodetest.New(t, nil)
 		client := serve(t, c, frozen(), &fake{facts: published(c, time.Second, "replica-0", "replica-1")}, nil)
-		client.wary = true
 		if _, err := client.Seal(t.Context(), 1); err != nil {
 			t.Errorf("on one replica's word: %v", err)
 		}
 
 		client = serve(t, nodetest.New(t, nil), frozen(), nil, frozen())
-		client.wary = true
 		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrFrozen) {
 			t.Errorf("on the word of two: %v", err)
 		}

@@ -42,6 +42,7 @@ var lies = []lie{
 	{cheat: "framing-replica", cause: "false-seal", halts: true},
 	{cheat: "miscounting-replica", cause: "miscounted"},
 	{cheat: "erasing-replica", logs: "tampering with the ledger"},
+	{cheat: "slandering-replica", logs: "signing false measurements"},
 }
 
 // Liars lists the ways in which a replica can be made to lie.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,6 +33,7 @@ type cluster struct {
 	nodes *nodetest.Cluster
 	hosts []*host
 	quiet bool
+	lies  bool // a test sends messages that no honest store would
 }
 
 // A host is one replica's machine: its folder, the store that runs on it, and its faults.
@@ -86,7 +88,7 @@ func (c *cluster) startUnguarded(h *host) {
 		}
 		state := s.state.Load()
 		s.state.Store(new(state.applyTo(state.commit, nil)))
-		return s.runRaft(ctx)
+		return s.runLoop(ctx, new(uint64))
 	})
 }
 
@@ -95,11 +97,31 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 	if c.quiet {
 		self.Log = slog.New(slog.DiscardHandler)
 	}
+	if !c.lies {
+		self.Log = slog.New(noFailures{self.Log.Handler(), c.t})
+	}
 	s := New(self)
 	s.disk.folder = faultyDisk{s.disk.folder, h}
 	h.store.Store(s)
 	stop := c.serve(self, faultyService{service{store: s}, h}, func(ctx context.Context) error { return run(s, ctx) })
 	h.stop = stop
+}
+
+// noFailures is a log that fails the test if the Raft library does. The store would start it again, and so hide the bug.
+type noFailures struct {
+	slog.Handler
+	t testing.TB
+}
+
+func (noFailures) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+
+func (h noFailures) Handle(ctx context.Context, r slog.Record) error {
+	for a := range r.Attrs {
+		if strings.Contains(a.Value.String(), "Raft failed") {
+			h.t.Error(a.Value)
+		}
+	}
+	return h.Handler.Handle(ctx, r)
 }
 
 // serve runs a store's service and f, until the function that it returns is called.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -213,6 +214,28 @@ func TestScrubRepairsARunningStoresFile(t *testing.T) {
 				return err == nil && v.Count("k/") == 100
 			})
 		}
+	})
+}
+
+func TestAMessageThatMakesRaftPanicCostsOnlyAPause(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.lies = true
+		c.start(c.hosts...)
+		c.serving(c.hosts...)
+		leader, followers := c.roles()
+		c.commit(leader, create("before", "1"))
+		for _, h := range followers {
+			s := h.store.Load()
+			s.inbox <- &raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), From: new(leader.store.Load().id), To: new(s.id), Term: new(s.state.Load().term), Commit: new(uint64(1000)),
+			}
+			c.eventually("the failure", func() bool { return strings.Contains(fmt.Sprint(s.Err()), "out of range") })
+		}
+		c.serving(c.hosts...)
+		c.commit(followers[0], create("after", "2"))
+		c.expect("before", "1", c.hosts...)
+		c.expect("after", "2", c.hosts...)
 	})
 }
 

@@ -1,0 +1,34 @@
+# A liar that knows no protocol
+
+**The problem.** Every liar in the tests was written by somebody who had an attack in mind, and the explorer had none. So P9 was checked only against the lies that we had thought of.
+
+| Option | |
+|---|---|
+| More cheats in the replica | Each is one idea, and must be rewritten whenever the replica is |
+| A proxy with the liar's key | No hook in the product, but it must speak gRPC, framed streams and gossip, and doubles the cost of TLS |
+| **Three hooks in `internal/rpc`, and lies by reflection** | Chosen. `test/liar` drops, delays, repeats, refuses, replays and corrupts any protobuf. It also changes the statements inside, even within Raft's entries, and signs them again, alike for all or differently for each peer |
+
+A liar that lies in every message has stopped the audit within a second or two, and then P9 holds for want of anything to attack. So each run has it follow plans, each of a few tactics on some methods and peers, and lie in everything only at the end.
+Three times in four it starts as Raft's leader. Half of the runs have six replicas, and half have a cheating operator, so that there are mismatches to hide.
+
+| P9's words | The check |
+|---|---|
+| hide a committed exchange | Every receipt is traced to its epoch by the second verifier, and complaints about true receipts are never upheld |
+| change a root or a verdict | Whatever verifies, from any replica, the liar too, agrees with all that was seen before |
+| remove a saved vote | A vote that enough honest replicas have shown is in every later export, and in every complete reading. A saved mismatch is in every new reader's standing |
+| make a claim violated | None ever is, but the cheat's answers |
+| get a party blamed | No finding names anybody but the liar, the replicas or the inspection. That is stricter than P9 |
+
+## What it found
+
+| | Fix |
+|---|---|
+| One false refusal of a status call made the caller's process exit, whatever its role. It happened in 3 of the first 5 runs that got so far | Every client now needs two replicas' word for a refusal, as only checkers did |
+| A false commit index or term made etcd's library panic, and with it every honest replica. It happened in 7 of 20 runs | The library starts again from the disk, in the same process. Tests with no liar still fail if it does |
+| A false count of seals made a checker report its probes for an epoch that had not begun. The replicas refused the report, and the counts were lost | A node takes a new seal from two of a majority |
+
+We first caught the panic around each message. That was not enough: a term of 2⁶⁴−1 is accepted, and overflows at the next election.
+
+That term also stops Raft for good, and a reading needs Raft's quorum. So in about two runs of five, a new reader could not read the epochs even with the liar switched off. It was told so, and was still shown every mismatch.
+
+Gossip of amendments is not covered, since it is not a protobuf and these runs have no amendments.
