@@ -132,10 +132,6 @@ type Revealed struct {
 	Settled  uint64            // up to this epoch, it has seen a reveal for every challenge
 	Later    map[uint64][]byte // for each epoch after Settled, the ChallengeSet of those for which it has seen one
 	Missed   map[uint64][]byte // for each epoch after Archived, the ChallengeSet of those whose first reveal was a miss
-
-	// Unfetched is how much of [LongestUnfetched] has passed for the draw of epoch Settled+1. It is in whole minutes, so that
-	// it seldom has to be saved. The replica tells it to nobody.
-	Unfetched time.Duration
 }
 
 // Has reports whether the replica has seen a reveal for the challenge.

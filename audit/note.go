@@ -1,6 +1,11 @@
 package audit
 
-import "github.com/tapseal/tapseal/internal/canon"
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
 
 // Limits on notes, which bound what the office can make a replica store.
 const (
@@ -16,6 +21,9 @@ type Note struct {
 }
 
 func (*Note) kind() string { return "note" }
+
+// Key returns the note's key, which follows from its content.
+func (n *Note) Key() string { return fmt.Sprintf("note/%x", sha256.Sum256(n.Ciphertext)) }
 
 func (n *Note) body(c *canon.Coder) {
 	c.Bytes(&n.Ciphertext)

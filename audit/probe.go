@@ -36,14 +36,10 @@ type Probe struct {
 
 func (*Probe) kind() string { return "probe" }
 
-// Key returns the probe's key in the ledger. For each lane and checker, the ledger keeps one bypass and
-// one unproven probe, which are evidence. Each dark probe has a key of its own, because they are counted.
+// Key returns the probe's key. For each lane and checker, replicas keep one bypass and one unproven probe, which are
+// evidence. Dark probes are only counted.
 func (p *Probe) Key() string {
-	key := fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
-	if p.Outcome == ProbeDark {
-		key += fmt.Sprintf("/%x", p.Nonce[:8])
-	}
-	return key
+	return fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
 }
 
 func (p *Probe) body(c *canon.Coder) {

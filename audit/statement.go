@@ -58,6 +58,7 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Exhibit) },
 	func() Fact { return new(Summary) },
 	func() Fact { return new(Attestation) },
+	func() Fact { return new(Note) },
 }
 
 // Signed is embedded at the end of every statement. It names the signing node and holds its signature.

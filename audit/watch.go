@@ -32,7 +32,7 @@ type Watch struct {
 
 func (*Watch) kind() string { return "watch" }
 
-// Key returns the watch's key in the ledger, which all versions of one watch share.
+// Key returns the watch's key, which all versions of one watch share.
 func (w *Watch) Key() string { return fmt.Sprintf("watch/%s/%019d", w.Signer, w.From) }
 
 func (w *Watch) body(c *canon.Coder) {
@@ -54,7 +54,7 @@ func (w *Watch) Verify(a *Accord) error {
 }
 
 // A ProbeReport is one checker process's count of the probes that it sent while it believed a given
-// epoch to be open. The checker replaces the report as the counts grow, and the ledger keeps the last
+// epoch to be open. The checker replaces the report as the counts grow, and the replicas keep the last
 // version. A report is complete once the same process has made one for a later epoch.
 type ProbeReport struct {
 	Epoch   uint64

@@ -383,7 +383,7 @@ func (c *checker) save(ctx context.Context) {
 			for len(c.unsaved) > 0 && len(batch) < ledger.MaxBatch {
 				batch = append(batch, <-c.unsaved...)
 			}
-			retry(ctx, c, func() (any, error) { return nil, c.ledger.Save(ctx, batch...) })
+			retry(ctx, c, func() (any, error) { return nil, c.ledger.SaveVotes(ctx, batch...) })
 		case <-ctx.Done():
 			return
 		}

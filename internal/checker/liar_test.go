@@ -152,7 +152,7 @@ func (r linkingReplica) Links(context.Context, *pb.Empty) (*pb.LinkList, error) 
 	return &pb.LinkList{Links: r.links}, nil
 }
 
-func (r linkingReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results, error) {
+func (r linkingReplica) Save(_ context.Context, req *pb.Submission) (*pb.Results, error) {
 	var probe audit.Probe
 	_ = audit.Unmarshal(req.Facts[0], &probe)
 	r.lanes.Store(probe.Lane.Number, nil)
@@ -187,7 +187,7 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 			replica.links = lie
 		}
 		srv := self.RPC.Server(rpc.Access{
-			pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Submit_FullMethodName: audit.Roles,
+			pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Save_FullMethodName: audit.Roles,
 		})
 		pb.RegisterReplicaServer(srv, replica)
 		running.Go(func() { self.RPC.Serve(t.Context(), srv) })

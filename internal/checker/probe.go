@@ -208,8 +208,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	cryptorand.Read(fact.Nonce[:])
 	report := func() error {
 		p.self.Sign(fact)
-		_, err := p.ledger.Submit(ctx, fact)
-		return err
+		return p.ledger.Save(ctx, fact)
 	}
 	switch {
 	case found == receipted || found == rerouted:
@@ -220,7 +219,6 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
 		p.retry(ctx, keptBypasses, report)
-		p.retry(ctx, keptBypasses, func() error { return p.ledger.Save(ctx, fact) })
 	case link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = audit.ProbeDark
 		report() // dark probes are only counted, so this one is not worth retrying

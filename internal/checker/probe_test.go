@@ -114,7 +114,7 @@ type witness struct {
 
 func (witness) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) { return new(pb.Facts), nil }
 
-func (w witness) Submit(_ context.Context, s *pb.Submission) (*pb.Results, error) {
+func (w witness) Save(_ context.Context, s *pb.Submission) (*pb.Results, error) {
 	var p audit.Probe
 	err := audit.Unmarshal(s.Facts[0], &p)
 	w.probes <- p
@@ -139,7 +139,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			w := witness{probes: make(chan audit.Probe, 8)}
 			for _, name := range nodes.Accord.Names(audit.Replica) {
 				replica := nodes.Self(name)
-				srv := replica.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
+				srv := replica.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
 				pb.RegisterReplicaServer(srv, w)
 				go replica.RPC.Serve(t.Context(), srv)
 			}

@@ -192,7 +192,7 @@ func (c *probeCounters) saved(version *audit.ProbeReport) {
 	})
 }
 
-// report writes the probe reports to the ledger every second and after each seal, until ctx ends. It
+// report gives the replicas the probe reports every second and after each seal, until ctx ends. It
 // calls started once the first report is written. Probing waits for that call, so that readers of the
 // ledger know of every process that sends probes.
 func (p *prober) report(ctx context.Context, started func()) {
@@ -212,28 +212,16 @@ func (p *prober) report(ctx context.Context, started func()) {
 	})
 }
 
-// save submits the unsaved reports. Any that the ledger does not take stay unsaved for the next call.
+// save sends the unsaved reports, oldest first. Any that the replicas do not answer for stay unsaved for the next call.
 func (p *prober) save(ctx context.Context) error {
-	reports := p.counters.pending()
-	facts := make([]audit.Fact, len(reports))
-	for i, r := range reports {
+	for _, r := range p.counters.pending() {
 		p.self.Sign(r)
-		facts[i] = r
-	}
-	results, err := p.ledger.Submit(ctx, facts...)
-	if err == nil && len(facts) > 1 {
-		// All but the last are complete. The one replica that took them could drop or erase them.
-		if err := p.ledger.Save(ctx, facts[:len(facts)-1]...); err != nil {
+		if err := p.ledger.Save(ctx, r); errors.Is(err, ledger.ErrRejected) {
+			p.self.Log.Warn("the replicas rejected a probe report", "epoch", r.Epoch, "error", err)
+		} else if err != nil {
 			return err
 		}
+		p.counters.saved(r)
 	}
-	for i, result := range results {
-		if errors.Is(result, ledger.ErrRejected) {
-			p.self.Log.Warn("the replicas rejected a probe report", "epoch", reports[i].Epoch, "error", result)
-		}
-		if !errors.Is(result, ledger.ErrConflict) { // after a conflict, an earlier version arrived late, and this one must be sent again
-			p.counters.saved(reports[i])
-		}
-	}
-	return err
+	return nil
 }

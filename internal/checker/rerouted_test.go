@@ -119,7 +119,7 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 					own.amendments = nil // It hides them.
 				}
 				srv := replica.RPC.Server(rpc.Access{
-					pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles,
+					pb.Replica_Save_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles,
 				})
 				pb.RegisterReplicaServer(srv, own)
 				go replica.RPC.Serve(t.Context(), srv)

@@ -30,17 +30,24 @@ const maxBatchBytes = 8 << 20
 // used up its quota of bytes (see package rpc). This is half of that quota, so an upload is never held up halfway.
 const maxUploads = audit.LargestOpening
 
-// Submit writes signed facts, such as votes, probes or an amendment. It returns one result for each
+// Submit writes signed facts, such as votes or an amendment, to the ledger. It returns one result for each
 // fact: nil if the ledger has stored it, now or earlier, and otherwise ErrConflict, ErrFrozen or
 // ErrRejected.
 func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, error) {
+	return c.send(ctx, replicapb.ReplicaClient.Submit, facts)
+}
+
+// A writing is a method of the replicas that takes facts.
+type writing func(replicapb.ReplicaClient, context.Context, *replicapb.Submission, ...grpc.CallOption) (*replicapb.Results, error)
+
+func (c *Client) send(ctx context.Context, method writing, facts []audit.Fact) ([]error, error) {
 	var results []error
 	for chunk := range slices.Chunk(facts, MaxBatch) {
 		batch := new(replicapb.Submission)
 		for _, f := range chunk {
 			batch.Facts = append(batch.Facts, audit.Marshal(f))
 		}
-		some, err := c.submit(ctx, batch)
+		some, err := c.submit(ctx, method, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -49,9 +56,9 @@ func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, erro
 	return results, nil
 }
 
-func (c *Client) submit(ctx context.Context, batch *replicapb.Submission) ([]error, error) {
+func (c *Client) submit(ctx context.Context, method writing, batch *replicapb.Submission) ([]error, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]error, error) {
-		reply, err := r.Submit(ctx, batch)
+		reply, err := method(r, ctx, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -108,7 +115,7 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 		if err := c.uploads.Acquire(ctx, weight); err != nil {
 			return nil, errors.Join(ErrUnavailable, err)
 		}
-		some, err := c.submit(ctx, batch)
+		some, err := c.submit(ctx, replicapb.ReplicaClient.Submit, batch)
 		c.uploads.Release(weight)
 		if err != nil {
 			return nil, err

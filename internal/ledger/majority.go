@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,12 +61,22 @@ func fromMajority[T any](caller context.Context, c *Client, ask func(context.Con
 	return values, nil
 }
 
-// Save submits votes or probes to every replica, and returns once a majority has answered. An honest replica answers only
+// SaveVotes submits votes to every replica, and returns once a majority has answered. An honest replica answers only
 // when it has synced to its own disk those that the ledger takes. From then on, one liar cannot erase them.
 //
 // Call [Client.Submit] first, so that the replicas do not all propose the same writes, and for the facts' results.
-func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
+func (c *Client) SaveVotes(ctx context.Context, facts ...audit.Fact) error {
 	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]error, error) { return replica.Submit(ctx, facts...) })
+	return err
+}
+
+// Save sends probes, probe reports or notes to every replica, and returns once a majority has them all on disk. The
+// error is ErrRejected if two replicas refuse one. After any error some replicas may have the facts, which then spread.
+func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
+	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]error, error) {
+		results, err := replica.send(ctx, replicapb.ReplicaClient.Save, facts)
+		return nil, cmp.Or(err, cmp.Or(results...))
+	})
 	return err
 }
 

@@ -18,7 +18,7 @@ import (
 // that those do not cover as unrecorded.
 const (
 	snapshotEvery = 250 * time.Millisecond
-	// publishEvery is how often watches are written. A crash loses about this much of a watch.
+	// publishEvery is how often watches are saved. A crash loses about this much of a watch.
 	publishEvery = time.Second
 
 	// stallAfter is the longest wait for ledger time to advance that does not end a watch.
@@ -31,7 +31,7 @@ const (
 	// moment within a watch, and this bounds their error.
 	longestWatch = time.Hour
 	// jumpsApart is the least time between two jumps of the wall clock that each end a watch. Without this limit, a
-	// clock that keeps jumping would fill the ledger with watches.
+	// clock that keeps jumping would fill the disks with watches.
 	jumpsApart = time.Minute
 )
 
@@ -113,7 +113,7 @@ type watcher struct {
 	taps     map[string]*tapActivity
 	jumped   time.Duration  // the uptime at which a jump of the wall clock last ended a watch, or 0
 	open     *audit.Watch   // the watch that is growing, or nil
-	unsaved  []*audit.Watch // the watches that the ledger lacks, or has a shorter version of
+	unsaved  []*audit.Watch // the watches that the saved evidence lacks, or has a shorter version of
 }
 
 // observe extends the open watch to a new snapshot, or starts another watch.
@@ -178,7 +178,7 @@ func (w *watcher) silent(s *snapshot) (taps, heard []string) {
 	return taps, heard
 }
 
-// recordCoverage returns the task that takes snapshots of the lanes, and writes this replica's watches to the ledger.
+// recordCoverage returns the task that takes snapshots of the lanes, and saves this replica's watches.
 func (r *replica) recordCoverage() task {
 	var w watcher
 	var saved time.Time
@@ -208,7 +208,12 @@ func (r *replica) recordCoverage() task {
 		if len(w.unsaved) == 0 || time.Since(saved) < publishEvery {
 			return nil
 		}
-		if err := r.commit(ctx, state.SaveWatches(w.unsaved)); err != nil {
+		var facts []audit.Fact
+		for _, watch := range w.unsaved {
+			r.sign(watch)
+			facts = append(facts, watch)
+		}
+		if err := r.saveOwn(facts...); err != nil {
 			return err
 		}
 		w.unsaved, saved = nil, now

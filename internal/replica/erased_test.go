@@ -97,7 +97,7 @@ func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testi
 	})
 }
 
-func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
+func TestALiarCannotReplaceAWatchOrAProbeReport(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newPublishedCluster(t, Options{})
 		report := func(version uint32, sent uint16) *audit.ProbeReport {
@@ -105,7 +105,7 @@ func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
 			c.Sign(r, "checker-0")
 			return r
 		}
-		c.save("checker-0", report(2, 7))
+		c.eventually("the report is saved", func() bool { return c.client("checker-0").Save(c.ctx, report(2, 7)) == nil })
 		list := func(name string) (o ledger.Observations) {
 			c.eventually(name+" lists watches", func() bool {
 				o, _, _ = c.office.Pinned(name).Observations(c.ctx, ledger.EpochRange{}, 0)
@@ -119,7 +119,7 @@ func TestErasedWatchesAndProbeReportsAreStillListed(t *testing.T) {
 		}
 
 		older := report(1, 0)
-		c.tamper(kv.Txn{DeletePrefix: []string{"watch/", "probes/"}, Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
+		c.tamper(kv.Txn{Put: []kv.Entry{{Key: older.Key(), Value: audit.Marshal(older)}}})
 		for name, watch := range before {
 			o := list(name)
 			if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {

@@ -31,7 +31,7 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 
 		forged := release
 		forged.Index += 100
-		c.tamper(liar.local().Complain(&release)...)
+		must(t, liar.saveComplaint(&release))
 		must(t, liar.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: tap.id.Tap, Number: tap.id.Number}, Fork: new(audit.Fork)}))
 		c.pass(2 * safeguardEvery)
 		for _, shown := range []*audit.Release{nil, &release, &forged} {

@@ -34,7 +34,7 @@ func (r *replica) watchLanes() task {
 		}
 		edges, coordinating := state.LanesToFence(heard), r.isCoordinator(state)
 		if coordinating {
-			if err := r.commit(ctx, state.ClearGaps(heard)...); err != nil {
+			if err := r.commit(ctx, state.ClearGaps()...); err != nil {
 				return err
 			}
 		}

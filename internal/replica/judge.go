@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"reflect"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/failpoint"
@@ -16,22 +18,29 @@ import (
 // askPeersLimit is how long a replica that is about to sign lapses waits for the others to say which reveals they have seen.
 const askPeersLimit = 2 * time.Second
 
-// watchReveals returns the task that verifies reveals, signs this replica's lapses, and decides whether overdue reveals must stop service. It
+// watchReveals returns the task that follows the reveals, signs this replica's lapses, and decides whether overdue reveals must stop service. It
 // leaves that answer in r.stalled, so that a tap's append need only read that.
 func (r *replica) watchReveals() task {
-	file, peers := &revealedFile{self: r.self}, ledger.New(r.self)
-	r.stopwatch.Recall(file.load())
+	peers := ledger.New(r.self)
 	return func(ctx context.Context, state rules.State) error {
 		if state.LastDrawn() > state.LastSealed() {
 			panic("the ledger has a draw of an epoch that is not sealed") // This halts the replica: see halt.go.
 		}
 		r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
-		if err := r.stopwatch.Follow(state, r.proved.Load().Archived); err != nil {
+		if err := errors.Join(r.copyLedger(), r.changeEvidence(r.stopwatch.SaveUnfetched)); err != nil {
 			return err
 		}
-		revealed := r.stopwatch.Revealed()
-		file.save(revealed)
-		r.revealed.Store(&revealed)
+		state.Saved = r.evidence.view()
+		err := r.stopwatch.Follow(state, r.proved.Load().Archived)
+		if revealed := r.stopwatch.Revealed(); !reflect.DeepEqual(&revealed, r.revealed.Load()) {
+			// A full disk must not stop the audit, which frees room. It counts as a lost disk, which is safe unless another
+			// replica lies at the same time. The task safeguard logs the failure.
+			_ = r.syncEvidence()
+			r.revealed.Store(&revealed)
+		}
+		if err != nil {
+			return err
+		}
 		asking, cancel := context.WithTimeout(ctx, askPeersLimit)
 		defer cancel()
 		return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name, peers.WatchReveals(asking))...)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/saved"
 	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -38,8 +38,11 @@ func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
 		c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
 		c.start(away)
 		c.stops[liar]()
-		must(t, nodedisk.Of(c.Self(liar)).Remove(revealedName)) // so that it denies the reveals, as a liar would
+		// The liar has no saved evidence and copies none, so that it denies the reveals.
+		must(t, nodedisk.Of(c.Self(liar)).Remove(saved.FileName))
+		c.options.Forget = true
 		c.start(liar)
+		c.options.Forget = false
 		c.stops[restarted]()
 		c.start(restarted)
 		c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })
@@ -84,25 +87,6 @@ func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
 		must(t, results[0])
 		want(t, results[1], ledger.ErrConflict)
 	})
-}
-
-func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
-	t.Parallel()
-	a := nodetest.New(t, nil).Accord
-	saved := audit.Revealed{Archived: 5, Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}, Missed: map[uint64][]byte{6: {2}}, Unfetched: time.Hour}
-	data := encodeRevealed(a, saved)
-	if got, ok := decodeRevealed(a, data); !ok || !reflect.DeepEqual(got, saved) {
-		t.Fatalf("saved %v, and read %v", saved, got)
-	}
-	for i := range data {
-		damaged := slices.Clone(data)
-		damaged[i] ^= 1
-		for _, bad := range [][]byte{damaged, data[:i]} {
-			if got, ok := decodeRevealed(a, bad); ok || got.Settled > 0 {
-				t.Fatalf("with damage at byte %d, read %v", i, got)
-			}
-		}
-	}
 }
 
 // No replica has a say in it, and it does not wait for the epoch's draw (P9).

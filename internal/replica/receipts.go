@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -188,9 +187,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 			return err
 		}
 	case !lookup.Unopened:
-		// This replica pursues the complaint itself, in case the ledger's copy is erased (see safeguard.go).
-		saving := r.changeEvidence(func(rules.State) kv.Txn { return rules.SaveComplaint(&lookup.release) })
-		return errors.Join(saving, r.commit(ctx, state.Complain(&lookup.release)...), r.syncEvidence())
+		return r.saveComplaint(&lookup.release)
 	default:
 		// No seal will close a lane that was never opened, so have the replicas sign that they fenced it.
 		var err error
@@ -205,40 +202,28 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	return r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: evidence})
 }
 
-// tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. A liar can write
-// any complaint to the ledger, so it checks the evidence.
+// saveComplaint syncs a complaint, which the task safeguard then pursues.
+func (r *replica) saveComplaint(release *audit.Release) error {
+	return errors.Join(r.changeEvidence(func(rules.State) kv.Txn { return rules.SaveComplaint(release) }), r.syncEvidence())
+}
+
+// tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. It looks up the release
+// that it is shown. If that is missing, this replica takes up the complaint too.
 func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Release) bool {
 	defer r.haltOnPanic(nil)
 	state := r.local()
 	if state.ProvesLie(id) {
 		return true
 	}
-	release := cmp.Or(shown, state.Complaint(id))
-	if release == nil || release.Lane != id || release.Verify(state.Accord) != nil {
+	if shown == nil || shown.Lane != id || shown.Verify(state.Accord) != nil {
 		return false
 	}
-	lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
-	return err == nil && lookups[0].status.State == ledger.Missing
-}
-
-// pursueComplaints is the coordinator's task that looks each complaint up again once its lane is closed.
-// It deletes the complaint only after saving the exhibit, so a crash in between loses nothing.
-func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error {
-	for release := range state.ProvableComplaints() {
-		lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
-		if err != nil {
-			return err
-		}
-		if lookup := &lookups[0]; lookup.status.State == ledger.Missing {
-			if err := r.complain(ctx, state, lookup); err != nil {
-				return err
-			}
-		}
-		if err := r.commit(ctx, rules.DropComplaint(release.Lane)); err != nil {
-			return err
-		}
+	lookups, err := r.lookUp(ctx, state, []audit.Release{*shown})
+	missing := err == nil && lookups[0].status.State == ledger.Missing
+	if missing && !lookups[0].Unopened {
+		_ = r.saveComplaint(shown) // The replica that asked has it already.
 	}
-	return nil
+	return missing
 }
 
 // saveForks is the task that makes an exhibit of each fork that this replica's lane store has seen. A fork is a pair

@@ -51,7 +51,7 @@ func Create(self *node.Self) error {
 	return lanes.Create(self)
 }
 
-// A replica is one running process of the role. Everything durable is in the fields ledger, lanes, evidence and notes. The other fields
+// A replica is one running process of the role. Everything durable is in the fields ledger, lanes and evidence. The other fields
 // are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
 // has no lock of its own.
 type replica struct {
@@ -60,7 +60,6 @@ type replica struct {
 	ledger   *raftkv.Store
 	lanes    *lanes.Store
 	evidence *savedEvidence
-	notes    *savedNotes
 
 	started time.Time // the zero of the stopwatch's clock
 
@@ -99,7 +98,7 @@ type Options struct {
 	Tamper func(rules.State) []kv.Txn
 	// Invent is called again and again, and returns signed facts that the replica saves unchecked.
 	Invent func(rules.State) []audit.Fact
-	// Forget makes the replica save no evidence for itself, and so tell readers of none.
+	// Forget makes the replica save no evidence for itself, and so tell nobody of any.
 	Forget bool
 }
 
@@ -136,7 +135,6 @@ func (r *replica) handOver(ctx context.Context) {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self), evidence: newSavedEvidence()}
-	r.notes = &savedNotes{self: self}
 	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
@@ -176,7 +174,6 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	g.Go(func() error { r.awaitReminder(ctx); return nil })
 	g.Go(func() error { r.logLoss(ctx); return nil })
 	g.Go(func() error { r.holdSpare(ctx); return nil })
-	g.Go(func() error { r.notes.copyFromPeers(ctx); return nil })
 	return g.Wait()
 }
 

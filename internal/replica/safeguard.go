@@ -26,7 +26,7 @@ func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
 	return func(ctx context.Context, state rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(r.notePublished(state), r.copyObservations(), s.copyEvidence(ctx), s.saveFailures(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(r.notePublished(state), s.copyEvidence(ctx), s.saveFailures(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 

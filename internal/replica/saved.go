@@ -23,8 +23,8 @@ import (
 
 // A lying replica can erase the ledger, so each replica saves evidence on its own disk as well. rules/saved.go says which.
 //
-// A fact counts as saved once a majority has it there. A checker submits its votes and probes to every
-// replica for that reason, and measurements and exhibits spread because replicas copy from each other. Before a replica answers a reader, it
+// A fact counts as saved once a majority has it there. Checkers and the office send theirs to every
+// replica for that reason, and the rest spread because replicas copy from each other. Before a replica answers a reader, it
 // copies from a majority. Two majorities of four or six share an honest replica, so every honest answer has all that was
 // saved. That is also how a replica with an old or empty disk catches up.
 //
@@ -39,9 +39,6 @@ type savedEvidence struct {
 
 	copying  sleep.Mutex // held while the ledger is copied from; guards revision
 	revision uint64      // of the ledger
-
-	observing sleep.Mutex // likewise for observations; guards observed
-	observed  uint64
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
 
@@ -121,14 +118,10 @@ func (r *replica) addEvidence(encoded [][]byte) error {
 	var verifying errgroup.Group
 	verifying.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for i, data := range encoded {
-		if f, err := audit.ParseFact(data); err == nil && state.Lacks(f) {
-			verifying.Go(func() error {
-				if f.Verify(state.Accord) == nil {
-					valid[i] = f
-				}
-				return nil
-			})
-		}
+		verifying.Go(func() error {
+			valid[i] = state.Wanted(data)
+			return nil
+		})
 	}
 	verifying.Wait()
 	return r.addVerified(valid...)
@@ -273,26 +266,18 @@ func (r *replica) notePublished(state rules.State) error {
 	return r.changeEvidence(func(now rules.State) kv.Txn { return now.NotePublished(epoch) })
 }
 
-// saveSubmitted syncs the votes and probes among a caller's facts that the ledger has taken, or would have taken if a liar
-// had not filled their keys. It saves probe reports too, which the task safeguard syncs. A fact whose result
-// is nil or a conflict has been verified.
+// saveSubmitted syncs the votes among a caller's facts that the ledger has taken, or would have taken if a liar had not filled
+// their keys. A fact whose result is nil or a conflict has been verified.
 func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results []error) error {
 	state := r.local()
-	var taken, reports []audit.Fact
+	var taken []audit.Fact
 	for i, f := range facts {
-		if _, isReport := f.(*audit.ProbeReport); isReport && (results[i] == nil || errors.Is(results[i], rules.ErrConflict)) {
-			reports = append(reports, f)
-		}
-		_, isReveal := f.(*audit.Reveal) // A tap's call must not wait for another fsync.
-		if f == nil || isReveal || !rules.IsEvidence(f.Key()) {
-			continue
-		}
-		if results[i] == nil || errors.Is(results[i], rules.ErrConflict) && state.IsSquatted(f.Key()) {
+		if _, isVote := f.(*audit.Vote); isVote && (results[i] == nil || errors.Is(results[i], rules.ErrConflict) && state.IsSquatted(f.Key())) {
 			taken = append(taken, f)
 		}
 	}
-	if err := r.saveObservations(reports); err != nil || len(taken) == 0 {
-		return err
+	if len(taken) == 0 {
+		return nil
 	}
 	if err := errors.Join(r.addVerified(taken...), r.copyLedger()); err != nil { // The ledger has the votes' reveals.
 		return err

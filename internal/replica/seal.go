@@ -110,7 +110,7 @@ func (r *replica) cut(ctx context.Context, edges []rules.Edge) ([]audit.Head, er
 func laneEdges(edges []rules.Edge) []lanes.Edge {
 	asked := make([]lanes.Edge, len(edges))
 	for i, edge := range edges {
-		asked[i] = lanes.Edge{Previous: edge.Previous, Fence: edge.Fence, Forked: edge.Forked}
+		asked[i] = lanes.Edge{Previous: edge.Previous, Fence: edge.Fence, Forked: edge.Forked, Lacks: edge.Lacks}
 	}
 	return asked
 }

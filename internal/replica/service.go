@@ -55,8 +55,8 @@ var access = rpc.Access{
 
 	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
 
-	pb.Replica_SaveNote_FullMethodName: {audit.Office},
-	pb.Replica_Notes_FullMethodName:    {audit.Office, audit.Replica},
+	pb.Replica_Save_FullMethodName:  {audit.Office, audit.Checker},
+	pb.Replica_Notes_FullMethodName: {audit.Office},
 }
 
 // A service answers the calls in proto/replicapb/replica.proto, which documents them.
@@ -154,21 +154,25 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 			offers[i] = rules.Offer{Caller: rpc.Caller(ctx).Name, Data: data, Blobs: blobs}
 		}
 		results, err := s.submit(ctx, state, offers)
-		reply := new(pb.Results)
-		for _, err := range results {
-			result := &pb.Result{Code: pb.Result_STORED}
-			switch {
-			case errors.Is(err, rules.ErrConflict):
-				result.Code = pb.Result_CONFLICT
-			case errors.Is(err, rules.ErrFrozen):
-				result.Code = pb.Result_FROZEN
-			case err != nil:
-				result.Code, result.Reason = pb.Result_REJECTED, err.Error()
-			}
-			reply.Results = append(reply.Results, result)
-		}
-		return reply, err
+		return resultsReply(results), err
 	})
+}
+
+func resultsReply(results []error) *pb.Results {
+	reply := new(pb.Results)
+	for _, err := range results {
+		result := &pb.Result{Code: pb.Result_STORED}
+		switch {
+		case errors.Is(err, rules.ErrConflict):
+			result.Code = pb.Result_CONFLICT
+		case errors.Is(err, rules.ErrFrozen):
+			result.Code = pb.Result_FROZEN
+		case err != nil:
+			result.Code, result.Reason = pb.Result_REJECTED, err.Error()
+		}
+		reply.Results = append(reply.Results, result)
+	}
+	return reply
 }
 
 func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {

@@ -43,5 +43,8 @@ func (s service) Reveals(context.Context, *pb.Empty) (*pb.RevealsReply, error) {
 		return nil, toStatus(err)
 	}
 	r := s.revealed.Load()
+	if r.Later == nil {
+		return nil, toStatus(errors.New("this replica has yet to read its saved reveals"))
+	}
 	return &pb.RevealsReply{Archived: r.Archived, Settled: r.Settled, Later: r.Later, Missed: r.Missed}, nil
 }

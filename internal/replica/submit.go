@@ -54,10 +54,9 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 		results = make([]error, len(offers))
 		facts   = make([]audit.Fact, len(offers))
 		writes  = make([]*kv.Txn, len(offers))
-		heard   = *r.lastHeard.Load()
 	)
 	for i, o := range offers {
-		facts[i], writes[i], results[i] = state.Admit(o, heard)
+		facts[i], writes[i], results[i] = state.Admit(o)
 	}
 	var (
 		admitted []int // for each transaction, the index of its offer

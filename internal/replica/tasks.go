@@ -34,20 +34,19 @@ func (r *replica) runTasks(ctx context.Context) error {
 	wg.Go(func() { r.repeat(ctx, "saving evidence after a halt", safeguardEvery, r.saveAfterHalt) }) // safeguard.go
 	// A task whose pause is 0 does its own waiting. A task that is built by a call, such as r.keepTime(), keeps
 	// something in memory from one round to the next.
-	repeat("keeping time", 0, r.keepTime())                                             // clock.go
-	repeat("sealing", 0, r.seal)                                                        // seal.go
-	repeat("cosigning", 0, r.cosign())                                                  // cosign.go
-	repeat("watching lanes", rules.TickEvery, r.watchLanes())                           // gaps.go
-	repeat("recording coverage", snapshotEvery, r.recordCoverage())                     // coverage.go
-	repeat("watching reveals", rules.TickEvery, r.watchReveals())                       // judge.go
-	repeat("saving forks", rules.TickEvery, r.saveForks)                                // receipts.go
-	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go
-	repeat("safeguarding evidence", safeguardEvery, r.safeguard())                      // safeguard.go
-	repeat("measuring", rules.TickEvery, r.measure)                                     // incidents.go
-	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
-	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
-	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go
-	repeat("pursuing complaints", rules.TickEvery, r.asCoordinator(r.pursueComplaints)) // receipts.go
+	repeat("keeping time", 0, r.keepTime())                          // clock.go
+	repeat("sealing", 0, r.seal)                                     // seal.go
+	repeat("cosigning", 0, r.cosign())                               // cosign.go
+	repeat("watching lanes", rules.TickEvery, r.watchLanes())        // gaps.go
+	repeat("recording coverage", snapshotEvery, r.recordCoverage())  // coverage.go
+	repeat("watching reveals", rules.TickEvery, r.watchReveals())    // judge.go
+	repeat("saving forks", rules.TickEvery, r.saveForks)             // receipts.go
+	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())      // clean.go
+	repeat("safeguarding evidence", safeguardEvery, r.safeguard())   // safeguard.go
+	repeat("measuring", rules.TickEvery, r.measure)                  // facts.go
+	repeat("sweeping", 0, r.sweep)                                   // sweep.go
+	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))   // judge.go
+	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive)) // archive.go
 	if tamper := r.options.Tamper; tamper != nil {
 		repeat("tampering", rules.TickEvery, func(ctx context.Context, state rules.State) error {
 			txns := tamper(state)

@@ -38,14 +38,11 @@ func (s Set) Replica() replica.Options {
 	return options
 }
 
-// erase deletes every probe that saw a bypass. Of the votes it deletes those of Silenced, so that the
-// epochs are still archived, but without them.
+// erase deletes the votes of Silenced, so that the epochs are still archived, but without them.
 func erase(state rules.State) (txns []kv.Txn) {
-	for _, prefix := range []string{"bypass/", "unproven/", "epoch/"} {
-		for e := range state.View.Range(prefix, "") {
-			if prefix != "epoch/" || strings.Contains(e.Key, "/vote/") && strings.HasSuffix(e.Key, "/"+Silenced) {
-				txns = append(txns, kv.Txn{DeletePrefix: []string{e.Key}})
-			}
+	for e := range state.View.Range("epoch/", "") {
+		if strings.Contains(e.Key, "/vote/") && strings.HasSuffix(e.Key, "/"+Silenced) {
+			txns = append(txns, kv.Txn{DeletePrefix: []string{e.Key}})
 		}
 	}
 	return txns

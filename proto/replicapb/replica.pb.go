@@ -1358,13 +1358,14 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xe7\v\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xeb\v\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
 	"\n" +
 	"Amendments\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
-	"\x06Submit\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x125\n" +
+	"\x06Submit\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x12=\n" +
+	"\x04Save\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x125\n" +
 	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
 	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
@@ -1382,8 +1383,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
-	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x129\n" +
-	"\bSaveNote\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x128\n" +
+	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x128\n" +
 	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.FactsB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
 var (
@@ -1442,49 +1442,49 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 11: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 12: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
 	14, // 13: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	3,  // 14: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	3,  // 15: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
-	4,  // 16: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 17: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 18: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	2,  // 19: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
-	8,  // 20: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	17, // 21: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	8,  // 22: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 23: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	8,  // 24: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	8,  // 25: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	2,  // 26: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
-	4,  // 27: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
-	8,  // 28: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 29: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	8,  // 30: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	19, // 31: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	3,  // 32: tapseal.replica.Replica.SaveNote:input_type -> tapseal.replica.Data
+	14, // 14: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 15: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	3,  // 16: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
+	4,  // 17: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 18: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 19: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	2,  // 20: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
+	8,  // 21: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	17, // 22: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	8,  // 23: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 24: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	8,  // 25: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	8,  // 26: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	2,  // 27: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
+	4,  // 28: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
+	8,  // 29: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 30: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	8,  // 31: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	19, // 32: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
 	8,  // 33: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
 	10, // 34: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
 	13, // 35: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
 	9,  // 36: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
 	16, // 37: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	9,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 39: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	9,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 41: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 42: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	7,  // 43: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
-	9,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	18, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	9,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	9,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	9,  // 49: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	5,  // 50: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
-	3,  // 51: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
-	9,  // 52: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	9,  // 53: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	9,  // 54: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	21, // 55: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	2,  // 56: tapseal.replica.Replica.SaveNote:output_type -> tapseal.replica.Empty
+	16, // 38: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	9,  // 39: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 40: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	9,  // 41: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 42: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 43: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	7,  // 44: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
+	9,  // 45: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	18, // 46: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	9,  // 47: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 48: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	9,  // 49: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	9,  // 50: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	5,  // 51: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
+	3,  // 52: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
+	9,  // 53: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	9,  // 54: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	9,  // 55: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	21, // 56: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
 	9,  // 57: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
 	34, // [34:58] is the sub-list for method output_type
 	10, // [10:34] is the sub-list for method input_type

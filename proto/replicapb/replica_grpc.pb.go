@@ -23,6 +23,7 @@ const (
 	Replica_Links_FullMethodName        = "/tapseal.replica.Replica/Links"
 	Replica_Amendments_FullMethodName   = "/tapseal.replica.Replica/Amendments"
 	Replica_Submit_FullMethodName       = "/tapseal.replica.Replica/Submit"
+	Replica_Save_FullMethodName         = "/tapseal.replica.Replica/Save"
 	Replica_Draw_FullMethodName         = "/tapseal.replica.Replica/Draw"
 	Replica_Remind_FullMethodName       = "/tapseal.replica.Replica/Remind"
 	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
@@ -41,7 +42,6 @@ const (
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
-	Replica_SaveNote_FullMethodName     = "/tapseal.replica.Replica/SaveNote"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
 )
 
@@ -63,8 +63,10 @@ type ReplicaClient interface {
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
-	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
+	// It answers only once this replica has synced the votes among them outside the ledger too.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
+	// Save validates probes, probe reports and notes, and syncs them on this replica alone. The caller asks every replica.
+	Save(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
 	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
@@ -89,7 +91,7 @@ type ReplicaClient interface {
 	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Saved returns the incidents, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	// Saved returns the facts that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
@@ -106,9 +108,6 @@ type ReplicaClient interface {
 	Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
-	// SaveNote takes an audit.Note, and answers once it is on this replica's disk. Notes are outside the ledger, so
-	// neither this call nor the next needs a quorum.
-	SaveNote(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
@@ -156,6 +155,16 @@ func (c *replicaClient) Submit(ctx context.Context, in *Submission, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Results)
 	err := c.cc.Invoke(ctx, Replica_Submit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Save(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Results)
+	err := c.cc.Invoke(ctx, Replica_Save_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -369,16 +378,6 @@ func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts 
 	return out, nil
 }
 
-func (c *replicaClient) SaveNote(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Replica_SaveNote_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -407,8 +406,10 @@ type ReplicaServer interface {
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(context.Context, *Empty) (*Facts, error)
 	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
-	// It answers only once this replica has synced the votes and bypass probes among them outside the ledger too.
+	// It answers only once this replica has synced the votes among them outside the ledger too.
 	Submit(context.Context, *Submission) (*Results, error)
+	// Save validates probes, probe reports and notes, and syncs them on this replica alone. The caller asks every replica.
+	Save(context.Context, *Submission) (*Results, error)
 	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(context.Context, *Data) (*Facts, error)
 	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
@@ -433,7 +434,7 @@ type ReplicaServer interface {
 	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(context.Context, *Cursor) (*Facts, error)
-	// Saved returns the incidents, bypass probes, reveals and votes that this replica has saved outside the ledger since the
+	// Saved returns the facts that this replica has saved outside the ledger since the
 	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
 	Saved(context.Context, *Cursor) (*Facts, error)
 	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
@@ -450,9 +451,6 @@ type ReplicaServer interface {
 	Attestations(context.Context, *Cursor) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
-	// SaveNote takes an audit.Note, and answers once it is on this replica's disk. Notes are outside the ledger, so
-	// neither this call nor the next needs a quorum.
-	SaveNote(context.Context, *Data) (*Empty, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
@@ -477,6 +475,9 @@ func (UnimplementedReplicaServer) Amendments(context.Context, *Empty) (*Facts, e
 }
 func (UnimplementedReplicaServer) Submit(context.Context, *Submission) (*Results, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedReplicaServer) Save(context.Context, *Submission) (*Results, error) {
+	return nil, status.Error(codes.Unimplemented, "method Save not implemented")
 }
 func (UnimplementedReplicaServer) Draw(context.Context, *Data) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Draw not implemented")
@@ -531,9 +532,6 @@ func (UnimplementedReplicaServer) Attestations(context.Context, *Cursor) (*Facts
 }
 func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
-}
-func (UnimplementedReplicaServer) SaveNote(context.Context, *Data) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method SaveNote not implemented")
 }
 func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
@@ -627,6 +625,24 @@ func _Replica_Submit_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).Submit(ctx, req.(*Submission))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Save_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Submission)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Save(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Save_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Save(ctx, req.(*Submission))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -934,24 +950,6 @@ func _Replica_Releases_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Replica_SaveNote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Data)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ReplicaServer).SaveNote(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Replica_SaveNote_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).SaveNote(ctx, req.(*Data))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -992,6 +990,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Submit",
 			Handler:    _Replica_Submit_Handler,
+		},
+		{
+			MethodName: "Save",
+			Handler:    _Replica_Save_Handler,
 		},
 		{
 			MethodName: "Draw",
@@ -1052,10 +1054,6 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Releases",
 			Handler:    _Replica_Releases_Handler,
-		},
-		{
-			MethodName: "SaveNote",
-			Handler:    _Replica_SaveNote_Handler,
 		},
 		{
 			MethodName: "Notes",

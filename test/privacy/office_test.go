@@ -79,7 +79,7 @@ func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientCo
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var allowed []string
-		for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Incidents Observations ProbeReports Attestations Releases SaveNote Notes") {
+		for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Failures Failure Incidents Observations ProbeReports Attestations Releases Save Notes") {
 			allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 		}
 		c := bubble.Start(t, "--vaults=3")

@@ -59,12 +59,11 @@ func (b *Book) Run(ctx context.Context) {
 	var readers sync.WaitGroup
 	for _, replica := range b.self.Accord().Names(audit.Replica) {
 		readers.Go(func() {
-			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []audit.Note) error {
+			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []audit.Note) {
 				b.insert(page...)
 				if len(page) == 0 {
 					b.markRead(replica)
 				}
-				return nil
 			})
 		})
 	}
@@ -118,7 +117,7 @@ func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
 		return n, err
 	}
 	stored := b.encrypt(n)
-	if err := b.ledger.SaveNote(ctx, stored); err != nil {
+	if err := b.ledger.Save(ctx, stored); err != nil {
 		return n, err
 	}
 	b.insert(*stored)

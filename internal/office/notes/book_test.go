@@ -35,14 +35,14 @@ func (r *replica) Status(context.Context, *pb.StatusRequest) (*pb.Progress, erro
 	return new(pb.Progress), nil
 }
 
-func (r *replica) SaveNote(_ context.Context, note *pb.Data) (*pb.Empty, error) {
+func (r *replica) Save(_ context.Context, req *pb.Submission) (*pb.Results, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.refuses {
 		return nil, status.Error(codes.InvalidArgument, "no")
 	}
-	r.notes = append(r.notes, slices.Clone(note.Data))
-	return new(pb.Empty), nil
+	r.notes = append(r.notes, slices.Clone(req.Facts[0]))
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, nil
 }
 
 func (r *replica) Notes(_ context.Context, cursor *pb.Cursor) (*pb.Facts, error) {
@@ -57,7 +57,7 @@ func serve(t *testing.T, c *nodetest.Cluster, replicas ...*replica) {
 	office := []audit.Role{audit.Office}
 	for i, r := range replicas {
 		self := c.Self(fmt.Sprint("replica-", i))
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: office, pb.Replica_SaveNote_FullMethodName: office, pb.Replica_Notes_FullMethodName: office})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: office, pb.Replica_Save_FullMethodName: office, pb.Replica_Notes_FullMethodName: office})
 		pb.RegisterReplicaServer(srv, r)
 		go srv.Serve(must(self.Machine.Listen(self.Node().Addr)))
 		t.Cleanup(srv.Stop)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,15 +12,14 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, its reveals,
-// a checker's votes, probes and probe reports, and amendments to the accord. [State.Admit] makes the checks that are
-// common to all of them, and then calls the rule for the kind of fact. The office's draw comes another way, through
-// draw.go.
+// This file decides on the facts that nodes other than replicas send. [State.Admit] takes those for the ledger: a tap's
+// claim to a new lane, its reveals, a checker's votes and attestations, and amendments to the accord. [State.AdmitToSave]
+// takes those that are only saved. The office's draw comes another way, through draw.go.
 
 const (
-	// maxDarkProbes is how many of one checker's dark probes, which are those that got no output, are counted in one
-	// gap.
-	maxDarkProbes = 100
+	// maxProbeReports is how many reports one checker may make on one epoch. A checker begins a new report whenever it
+	// restarts.
+	maxProbeReports = 16
 
 	// Only a seal closes a lane, and a seal is one transaction that lists every open lane. Too many would stop all sealing
 	// for good. So the taps have equal shares of reservedLanes, and a tap may go beyond its share only while fewer than
@@ -55,9 +55,7 @@ func NewBlobSet(blobs ...[]byte) BlobSet {
 // Admit decides on an offer. It returns the fact and the transaction that writes it. The transaction is nil
 // if there is nothing to write, as when the ledger has this very fact already, so offers can be retried.
 // The error is [ErrFrozen], [ErrConflict], or the reason for rejecting the offer.
-//
-// heard is this replica's view of which lanes are silent. Only the rule for probes uses it.
-func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
+func (s State) Admit(o Offer) (audit.Fact, *kv.Txn, error) {
 	if len(o.Data) > kv.MaxTxnBytes {
 		return nil, nil, errors.New("the fact is too large for the ledger")
 	}
@@ -75,17 +73,13 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitReveal(f, o.Blobs) }
 	case *audit.Vote:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitVote(f) }
-	case *audit.Probe:
-		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbe(f, heard) }
-	case *audit.ProbeReport:
-		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }, true
 	case *audit.Attestation:
 		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitAttestation(f) }, true
 	case *audit.Amendment:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitAmendment(f) }
 	default:
 		// Refuse these before verifying them: they can hold any number of signatures, which would be costly to check.
-		return nil, nil, errors.New("only replicas make facts of this kind")
+		return nil, nil, errors.New("the ledger takes no such fact from a caller")
 	}
 	if err := f.Verify(s.Accord); err != nil {
 		return nil, nil, err
@@ -98,6 +92,41 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	}
 	t, err := rule()
 	return f, t, err
+}
+
+// AdmitToSave decides on a probe, a probe report or a note, and returns it verified. It bounds how many of them a caller
+// can have saved.
+func (s State) AdmitToSave(o Offer) (audit.Fact, error) {
+	f, err := audit.ParseFact(o.Data)
+	if err != nil {
+		return nil, err
+	}
+	var signer string
+	switch f := f.(type) {
+	case *audit.Probe:
+		signer = f.Signer
+		if f.Lane.Number > s.LatestLane(f.Lane.Tap) {
+			err = fmt.Errorf("%w: lane %s was never opened", ErrNotYet, f.Lane)
+		}
+	case *audit.ProbeReport:
+		signer = f.Signer
+		if f.Epoch > s.LastSealed()+1 {
+			err = fmt.Errorf("%w: epoch %d has not begun", ErrNotYet, f.Epoch)
+		} else if !s.HasSaved(f.Key()) && probeReports.under(signer).under(padded(f.Epoch)).count(s.saved()) >= maxProbeReports {
+			err = fmt.Errorf("%s already has %d probe reports for epoch %d", signer, maxProbeReports, f.Epoch)
+		}
+	case *audit.Note:
+		signer = f.Signer
+		if !s.HasSaved(f.Key()) && notes.count(s.saved()) >= audit.MaxNotes {
+			err = fmt.Errorf("this replica holds %d notes, which is the limit", audit.MaxNotes)
+		}
+	default:
+		return nil, errors.New("replicas save no such fact for a caller")
+	}
+	if signer != o.Caller {
+		return nil, fmt.Errorf("%s may not submit what %s signed", o.Caller, signer)
+	}
+	return f, cmp.Or(err, f.Verify(s.Accord))
 }
 
 // ConflictError returns what to tell the sender of a fact whose transaction failed. held is the entry on which one of
@@ -181,22 +210,6 @@ func (s State) admitVote(v *audit.Vote) (*kv.Txn, error) {
 		return nil, errors.New("the vote is not on the challenge's reveal")
 	}
 	t := unlessFrozen(v.Epoch, create(factEntry(v)))
-	return &t, nil
-}
-
-// admitProbe takes a checker's probe. A dark probe, which got no output, only shows that a link served
-// nothing during a gap. So it is dropped without an error unless it can count towards a gap.
-func (s State) admitProbe(p *audit.Probe, heard LastHeard) (*kv.Txn, error) {
-	if p.Lane.Number > s.LatestLane(p.Lane.Tap) {
-		return nil, fmt.Errorf("lane %s was never opened", p.Lane)
-	}
-	if p.Outcome == audit.ProbeDark {
-		inGap := s.isSilent(heard, p.Lane) || s.HasGap(p.Lane)
-		if !inGap || probes(audit.ProbeDark).below(p.Lane).under(p.Signer).count(s) >= maxDarkProbes {
-			return nil, nil
-		}
-	}
-	t := create(factEntry(p))
 	return &t, nil
 }
 

@@ -1,49 +1,19 @@
 package rules
 
 import (
-	"fmt"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// Coverage is the share of real time in which each link's tap was recording. This file stores the two kinds of
+// Coverage is the share of real time in which each link's tap was recording. This file reads the two kinds of
 // evidence for it. A watch is a replica's statement of which lanes it saw growing, and for how long. A probe report is
 // a checker's count of the probes, or test requests, that it sent to each link, and of those that got a receipt.
-// Unlike other facts, both are overwritten by later versions. audit.AssessCoverage draws the conclusions.
-
-// maxProbeReports is how many reports one checker may make on one epoch. A checker begins a new report whenever it
-// restarts.
-const maxProbeReports = 16
-
-// SaveWatches signs this replica's watches, and writes each over any shorter version of itself.
-func (s State) SaveWatches(unsaved []*audit.Watch) (t kv.Txn) {
-	for _, watch := range unsaved {
-		t.Put = append(t.Put, s.signed(watch))
-	}
-	return t
-}
-
-// admitProbeReport takes a checker's report, which may replace an earlier version of the same report.
-func (s State) admitProbeReport(r *audit.ProbeReport) (*kv.Txn, error) {
-	if r.Epoch > s.LastSealed()+1 {
-		return nil, fmt.Errorf("epoch %d has not begun", r.Epoch)
-	}
-	held, exists := keyOf(r).lookup(s)
-	if !exists && probeReports.under(r.Signer).under(padded(r.Epoch)).count(s) >= maxProbeReports {
-		return nil, fmt.Errorf("%s already has %d probe reports for epoch %d", r.Signer, maxProbeReports, r.Epoch)
-	}
-	if exists && held.Version >= r.Version {
-		return nil, ConflictError(r, factEntry(held))
-	}
-	t := put(factEntry(r))
-	t.Unchanged = []kv.Entry{keyOf(r).unchanged(s)}
-	return &t, nil
-}
+// Both are in the saved evidence, where later versions replace them. audit.AssessCoverage draws the conclusions.
 
 // LatestProbeReports returns the latest report of each checker that has made one.
-// That is the most recently written of its reports on its highest epoch.
+// That is the most recently saved of its reports on its highest epoch.
 func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
+	s = s.saved()
 	for _, checker := range s.Accord.Names(audit.Checker) {
 		own := probeReports.under(checker)
 		var latest kv.Entry
@@ -65,7 +35,7 @@ func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
 func (s State) probesFail(tap string) bool {
 	failing := map[string]bool{}
 	for _, report := range s.LatestProbeReports() {
-		if report.Failure(tap).Ongoing && report.Verify(s.Accord) == nil {
+		if report.Failure(tap).Ongoing {
 			failing[report.Signer] = true
 		}
 	}
@@ -74,26 +44,7 @@ func (s State) probesFail(tap string) bool {
 
 func isObservation(key string) bool { return watches.contains(key) || probeReports.contains(key) }
 
-// ObservationsPage returns up to limit encoded watches and probe reports that were
-// written after a revision, and the revision from which to ask for the next page.
+// ObservationsPage is like [State.SavedPage], for the watches and probe reports.
 func (s State) ObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.page(after, limit, isObservation)
-}
-
-// SavedObservationsPage is like [State.ObservationsPage], for the saved evidence.
-func (s State) SavedObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().ObservationsPage(after, limit)
-}
-
-// IsNewObservation reports whether f is a watch or a probe report of which the saved evidence has no version as late.
-func (s State) IsNewObservation(f audit.Fact) bool {
-	switch f := f.(type) {
-	case *audit.Watch:
-		held, has := keyOf(f).lookup(s.saved())
-		return !has || f.To > held.To
-	case *audit.ProbeReport:
-		held, has := keyOf(f).lookup(s.saved())
-		return !has || f.Version > held.Version
-	}
-	return false
+	return s.saved().page(after, limit, isObservation)
 }

@@ -16,8 +16,9 @@ func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
 		return w.Offer(&audit.ProbeReport{Epoch: epoch, Run: run, Version: version, Links: make([]audit.LinkProbes, 1)}, "checker-0", nil)
 	}
 	must(t, errors.Join(offer(1, 7, 1), offer(1, 7, 3), offer(1, 7, 3)))
-	if err := offer(1, 7, 2); !errors.Is(err, rules.ErrConflict) {
-		t.Errorf("an older version gives %v", err)
+	must(t, offer(1, 7, 2))
+	if kept := w.State().LatestProbeReports()[0]; kept.Version != 3 {
+		t.Errorf("an older version has replaced the latest: %+v", kept)
 	}
 	if offer(2, 7, 1) == nil {
 		t.Error("a report on an epoch that has not begun was taken")
@@ -25,8 +26,8 @@ func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
 	for run := range uint64(2 * rules.MaxProbeReports) {
 		offer(1, 100-run, 1)
 	}
-	if n := w.State().View.Count("probes/"); n != rules.MaxProbeReports {
-		t.Errorf("the ledger holds %d reports", n)
+	if n := w.Saved.Count("probes/"); n != rules.MaxProbeReports {
+		t.Errorf("a replica holds %d reports", n)
 	}
 	must(t, offer(1, 90, 2))
 	if latest := w.State().LatestProbeReports()[0]; latest.Run != 90 {

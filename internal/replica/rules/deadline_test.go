@@ -21,7 +21,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	w.Commit(w.EnforceDeadlines()...)
 	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
 	w.SignAs(late, "tap-0")
-	_, slow, err := w.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)}, nil)
+	_, slow, err := w.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)})
 	must(t, err)
 
 	w.Skip(rules.TickEvery)

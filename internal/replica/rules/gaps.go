@@ -83,9 +83,9 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	for _, id := range slices.SortedFunc(maps.Keys(heard), audit.LaneID.Compare) {
 		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
-		lied := complaints.at(id).exists(s) || s.ProvesLie(id)
-		if superseded || timedOut || lied {
-			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true})
+		complaint := complaints.at(id).get(s.saved())
+		if superseded || timedOut || complaint != nil || s.ProvesLie(id) {
+			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true, Lacks: complaint})
 		}
 	}
 	return edges
@@ -100,9 +100,9 @@ func (s State) OpenGap(id audit.LaneID, heard time.Duration) kv.Txn {
 	return t
 }
 
-// ClearGaps deletes the gaps that are finished with, and the dark probes that belong to no gap. A gap stays until a seal
+// ClearGaps deletes the gaps that are finished with. A gap stays until a seal
 // has closed its lane, the tap is back or retired, and no better finding can come. So replicas that restart still measure it.
-func (s State) ClearGaps(heard LastHeard) (txns []kv.Txn) {
+func (s State) ClearGaps() (txns []kv.Txn) {
 	for _, id := range gaps.lanes(s) {
 		silent := s.isFound(laneTopic(audit.TapSilent, id))
 		final := s.isConcealed(id) || s.isFound(laneTopic(audit.TapReturned, id)) || silent && s.sawBypass(id)
@@ -111,12 +111,6 @@ func (s State) ClearGaps(heard LastHeard) (txns []kv.Txn) {
 		}
 		if final && closedLanes.at(id).exists(s) {
 			txns = append(txns, kv.Txn{DeletePrefix: []string{gaps.at(id).name}})
-		}
-	}
-	dark := probes(audit.ProbeDark)
-	for _, id := range dark.lanes(s) {
-		if !s.HasGap(id) && !s.isSilent(heard, id) {
-			txns = append(txns, kv.Txn{Absent: []string{gaps.at(id).name}, DeletePrefix: []string{dark.below(id).name}})
 		}
 	}
 	return txns

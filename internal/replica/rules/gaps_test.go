@@ -38,8 +38,8 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 		w.Probe(0, id, audit.ProbeDark)
 	}
 	w.Probe(1, id, audit.ProbeDark)
-	if kept := w.State().View.Count("dark/"); kept != rules.MaxDarkProbes+3 {
-		t.Fatalf("the ledger has %d dark probes", kept)
+	if kept := w.Saved.Count("dark/"); kept > 0 {
+		t.Fatalf("%d dark probes are saved", kept)
 	}
 	w.WantFindings(audit.TapSilent)
 	w.Open("tap-0")
@@ -53,7 +53,7 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 		t.Fatalf("the seal has %+v", e)
 	}
 	w.Pass(time.Second)
-	if state := w.State(); state.View.Count("gap/")+state.View.Count("dark/") > 0 || state.Links(w.LastHeard)[0].Gap {
+	if state := w.State(); state.View.Count("gap/") > 0 || state.Links(w.LastHeard)[0].Gap {
 		t.Fatal("the gap was not cleared away")
 	}
 }
@@ -75,8 +75,16 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 	w.Lanes[id].Dead = false
 	w.Pass(10 * time.Second)
 	w.WantFindings()
-	if w.State().View.Count("gap/")+w.State().View.Count("dark/") > 0 {
+	if w.State().View.Count("gap/") > 0 {
 		t.Fatal("the pause left something behind")
+	}
+	w.Kill(id)
+	w.Pass(2 * time.Second)
+	w.Probe(1, id, audit.ProbeDark)
+	w.Open("tap-0")
+	w.Pass(3 * time.Second)
+	if f := w.WantFindings(audit.TapReturned)[0]; f.Count > 0 {
+		t.Fatal("a probe from the pause counts in a later gap")
 	}
 }
 

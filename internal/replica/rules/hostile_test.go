@@ -73,12 +73,12 @@ func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 		o := rules.Offer{Caller: "tap-0", Data: audit.Marshal(f)}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _, err = w.State().Admit(o, nil)
+		_, _, err = w.State().Admit(o)
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc, err
 	}
 	// Every cosignature of a summary would be verified, and one that is public can be repeated.
-	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "only replicas") {
+	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "takes no such fact") {
 		t.Errorf("a replica's kind of fact was looked into: %v", err)
 	}
 	// An empty name is one byte, and sixteen once it is decoded.

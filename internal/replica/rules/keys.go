@@ -6,7 +6,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file lists the ledger's whole key space. Each declaration fixes a key's name, the type of its
+// This file lists the ledger's whole key space, and saved.go has that of the saved evidence. Each declaration fixes a key's name, the type of its
 // value and that value's encoding; keytypes.go has the machinery. Names and encodings are a stored
 // format, so they must not change. testdata/keys.txt shows a whole ledger.
 //
@@ -52,34 +52,7 @@ var (
 
 	// gap/TAP/LANE exists from when the lane is fenced until the gap after it is explained and counted.
 	gaps = byLane("gap/", record((*gap).code))
-
-	// complaint/TAP/LANE holds a tap's signed release whose record the lane lacks. It stays until a seal has closed
-	// the lane, which proves that the record will never come. See receipts.go.
-	complaints = byLane("complaint/", statement[audit.Release]())
 )
-
-// Coverage, which is the evidence of when each link was recording. See coverage.go.
-var (
-	// watch/REPLICA/FROM holds what a replica saw of the links from the ledger time FROM on. It is overwritten as the
-	// watch grows.
-	watches = prefix[*audit.Watch]{"watch/", statement[audit.Watch]()}
-
-	// probes/CHECKER/EPOCH/RUN holds a checker's counts of its probes. RUN tells apart the checker's processes, which
-	// matters if it restarts. Each later version of the report overwrites the entry.
-	probeReports = prefix[*audit.ProbeReport]{"probes/", statement[audit.ProbeReport]()}
-)
-
-// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which hold the probes that got no receipt. OUTCOME is one of:
-//
-//   - bypass: the probe got output without a valid receipt.
-//   - unproven: the same, but over a path on which anybody could have removed the receipt.
-//   - dark: the probe got no output.
-//
-// One bypass or unproven probe from a checker is evidence enough, and stays for ever. Dark probes are counted instead,
-// so their keys also end in a nonce. They are deleted after their gap is.
-func probes(outcome audit.ProbeOutcome) laneTable[*audit.Probe] {
-	return byLane(outcome.String()+"/", statement[audit.Probe]())
-}
 
 // Epochs, by stage (see the package's comment). Epochs pass each stage in order, so the highest key of a stage's table
 // says how far that stage has come.

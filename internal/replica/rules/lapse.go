@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -54,54 +55,55 @@ const handInAgain = 5 * time.Second
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
 // It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
-// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Stopwatch.Revealed].
+// to the ledger, so the stopwatch takes the reveals from the saved evidence, where they are verified and outlive a restart.
 type Stopwatch struct {
-	revision uint64         // the ledger's reveals have been read up to here; owned by the caller of Follow
-	recalled audit.Revealed // what an earlier process had seen; likewise
+	revision uint64 // the saved reveals have been read up to here; owned by the caller of Follow
 
-	mu      sync.Mutex
-	settled uint64              // every challenge up to this epoch has had a valid reveal
-	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
-	taps    map[string]standbyCall
-
-	archived uint64                        // missed has only the epochs after this
-	missed   map[uint64]audit.ChallengeSet // the challenges whose first valid reveal was a miss
+	mu     sync.Mutex
+	seen   audit.Revealed      // only Follow changes this,
+	epochs map[uint64]*silence // and this map, which has the drawn epochs that are not settled
+	taps   map[string]standbyCall
 }
 
-// Recall gives a new stopwatch what [Stopwatch.Revealed] returned before a restart. Call it before Follow.
-func (w *Stopwatch) Recall(r audit.Revealed) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.settled, w.recalled = r.Settled, r
-	w.archived, w.missed = r.Archived, map[uint64]audit.ChallengeSet{}
-	for epoch, set := range r.Missed {
-		w.missed[epoch] = slices.Clone(set)
-	}
-}
-
-// Revealed returns what the stopwatch has seen or recalled. Only the caller of Follow may call it.
+// Revealed returns what the stopwatch has seen.
 //
-// The replica must save the result on its own disk before it tells anyone, because a liar can erase or replace the reveals in
+// The replica must sync its saved evidence before it tells anyone, because a liar can erase or replace the reveals in
 // the ledger. If it forgot them in a restart, it would sign lapses for openings that the vaults have since pruned, or
 // confirm a second reveal of one challenge to the checkers.
 func (w *Stopwatch) Revealed() audit.Revealed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r := audit.Revealed{Archived: w.archived, Settled: w.settled, Later: map[uint64][]byte{}, Missed: map[uint64][]byte{}}
-	for epoch, set := range w.missed {
-		r.Missed[epoch] = slices.Clone(set)
+	clone := func(sets map[uint64][]byte) map[uint64][]byte {
+		cloned := map[uint64][]byte{}
+		for epoch, set := range sets {
+			cloned[epoch] = slices.Clone(set)
+		}
+		return cloned
 	}
-	if oldest := w.epochs[w.settled+1]; oldest != nil {
-		r.Unfetched = oldest.unfetched.Truncate(time.Minute)
-	} else if w.settled == w.recalled.Settled {
-		r.Unfetched = w.recalled.Unfetched
+	return audit.Revealed{Archived: w.seen.Archived, Settled: w.seen.Settled, Later: clone(w.seen.Later), Missed: clone(w.seen.Missed)}
+}
+
+// An unfetched says how much of [audit.LongestUnfetched] has passed for an epoch's draw.
+type unfetched struct {
+	epoch  uint64
+	length time.Duration // in whole minutes, so that it seldom has to be saved
+}
+
+var unfetchedKey = key[unfetched]{"unfetched", record(func(u *unfetched, c *canon.Coder) {
+	c.U64(&u.epoch)
+	canon.I64(c, &u.length)
+})}
+
+// SaveUnfetched returns the transaction by which the saved evidence remembers for how long the oldest draw has gone unfetched.
+func (w *Stopwatch) SaveUnfetched(s State) kv.Txn {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if oldest := w.epochs[w.seen.Settled+1]; oldest != nil && oldest.unfetched >= time.Minute {
+		if u := (unfetched{w.seen.Settled + 1, oldest.unfetched.Truncate(time.Minute)}); u != unfetchedKey.get(s.saved()) {
+			return put(unfetchedKey.entry(u))
+		}
 	}
-	maps.Copy(r.Later, w.recalled.Later)
-	for epoch, silence := range w.epochs {
-		r.Later[epoch] = slices.Clone(silence.revealed)
-	}
-	maps.DeleteFunc(r.Later, func(epoch uint64, set []byte) bool { return epoch <= r.Settled || len(set) == 0 })
-	return r
+	return kv.Txn{}
 }
 
 // A silence is the count for one epoch.
@@ -116,18 +118,7 @@ type silence struct {
 
 	waiting bool // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
 
-	challenges, unrevealed int
-	revealed               audit.ChallengeSet
-}
-
-func newSilence(challenges int, revealed audit.ChallengeSet) *silence {
-	s := &silence{challenges: challenges, revealed: slices.Clone(revealed)}
-	for index := range uint32(challenges) {
-		if !revealed.Has(index) {
-			s.unrevealed++
-		}
-	}
-	return s
+	challenges int
 }
 
 // A standbyCall is a tap's latest call.
@@ -137,15 +128,18 @@ type standbyCall struct {
 	nonce   audit.Hash // of the reply
 }
 
-// Follow reads the draws and reveals that are new in s. proved is the last epoch whose archived bundle this replica has
-// verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
+// Follow reads the saved reveals and the draws that are new in s. proved is the last epoch whose archived bundle this
+// process has verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
+//
+// It takes the reveals even if it then fails to verify a draw's seal, so that [Stopwatch.Revealed] denies none.
 func (w *Stopwatch) Follow(s State, proved uint64) error {
-	if proved == 0 && w.revision == 0 && s.LastArchived() > 0 {
+	w.followReveals(s.saved(), max(proved, s.saved().LastArchived()))
+	if proved == 0 && w.epochs == nil && s.LastArchived() > 0 {
 		return nil // The replica has just started, and has yet to verify the latest bundle, after which the count begins.
 	}
 	// The signatures are checked before the lock is taken, so that no tap's call waits for that.
 	drawn := map[uint64]*silence{}
-	for epoch, last := max(w.settled, proved)+1, s.LastDrawn(); epoch <= last; epoch++ {
+	for epoch, last := w.seen.Settled+1, s.LastDrawn(); epoch <= last; epoch++ {
 		if w.epochs[epoch] != nil {
 			continue
 		}
@@ -153,61 +147,71 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 		if err != nil {
 			return err
 		}
-		n := seal.SampleCount(s.Accord)
-		drawn[epoch] = newSilence(n, w.recalled.Later[epoch])
-		if epoch == w.recalled.Settled+1 {
-			drawn[epoch].unfetched = w.recalled.Unfetched
+		drawn[epoch] = &silence{challenges: seal.SampleCount(s.Accord)}
+		if saved := unfetchedKey.get(s.saved()); saved.epoch == epoch {
+			drawn[epoch].unfetched = saved.length
 		}
 	}
-	var valid []*audit.Reveal
-	for e := range s.View.Since(w.revision) {
-		if drawnEpochs.contains(e.Key) && reveals(drawnEpochs.numberIn(e.Key)).contains(e.Key) {
-			if r := reveals(0).parse(e); r.Verify(s.Accord) == nil {
-				valid = append(valid, r)
-			}
-		}
-	}
-	w.revision = s.View.Revision()
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	maps.Copy(drawn, w.epochs)
 	w.epochs = drawn
-	for _, r := range valid {
-		w.noteReveal(r)
+	for w.epochs[w.seen.Settled+1] != nil && w.isRevealed(w.seen.Settled+1) {
+		w.seen.Settled++
 	}
-	w.settled = max(w.settled, proved)
-	for w.epochs[w.settled+1] != nil && w.epochs[w.settled+1].unrevealed == 0 {
-		w.settled++
-	}
-	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
-	w.archived = max(w.archived, proved)
-	maps.DeleteFunc(w.missed, func(epoch uint64, _ audit.ChallengeSet) bool { return epoch <= w.archived })
+	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.seen.Settled })
+	maps.DeleteFunc(w.seen.Later, func(epoch uint64, _ []byte) bool { return epoch <= w.seen.Settled })
 	return nil
 }
 
-// noteReveal takes a valid reveal. An opening ends the silence of its epoch and of all later ones. The caller holds w.mu.
-func (w *Stopwatch) noteReveal(r *audit.Reveal) {
-	own := w.epochs[r.Epoch]
-	if own == nil || int(r.Index) >= own.challenges || own.revealed.Has(r.Index) {
-		return
-	}
-	own.revealed.Add(r.Index)
-	own.unrevealed--
-	if r.Missed() {
-		if w.missed == nil {
-			w.missed = map[uint64]audit.ChallengeSet{}
-		}
-		set := w.missed[r.Epoch]
-		set.Add(r.Index)
-		w.missed[r.Epoch] = set
-	}
-	for epoch, silence := range w.epochs {
-		if epoch >= r.Epoch && !r.Missed() {
-			silence.length = 0
+// isRevealed reports whether each challenge of one of w.epochs has a reveal.
+func (w *Stopwatch) isRevealed(epoch uint64) bool {
+	for index := range uint32(w.epochs[epoch].challenges) {
+		if !w.seen.Has(epoch, index) {
+			return false
 		}
 	}
+	return true
 }
+
+// followReveals takes the first reveal that was saved for each challenge. An opening ends the silence of its epoch and of all later ones.
+func (w *Stopwatch) followReveals(saved State, archived uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.seen.Later == nil {
+		w.seen.Later, w.seen.Missed = map[uint64][]byte{}, map[uint64][]byte{}
+	}
+	w.seen.Archived, w.seen.Settled = max(w.seen.Archived, archived), max(w.seen.Settled, archived)
+	maps.DeleteFunc(w.seen.Missed, func(epoch uint64, _ []byte) bool { return epoch <= archived })
+	add := func(sets map[uint64][]byte, r *audit.Reveal) {
+		set := audit.ChallengeSet(sets[r.Epoch])
+		set.Add(r.Index)
+		sets[r.Epoch] = set
+	}
+	for e := range saved.View.Since(w.revision) {
+		if !drawnEpochs.contains(e.Key) || !reveals(drawnEpochs.numberIn(e.Key)).contains(e.Key) {
+			continue
+		}
+		switch r := reveals(0).parse(e); {
+		case w.seen.Has(r.Epoch, r.Index) || r.Index >= mostChallenges:
+		case r.Missed():
+			add(w.seen.Later, r)
+			add(w.seen.Missed, r)
+		default:
+			add(w.seen.Later, r)
+			for epoch, silence := range w.epochs {
+				if epoch >= r.Epoch {
+					silence.length = 0
+				}
+			}
+		}
+	}
+	w.revision = saved.View.Revision()
+}
+
+// mostChallenges bounds the memory that a reveal can take, if a stolen key has signed it for a challenge that was never drawn.
+const mostChallenges = 1 << 26
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
 // random. The caller sends it to the tap, together with the result, which is whether the call was prompt.
@@ -261,7 +265,7 @@ func (s *silence) count(from, to time.Duration, unfetched bool) {
 func (w *Stopwatch) Unfetched(now time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s := w.epochs[w.settled+1]
+	s := w.epochs[w.seen.Settled+1]
 	return s != nil && s.everOffered && now-s.fetchedAt > audit.StandbyWithin
 }
 
@@ -298,19 +302,19 @@ func (w *Stopwatch) Lapses(s State, replica string, peers iter.Seq2[string, audi
 	if last == 0 || !nothingHidden(s.Accord, replica, w.Revealed(), last, peers) {
 		return nil
 	}
-	for epoch := w.settled + 1; epoch <= last; epoch++ {
-		txns = append(txns, s.SignLapses(epoch, replica, w.epochs[epoch].revealed)...)
+	for epoch := w.seen.Settled + 1; epoch <= last; epoch++ {
+		txns = append(txns, s.SignLapses(epoch, replica, w.seen.Later[epoch])...)
 	}
 	return txns
 }
 
 // lastLapsed returns the last unsettled epoch whose deadline has passed, along with those of all earlier ones, or 0.
 func (w *Stopwatch) lastLapsed(s State) (last uint64) {
-	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
+	for epoch := w.seen.Settled + 1; w.epochs[epoch] != nil; epoch++ {
 		w.mu.Lock()
 		silence := *w.epochs[epoch]
 		w.mu.Unlock()
-		if silence.unrevealed == 0 {
+		if w.isRevealed(epoch) {
 			continue
 		}
 		// The window comes from the accord and the seal, because the draw's own times are one replica's word.

@@ -23,6 +23,7 @@ type timed struct {
 	watch  *rules.Stopwatch
 	now    time.Duration
 	nonces map[string]audit.Hash
+	copied uint64 // the ledger's revision
 }
 
 func newTimed(t *testing.T) *timed {
@@ -30,6 +31,15 @@ func newTimed(t *testing.T) *timed {
 	w.DrawnEpoch()
 	w.Skip(time.Hour)
 	return w
+}
+
+// follow does what the replica's task watchReveals does before it signs lapses.
+func (w *timed) follow() {
+	w.Saved, w.copied = rulestest.CopyLedger(w.State(), w.copied), w.View.Revision()
+	if t := w.watch.SaveUnfetched(w.State()); t.Put != nil {
+		w.Saved, _ = w.Saved.After(t)
+	}
+	must(w.T, w.watch.Follow(w.State(), 0))
 }
 
 // agreeing are the other replicas, if none has seen more reveals than replica-1.
@@ -43,7 +53,7 @@ func (w *timed) call(tap string, st audit.Standby) {
 		st.Nonce = w.nonces[tap]
 	}
 	w.nonces[tap] = audit.Hash(accord.NewSecret())
-	must(w.T, w.watch.Follow(w.State(), 0))
+	w.follow()
 	w.watch.StandBy(w.now, tap, st, w.nonces[tap])
 }
 
@@ -60,7 +70,7 @@ func (w *timed) standBy(d time.Duration) {
 }
 
 func (w *timed) lapses() int {
-	must(w.T, w.watch.Follow(w.State(), 0))
+	w.follow()
 	return len(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing))
 }
 
@@ -184,11 +194,7 @@ func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 	w := newTimed(t)
 	stayAway := func(d time.Duration) { w.pass(d, 2*audit.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
-	restart := func() {
-		saved := w.watch.Revealed()
-		w.watch = new(rules.Stopwatch)
-		w.watch.Recall(saved)
-	}
+	restart := func() { w.watch = new(rules.Stopwatch) }
 	stayAway(audit.LongestUnfetched - 10*time.Minute)
 	restart()
 	restart() // before it has read the ledger
@@ -271,7 +277,7 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 // The vaults prune what a majority's stopwatches call settled.
 func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
 	settled := func(w *timed) uint64 {
-		must(t, w.watch.Follow(w.State(), 0))
+		w.follow()
 		return w.watch.Revealed().Settled
 	}
 	for name, lie := range map[string]func(*timed){

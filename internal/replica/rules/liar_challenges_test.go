@@ -99,7 +99,9 @@ type trialReplica struct {
 	name    string
 	view    *kv.View
 	watch   *rules.Stopwatch
-	saved   audit.Revealed // on its disk
+	disk    *kv.View       // its saved evidence
+	copied  uint64         // the revision of view up to which it has saved that
+	saved   audit.Revealed // what it tells others
 	starved bool           // the liar lets no honest write through to it
 	cutOff  bool           // from the taps
 }
@@ -195,13 +197,15 @@ func (s *trial) runReplica(r *trialReplica) {
 	switch {
 	case s.chance(0.02):
 		r.watch = new(rules.Stopwatch)
-		r.watch.Recall(r.saved)
 	case s.chance(0.02):
 		r.starved = s.chance(0.4)
 	case s.chance(0.02):
 		r.cutOff = s.chance(0.3)
 	}
 	state := s.stateAt(r)
+	state.Saved = r.disk
+	r.disk, r.copied = rulestest.CopyLedger(state, r.copied), r.view.Revision()
+	state.Saved = r.disk
 	must(s.T, r.watch.Follow(state, 0))
 	r.saved = r.watch.Revealed()
 	txns := r.watch.Lapses(state, r.name, s.peersOf(r))

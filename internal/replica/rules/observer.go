@@ -75,8 +75,7 @@ type observedLane struct {
 	counted          time.Duration // how much of both the last seal has counted against the budget
 	spent            bool          // that was all of the gap
 
-	dark     uint64 // the most that [State.validDarkProbes] has returned
-	darkKeys int    // how many the ledger had when they were last verified
+	dark map[string][]audit.Hash // for each checker, the nonces of its probes that got no output in the gap
 }
 
 // away returns how much of the gap is the tap's own time.
@@ -156,7 +155,7 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 				continue
 			}
 		}
-		l.heardAt, l.heardWall, l.absence, l.earlier = at, s.Wall.Add(-silences[i]), 0, 0
+		l.heardAt, l.heardWall, l.absence, l.earlier, l.dark = at, s.Wall.Add(-silences[i]), 0, 0, nil
 	}
 }
 
@@ -287,9 +286,6 @@ func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
 // A link's retirement ends its gap too. If the gap had been reported by then, it is likewise an outage (TapRetired).
 // Otherwise it is only the tap's exit.
 func (o *Observer) measureGap(s State, id audit.LaneID, l *observedLane) {
-	if dark := probes(audit.ProbeDark).below(id); dark.count(s) != l.darkKeys {
-		l.dark, l.darkKeys = max(l.dark, s.validDarkProbes(id)), dark.count(s)
-	}
 	if !o.hasEnded(s, id, l) || s.isConcealed(id) || complaints.at(id).exists(s.saved()) {
 		return // A complaint is about to become an exhibit of concealment.
 	}
@@ -311,22 +307,36 @@ func (o *Observer) measureGap(s State, id audit.LaneID, l *observedLane) {
 			o.measure(s, m, final)
 		}
 	case o.now-l.endedAt >= probeWait:
-		m.Topic, m.Length, m.Count = returned, l.away(), l.dark
+		m.Topic, m.Length, m.Count = returned, l.away(), l.darkProbes(s)
 		o.measure(s, m, final)
 	}
 }
 
-// validDarkProbes returns how many dark probes at least two checkers have each signed in a lane's gap.
-func (s State) validDarkProbes(id audit.LaneID) uint64 {
+// maxDarkProbes is how many of one checker's dark probes are counted in one gap.
+const maxDarkProbes = 100
+
+// Probed takes a verified probe. A dark probe, which got no output, only shows that a link served nothing during a gap.
+// So it is counted if its lane is silent, and is never saved.
+func (o *Observer) Probed(p *audit.Probe) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	l := o.lanes[p.Lane]
+	if p.Outcome != audit.ProbeDark || l == nil || o.listenedAt-l.heardAt < silentAfter {
+		return
+	}
+	if l.dark == nil {
+		l.dark = map[string][]audit.Hash{}
+	}
+	if own := l.dark[p.Signer]; len(own) < maxDarkProbes && !slices.Contains(own, p.Nonce) {
+		l.dark[p.Signer] = append(own, p.Nonce)
+	}
+}
+
+// darkProbes returns how many dark probes at least two checkers have each reported in the gap.
+func (l *observedLane) darkProbes(s State) uint64 {
 	var counts []uint64
 	for _, checker := range s.Accord.Names(audit.Checker) {
-		valid := map[audit.Hash]bool{}
-		for p := range probes(audit.ProbeDark).below(id).under(checker).values(s) {
-			if p.Lane == id && p.Signer == checker && p.Outcome == audit.ProbeDark && p.Verify(s.Accord) == nil {
-				valid[p.Nonce] = true
-			}
-		}
-		counts = append(counts, uint64(len(valid)))
+		counts = append(counts, uint64(len(l.dark[checker])))
 	}
 	return audit.MedianChecker(counts)
 }

@@ -59,8 +59,8 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	const audit = "../../../audit/"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
-		{"believe any reveal", "lapse.go", "r.Verify(s.Accord) == nil {\n\t\t\t\tvalid", "true {\nvalid"},
-		{"forget reveals in a restart", "lapse.go", "w.settled, w.recalled = r.Settled, r", ""},
+		{"believe any reveal", "saved.go", "s.Lacks(f) && f.Verify(s.Accord) == nil", "s.Lacks(f)"},
+		{"forget reveals in a restart", "lapse.go", "	if w.seen.Later == nil {\n", "if w.seen.Later == nil {\nw.revision = saved.View.Revision()\n"},
 		{"count time while an opening waits", "lapse.go", "\tcase s.waiting:\n", ""},
 		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
@@ -102,7 +102,7 @@ func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, operator, right, wrong string }{
 		{"sign lapses without asking the others", "Slow", "own.Covers(theirs, last)", "own.Covers(theirs, 0)"},
-		{"forget misses in a restart", "Late", "w.missed[epoch] = slices.Clone(set)", "_, _ = epoch, set"},
+		{"forget misses in a restart", "Late", "add(w.seen.Missed, r)", "if w.revision > 0 {\nadd(w.seen.Missed, r)\n}"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()

@@ -15,7 +15,7 @@ import (
 // the audit will never see.
 //
 // If the lane has another record at the release's index, that record is the proof. If the lane is merely too short,
-// there is no proof yet, because the lane could still grow. The release is then kept as a complaint, which gets the
+// there is no proof yet, because the lane could still grow. The release is then saved as a complaint, which gets the
 // lane fenced and closed (see gaps.go). The seal that closes the lane is the proof.
 
 // A Location says where the ledger puts one record of a lane.
@@ -65,31 +65,15 @@ func (s State) HasUnopenedLaneExhibit(tap string) bool {
 	})
 }
 
-// Complain records a release that its lane lacks, unless the lane has a complaint already.
-func (s State) Complain(release *audit.Release) []kv.Txn {
-	k := complaints.at(release.Lane)
-	if k.exists(s) {
-		return nil
-	}
-	return []kv.Txn{create(k.entry(release))}
-}
-
-// Complaint returns the release that the ledger says a lane lacks, or nil. It has not been verified.
-func (s State) Complaint(id audit.LaneID) *audit.Release { return complaints.at(id).get(s) }
-
-// ProvableComplaints yields the recorded releases whose lanes a published seal has closed.
-func (s State) ProvableComplaints() iter.Seq[*audit.Release] {
-	return func(yield func(*audit.Release) bool) {
-		for release := range complaints.values(s) {
-			closed, ok := s.Closed(release.Lane)
-			if ok && closed.Epoch <= s.LastPublished() && !yield(release) {
-				return
-			}
-		}
-	}
-}
-
 // DropComplaint returns the transaction that deletes a lane's complaint.
 func DropComplaint(id audit.LaneID) kv.Txn {
 	return kv.Txn{DeletePrefix: []string{complaints.at(id).name}}
 }
+
+// SaveComplaint returns the transaction that adds a complaint to the saved evidence, unless its lane has one there.
+func SaveComplaint(release *audit.Release) kv.Txn {
+	return create(complaints.at(release.Lane).entry(release))
+}
+
+// SavedComplaints yields the complaints in the saved evidence.
+func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s.saved()) }

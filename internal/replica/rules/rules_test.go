@@ -225,7 +225,7 @@ func TestAVoteValidatedBeforeAPauseCannotLandAfterTheArchive(t *testing.T) {
 	w.RevealAll(epoch)
 	vote := &audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: audit.TextDiffers}
 	w.SignAs(vote, "checker-2")
-	_, paused, err := w.State().Admit(rules.Offer{Caller: "checker-2", Data: audit.Marshal(vote)}, nil)
+	_, paused, err := w.State().Admit(rules.Offer{Caller: "checker-2", Data: audit.Marshal(vote)})
 	must(t, err)
 
 	w.VoteAll(epoch, audit.Replayed, 0, 1)
@@ -271,7 +271,7 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
 		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
 		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
-		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "only replicas make"},
+		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "takes no such fact"},
 	} {
 		before := w.View.Revision()
 		if err := w.Offer(c.fact, c.signer, []byte("opening")); err == nil || !strings.Contains(err.Error(), c.want) || w.View.Revision() != before {
@@ -282,7 +282,7 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 
 	relayed := &audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}
 	w.SignAs(relayed, "checker-1")
-	if _, txn, _ := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(relayed)}, nil); txn != nil {
+	if _, txn, _ := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(relayed)}); txn != nil {
 		t.Error("the office relayed a checker's vote")
 	}
 }
@@ -300,7 +300,7 @@ func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	if w.Offer(amendment(2), "office-0", nil) == nil {
 		t.Fatal("the open epoch was amended")
 	}
-	_, slow, err := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(amendment(3))}, nil)
+	_, slow, err := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(amendment(3))})
 	must(t, err)
 	w.Publish()
 	if w.Commit(*slow)[0].OK {
@@ -404,7 +404,7 @@ func FuzzAdmit(f *testing.F) {
 		f.Add(e.Value)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, txn, _ := w.State().Admit(rules.Offer{Caller: "checker-0", Data: data}, nil); txn != nil {
+		if _, txn, _ := w.State().Admit(rules.Offer{Caller: "checker-0", Data: data}); txn != nil {
 			t.Fatal("a new fact was admitted without a key to sign it")
 		}
 	})

@@ -14,26 +14,46 @@ import (
 )
 
 // Any replica can erase anything from the ledger, or fill a key in advance. So each replica also has a store of its own,
-// [State.Saved], for the facts that prove themselves: exhibits, measurements, probes that saw a bypass, reveals and votes. Each is
-// verified before it goes in. What a replica tells a reader about them comes from there, and not from the ledger.
+// [State.Saved], to which facts are only added. Each is verified before it goes in, and replicas copy them from each
+// other. What a replica tells a reader about them comes from there.
 //
-// The store uses the ledger's keys. Exhibits and measurements are only here, and never in the ledger (see incidents.go).
+// Reveals and votes go through the ledger first, which takes only one for each key. The other facts in the store need no
+// order, and are never in the ledger: watches, probe reports, probes, measurements, exhibits and inspectors' notes.
+//
 // Some more entries are never passed to another replica:
 //
-//   - the latest version of each watch and probe report.
-//   - complaint/TAP/LANE, until the complaint has become an exhibit or has turned out to be unfounded.
+//   - complaint/TAP/LANE, a tap's signed release whose record the lane lacks, until that is proved or disproved (receipts.go).
 //   - archive/EPOCH and bundle/EPOCH, which replace the reveals and votes that the epoch's bundle holds.
 //   - published, the last epoch that this replica has seen published.
 //   - reserved/TAP, the claim of the tap's latest lane, as the tap itself submitted it to this replica.
+//   - unfetched, for how long no vault has fetched the oldest draw (lapse.go).
 //
 // This file says what goes into the store and what follows from it. saved.go in package replica does the I/O.
+var (
+	// watch/REPLICA/FROM holds the longest version of what a replica saw of the links from the ledger time FROM on.
+	watches = prefix[*audit.Watch]{"watch/", statement[audit.Watch]()}
+
+	// probes/CHECKER/EPOCH/RUN holds the latest version of a checker's counts of its probes. RUN tells apart the checker's
+	// processes, which matters if it restarts.
+	probeReports = prefix[*audit.ProbeReport]{"probes/", statement[audit.ProbeReport]()}
+
+	// note/HASH holds an inspector's note, which no rule looks at.
+	notes = prefix[*audit.Note]{"note/", statement[audit.Note]()}
+
+	complaints = byLane("complaint/", statement[audit.Release]())
+)
+
+// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which each hold one probe that got output without a valid receipt.
+func probes(outcome audit.ProbeOutcome) laneTable[*audit.Probe] {
+	return byLane(outcome.String()+"/", statement[audit.Probe]())
+}
 
 // IsEvidence reports whether a key, of the ledger or of the saved evidence, is for a fact that replicas save.
 func IsEvidence(key string) bool {
 	if drawnEpochs.contains(key) {
 		return strings.Contains(key, "/vote/") || strings.Contains(key, "/reveal/")
 	}
-	return isIncident(key) || probes(audit.ProbeBypass).contains(key) || probes(audit.ProbeUnproven).contains(key)
+	return isIncident(key) || isObservation(key) || notes.contains(key) || probes(audit.ProbeBypass).contains(key) || probes(audit.ProbeUnproven).contains(key)
 }
 
 // savedKey returns a fact's key in the saved evidence. A liar could show a replica one reveal and the checkers another,
@@ -63,8 +83,20 @@ func (s State) Lacks(f audit.Fact) bool {
 		return !has && !s.hasWholeBundle(f.Epoch)
 	case *audit.Measurement:
 		return !has || f.Replaces(keyOf(f).get(s.saved()))
+	case *audit.Watch:
+		return !has || f.To > keyOf(f).get(s.saved()).To
+	case *audit.ProbeReport:
+		return !has || f.Version > keyOf(f).get(s.saved()).Version
 	}
 	return !has && IsEvidence(f.Key())
+}
+
+// Wanted returns the fact that data encodes, if that is valid evidence which this replica lacks, and otherwise nil.
+func (s State) Wanted(data []byte) audit.Fact {
+	if f, err := audit.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
+		return f
+	}
+	return nil
 }
 
 // hasWholeBundle reports whether this replica has kept a bundle of the epoch that has every checker's every vote.
@@ -80,6 +112,11 @@ func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: au
 // to ask for the next page.
 func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
 	return s.saved().page(after, limit, IsEvidence)
+}
+
+// NotesPage is like [State.SavedPage], for the inspectors' notes.
+func (s State) NotesPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.saved().page(after, limit, notes.contains)
 }
 
 // HasSaved reports whether the saved evidence has a key.
@@ -284,14 +321,6 @@ func (s State) KeepBundle(epoch uint64, bundle *audit.Bundle, stored Chunks) kv.
 
 // SavedCount returns how many reveals and votes of an epoch the saved evidence has.
 func (s State) SavedCount(epoch uint64) int { return s.saved().View.Count(audit.EpochPrefix(epoch)) }
-
-// SaveComplaint returns the transaction that adds a complaint to the saved evidence, unless its lane has one there.
-func SaveComplaint(release *audit.Release) kv.Txn {
-	return create(complaints.at(release.Lane).entry(release))
-}
-
-// SavedComplaints yields the complaints in the saved evidence.
-func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s.saved()) }
 
 // RestoreVotes returns the transactions that put an epoch's saved votes back into the ledger, so that it can be archived.
 func (s State) RestoreVotes(epoch uint64) (txns []kv.Txn) {

@@ -386,7 +386,7 @@ func (s *scenario) reveal() {
 		blob := []byte("opening")
 		r := &audit.Reveal{Epoch: s.number("epoch", 1), Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
 		s.SignAs(r, "tap-0")
-		_, txn, err := s.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(r), Blobs: rules.NewBlobSet(blob)}, nil)
+		_, txn, err := s.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(r), Blobs: rules.NewBlobSet(blob)})
 		if err != nil {
 			s.printf("refused: %v", err)
 			return

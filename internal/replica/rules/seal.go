@@ -43,9 +43,10 @@ func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Ov
 
 // An Edge is one lane of a cut that is about to be taken: it asks the replica to find that lane's highest head.
 type Edge struct {
-	Previous audit.Head // where the last seal left the lane; only Lane is set if no seal has it
-	Fence    bool       // stop the lane's writer first, so that the head is final
-	Forked   bool       // there is proof that the tap signed rival histories of the lane
+	Previous audit.Head     // where the last seal left the lane; only Lane is set if no seal has it
+	Fence    bool           // stop the lane's writer first, so that the head is final
+	Forked   bool           // there is proof that the tap signed rival histories of the lane
+	Lacks    *audit.Release // the complaint that is the reason for the fence, if any
 }
 
 // A ClosedLane says where a lane ended.

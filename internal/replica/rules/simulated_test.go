@@ -320,7 +320,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 		if state.Coordinator() != r.name {
 			return
 		}
-		if txns := state.ClearGaps(h); len(txns) > 0 {
+		if txns := state.ClearGaps(); len(txns) > 0 {
 			s.propose(txns, nil)
 		}
 		edges := state.LanesToFence(h)
@@ -357,7 +357,7 @@ func (s *schedule) startTap(tap string) {
 	o := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: state.LatestLane(tap) + 1}}
 	s.SignAs(o, tap)
 	gaveUp := s.now + time.Second
-	if _, t, _ := state.Admit(rules.Offer{Caller: tap, Data: audit.Marshal(o)}, nil); t != nil {
+	if _, t, _ := state.Admit(rules.Offer{Caller: tap, Data: audit.Marshal(o)}); t != nil {
 		s.propose([]kv.Txn{*t}, func(results []kv.Result) {
 			if !results[0].OK {
 				return

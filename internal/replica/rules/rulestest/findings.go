@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -55,12 +56,7 @@ func (w *World) Observe() {
 	if w.Observers.Observers == nil {
 		return
 	}
-	for e := range w.View.Since(w.copied) {
-		if f, err := audit.ParseFact(e.Value); err == nil {
-			w.Save(f, "")
-		}
-	}
-	w.copied = w.View.Revision()
+	w.Saved, w.copied = CopyLedger(w.State(), w.copied), w.View.Revision()
 	for _, e := range w.State().BypassExhibits() {
 		w.Save(e, "replica-1")
 	}
@@ -123,4 +119,27 @@ func (w *World) WantFindings(causes ...audit.Cause) []*audit.Finding {
 		w.T.Fatalf("the findings are %v, want %v", have, causes)
 	}
 	return findings
+}
+
+func (w *World) offerToSave(f audit.Fact, name string) error {
+	if _, err := w.State().AdmitToSave(rules.Offer{Caller: name, Data: audit.Marshal(f)}); err != nil {
+		return err
+	}
+	for _, o := range w.Observers.Observers {
+		if probe, ok := f.(*audit.Probe); ok {
+			o.Probed(probe)
+		}
+	}
+	w.Save(f, "")
+	return nil
+}
+
+// CopyLedger returns saved evidence with the valid facts that a state's ledger has gained since a revision.
+func CopyLedger(state rules.State, revision uint64) *kv.View {
+	for e := range state.View.Since(revision) {
+		if f := state.Wanted(e.Value); f != nil {
+			state.Saved, _ = state.Saved.After(rules.Save(f))
+		}
+	}
+	return state.Saved
 }

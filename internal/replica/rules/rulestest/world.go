@@ -144,7 +144,7 @@ func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
 	for _, o := range w.Observers.Observers {
 		o.Hear(w.observerState(o), ids, silences)
 	}
-	w.Commit(state.ClearGaps(w.LastHeard)...)
+	w.Commit(state.ClearGaps()...)
 	for _, edge := range state.LanesToFence(w.LastHeard) {
 		w.Commit(state.OpenGap(edge.Previous.Lane, w.LastHeard[edge.Previous.Lane]))
 	}
@@ -153,7 +153,11 @@ func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
 // Offer signs a fact and submits it, as the named node.
 func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
 	w.SignAs(f, name)
-	_, t, err := w.State().Admit(rules.Offer{Caller: name, Data: audit.Marshal(f), Blobs: rules.NewBlobSet(blob)}, w.LastHeard)
+	switch f.(type) {
+	case *audit.Probe, *audit.ProbeReport, *audit.Note:
+		return w.offerToSave(f, name)
+	}
+	_, t, err := w.State().Admit(rules.Offer{Caller: name, Data: audit.Marshal(f), Blobs: rules.NewBlobSet(blob)})
 	if t != nil {
 		if result := w.Commit(*t)[0]; !result.OK {
 			return rules.ConflictError(f, result.Conflict)
