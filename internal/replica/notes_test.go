@@ -59,6 +59,7 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 // alone returns the office's client of a replica that runs no tasks, and the replica.
 func alone(t *testing.T, c *nodetest.Cluster) (*ledger.Client, *replica) {
 	r := newReplica(c.Self("replica-0"))
+	must(t, os.MkdirAll(r.self.Dir, 0o700))
 	srv := r.self.RPC.Server(access)
 	pb.RegisterReplicaServer(srv, service{replica: r})
 	listener, err := r.self.Machine.Listen(r.self.Node().Addr)
