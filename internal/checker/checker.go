@@ -73,6 +73,9 @@ const (
 // write is an fsync on every replica, which customers' requests would have to wait behind.
 const voteEvery = 200 * time.Millisecond
 
+// saveEvery is the same for giving votes to every replica. That only guards against a liar, so no verdict waits for it.
+const saveEvery = time.Second
+
 // unsavedBatches is how many batches of votes may wait for a majority of replicas to save them, before voting waits too.
 const unsavedBatches = 256
 
@@ -384,6 +387,9 @@ func (c *checker) save(ctx context.Context) {
 				batch = append(batch, <-c.unsaved...)
 			}
 			retry(ctx, c, func() (any, error) { return nil, c.ledger.SaveVotes(ctx, batch...) })
+			if len(batch) < ledger.MaxBatch/2 {
+				sleep.For(ctx, saveEvery)
+			}
 		case <-ctx.Done():
 			return
 		}
