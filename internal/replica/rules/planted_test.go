@@ -116,7 +116,7 @@ func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
 func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, scenario, file, right, wrong string }{
-		{"miss at the deadline itself", "deadline_silence", "deadline.go", "case s.Now() > deadline &&", "case s.Now() >= deadline &&"},
+		{"miss at the deadline itself", "deadline_silence", "deadline.go", "case s.Now() > deadline &&", "case s.Now() == deadline || s.Now() > deadline &&"},
 		{"take openings after the deadline", "deadline_silence", "admit.go", "if s.progress(r.Epoch).closed() {", "if false {"},
 		{"never move the deadline", "deadline_example", "deadline.go", "quietSince: s.Now(), awaited: unrevealed", "quietSince: p.quietSince, awaited: unrevealed"},
 		{"never stop service", "deadline_example", "deadline.go", "if s.quietSince(epoch) > s.overdueAt(epoch) ||", "if"},
