@@ -51,8 +51,7 @@ type conn struct {
 	// mu guards the fields below, and the fields of every exchange.
 	mu     sync.Mutex
 	open   map[uint64]*exchange
-	next   []link.Piece // the next frame's pieces
-	kept   []byte       // holds their bytes; see keep
+	next   []link.Piece // the next frame's pieces; the spare capacity keeps old buffers for reuse
 	due    time.Time    // the earliest that one of those was due at the schedule's pace, or zero
 	closed bool
 }
@@ -216,17 +215,16 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	if c.closed {
 		return
 	}
-	if e.pieceIndex < len(c.next) && c.next[e.pieceIndex].Exchange == p.Exchange {
-		c.next[e.pieceIndex].Extend(p)
-	} else {
+	if e.pieceIndex >= len(c.next) || c.next[e.pieceIndex].Exchange != p.Exchange {
 		e.pieceIndex = len(c.next)
 		if e.pieceIndex == 0 {
 			c.flushTimer.Reset(smallFrameDelay)
 		}
-		piece := *p
-		piece.Text, piece.Metadata = c.keep(p.Text), c.keep(p.Metadata)
-		c.next = append(c.next, piece)
+		c.next = slices.Grow(c.next, 1)[:e.pieceIndex+1]
+		old := &c.next[e.pieceIndex]
+		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
+	c.next[e.pieceIndex].Extend(p)
 	if e.perMetadata > 0 {
 		if e.due.IsZero() {
 			e.due = time.Now()
@@ -240,17 +238,6 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
-}
-
-// keep returns a copy of b. A frame can have thousands of pieces of a few bytes, and with a buffer for each, every
-// pass over them would miss the cache. So the copies lie end to end. The caller holds c.mu.
-func (c *conn) keep(b []byte) []byte {
-	if len(b) > cap(c.kept)-len(c.kept) {
-		c.kept = make([]byte, 0, max(len(b), 16<<10))
-	}
-	start := len(c.kept)
-	c.kept = append(c.kept, b...)
-	return slices.Clip(c.kept[start:])
 }
 
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
