@@ -10,13 +10,11 @@ import (
 )
 
 // A segment is compressed in one of two ways. A quiet gateway has processor time to spare, and uses zstd, whose better
-// compression makes up for the overhead of its small blocks. Any other uses DEFLATE at its lowest level.
-//
-// In a benchmark, zstd's lowest level is nearly as fast. But a gateway uses each encoder only once in a round, usually on
-// another core than the last time, and zstd then waits for its larger tables and history. See journal/pieces.md.
+// compression makes up for the overhead of its small blocks. Any other uses a [deflater]. See journal/pieces.md.
 
-// quietRate is the bytes of text a second below which a gateway is quiet: about 400 requests a second.
-const quietRate = 2 << 20
+// quietRate is the bytes of text a second below which a gateway is quiet: about 1,100 requests a second.
+// Much below that, the blocks are so small that a deflater would take the vaults over three quarters of the text.
+const quietRate = 6 << 20
 
 // A compressor is either kind of encoder.
 type compressor interface {
@@ -26,7 +24,7 @@ type compressor interface {
 }
 
 var (
-	fastEncoders = &sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.BestSpeed)) }}
+	fastEncoders = &sync.Pool{New: func() any { return new(deflater) }}
 
 	thoroughEncoders = &sync.Pool{New: func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(segmentSize),
@@ -39,6 +37,39 @@ func must[T any](coder T, err error) T {
 		panic(err) // only bad options fail
 	}
 	return coder
+}
+
+// A deflater writes DEFLATE, and keeps nothing between blocks but the end of its input.
+//
+// An ordinary encoder keeps a large hash table too, and in a benchmark it is faster. But a gateway uses each encoder only
+// once in a round, usually on another core than the last time, and would then spend most of its time waiting for that table.
+type deflater struct {
+	out     io.Writer
+	input   []byte
+	history int // how much of input has been compressed already
+}
+
+// deflateHistory is the most earlier input that [flate.StatelessDeflate] can use.
+const deflateHistory = 8 << 10
+
+func (d *deflater) Reset(out io.Writer) { *d = deflater{out: out, input: d.input[:0]} }
+
+func (d *deflater) Write(b []byte) (int, error) {
+	d.input = append(d.input, b...)
+	if len(d.input) < handOverSize {
+		return len(b), nil
+	}
+	return len(b), d.Flush()
+}
+
+func (d *deflater) Flush() error {
+	if len(d.input) == d.history {
+		return nil
+	}
+	err := flate.StatelessDeflate(d.out, d.input[d.history:], false, d.input[:d.history])
+	d.history = min(len(d.input), deflateHistory)
+	d.input = append(d.input[:0], d.input[len(d.input)-d.history:]...)
+	return err
 }
 
 // isZstd tells the two kinds of segment apart. Read as DEFLATE, zstd's magic number would begin a stored block whose

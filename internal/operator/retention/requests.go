@@ -5,8 +5,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// handOverSize is how many bytes of requests gather before they are handed to the compressing goroutine. It is one
-// of the encoder's blocks. A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
+// handOverSize is how many bytes of requests gather before they are handed to the compressing goroutine.
+// A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
 const handOverSize = 64 << 10
 
 // A requestSegment wraps a [segment] of ordinary requests, so that it is compressed on a goroutine of its own.
