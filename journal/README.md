@@ -33,6 +33,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
+| [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
 | [runs-on-one-machine](runs-on-one-machine.md) | What did each version measure on 32 cores? | From 752 requests a second within 25 ms to 23,000, in cleartext |
