@@ -26,7 +26,7 @@ type ShapeFlags struct {
 	Taps      int    `default:"4" help:"Links, each with its tap."`
 	Replicas  int    `default:"4" help:"Replicas: from 3 to 6. With 4 or 6, one that lies can lose no record."`
 	Vaults    int    `default:"9" help:"Vaults."`
-	Gateways  int    `help:"Gateways (default: one for each tap, and at least two)."`
+	Gateways  int    `help:"Gateways (default: one for every four taps, and at least two)."`
 	Replayers int    `default:"1" help:"Replayers for each checker."`
 	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
 	site.PlanFlags
@@ -40,7 +40,7 @@ func (f ShapeFlags) Plan() (site.Plan, error) {
 		return site.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
 	}
 	return f.PlanFlags.Plan(OneHost(map[string]int{
-		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, f.Taps)), "vault": f.Vaults, "replica": f.Replicas,
+		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, (f.Taps+3)/4)), "vault": f.Vaults, "replica": f.Replicas,
 		"office": 1, "checker": audit.Checkers, "replayer": audit.Checkers * f.Replayers,
 	}))
 }

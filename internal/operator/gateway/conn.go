@@ -78,11 +78,11 @@ func (e *exchange) stop() {
 
 // A pendingFrame is a frame that waits for the vaults' confirmation.
 type pendingFrame struct {
-	data          []byte    // encoded for the tap
-	flushed, sent time.Time // when its flush began, and when its shards had been sent to the vaults
-	due           time.Time // as in conn
-	confirmed     *retention.Confirmation
-	endsRound     bool // it is the last frame of its flush, and so releases the slot
+	data      []byte    // encoded for the tap
+	flushed   time.Time // when its flush began
+	due       time.Time // as in conn
+	confirmed *retention.Confirmation
+	endsRound bool // it is the last frame of its flush, and so releases the slot
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -266,22 +266,25 @@ func (c *conn) flushFrames(ctx context.Context) {
 			continue
 		}
 
+		c.rounds.busy.Add(1)
 		for len(pieces) > 0 {
 			n, size := nextFrame(c.self.Accord(), pieces)
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
-			confirmed, sent := c.writer.Frame(&f), time.Now()
+			confirmed := c.writer.Frame(&f)
 			c.observeEncoded(start)
 			data := canon.Append(make([]byte, 0, size+12), f.Code)
 			select {
-			case c.frames <- pendingFrame{data: data, flushed: start, sent: sent, due: due, confirmed: confirmed, endsRound: len(pieces) == 0}:
+			case c.frames <- pendingFrame{data: data, flushed: start, due: due, confirmed: confirmed, endsRound: len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
+				c.rounds.busy.Add(-1)
 				return
 			}
 		}
 		sleep.Precisely(time.Until(c.rounds.after(start)))
+		c.rounds.busy.Add(-1)
 	}
 }
 
@@ -331,7 +334,6 @@ func (c *conn) send(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			c.rounds.observe(time.Since(f.sent), c.running.Load())
 			c.observeRetained(f.flushed)
 			if f.endsRound {
 				<-c.slots
