@@ -27,12 +27,7 @@ The fixed rows are single runs, and the host's other tenants move a p99 more tha
 round when the machine is idle, and the 8 ms round under load, where it saves two cores and a few ms at p99, and loses 2 ms at the median. It never
 beats the best fixed round for a given load. It wins because nobody has to know the load, or the disk, beforehand.
 
-[tail.md](tail.md) made rounds shorter than that, and [frames.md](frames.md) longer. The latter has the present rule.
-
-The loser is one file, in `experiments/fixedrounds`:
-
-    go build -overlay experiments/fixedrounds/overlay.json -o fixed ./cmd/tapseal
-    TAPSEAL_ROUND=12ms ./fixed bench --rate 23000
+[tail.md](tail.md) made rounds shorter than that, and [frames.md](frames.md) longer. [rounds.md](rounds.md) has the present rule, and says how to build fixed rounds.
 
 ## Rounds of different gateways
 

@@ -1,0 +1,8 @@
+// Package frames holds the ways of sending frames that journal/rounds.md and journal/overlap.md reject. Each is a few
+// changes to the product, which are listed in frames_test.go. To build a tapseal with each, and time one of them:
+//
+//	go test ./frames -out /tmp/frames
+//	tapseal bench --rate 20000 --binary "$(command -v tapseal)" --binary /tmp/frames/eager
+//
+// They are for measuring only. The one named overlap can get an honest operator accused.
+package frames

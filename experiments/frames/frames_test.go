@@ -1,0 +1,86 @@
+package frames
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+var out = flag.String("out", "", "build a tapseal with each design in this `folder`; without it, the designs are only compiled")
+
+// A change replaces a passage that a file of the product has exactly once.
+type change struct{ file, passage, replacement string }
+
+const (
+	rounds      = "internal/operator/gateway/rounds.go"
+	gatewayConn = "internal/operator/gateway/conn.go"
+	tapConn     = "internal/tap/conn.go"
+)
+
+var designs = map[string][]change{
+	// Rounds by the clock, of one length however many links share the gateway.
+	"fixed-4ms":  {{rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
+	"fixed-12ms": {{rounds, "shortRound = 4 *", "shortRound = 12 *"}, {rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
+
+	// No clock: a frame leaves as soon as the vaults have room for one, and at least a millisecond after the last.
+	"eager": {
+		{rounds, "length := r.length()", "const length = time.Millisecond"},
+		{rounds, "length - time.Duration(t.UnixNano())%length", "length"},
+		{"link/frame.go", "FrameRate  = 300", "FrameRate = 1200"},
+	},
+
+	// Each block goes whole to three vaults, and two confirm it. That is a third of the messages, and twice the bytes.
+	"copies": {{"internal/operator/retention/client.go", "self, shard.ShapeFor)",
+		"self, func(int) shard.Shape { return shard.Shape{Data: 1, Parity: 2} })"}},
+
+	// The tap gets a frame before the vaults do, and commits it meanwhile. It releases the frame when it has the replicas'
+	// acknowledgements and a message of one byte, which says that the vaults have confirmed it.
+	"overlap": {
+		{gatewayConn, "confirmed := c.writer.Frame(&f)", `
+			_ = c.stream.Send(&linkpb.Message{Data: canon.Append(make([]byte, 0, size+12), f.Code), Capacity: c.capacity})
+			confirmed := c.writer.Frame(&f)`},
+		{gatewayConn, "data := canon.Append(make([]byte, 0, size+12), f.Code)", "data := []byte{0}"},
+		{tapConn, "type conn struct {", "type conn struct {\nretained chan struct{}"},
+		{tapConn, "c := &conn{", "c := &conn{\nretained: make(chan struct{}, 2*maxCommitting),"},
+		{tapConn, "if len(msg.Data) == 0 {", "if len(msg.Data) == 1 {\nc.retained <- struct{}{}\ncontinue\n}\nif len(msg.Data) == 0 {"},
+		{tapConn, "drop(c.receive(live))", "drop(c.receive(live))\nclose(c.retained)"},
+		{"internal/tap/release.go", "if s.ticker == nil {\n\t\ts.handOver(m, err)", `
+			if _, retained := <-c.retained; !retained {
+				err = errGone
+			}
+			if s.ticker == nil {
+				s.handOver(m, err)`},
+	},
+}
+
+func TestEachDesignBuilds(t *testing.T) {
+	root, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, changes := range designs {
+		t.Run(name, func(t *testing.T) {
+			texts, packages := map[string]string{}, []string{}
+			for _, c := range changes {
+				path := filepath.Join(root, c.file)
+				if changed := longtest.Changed(t, path, c.passage, c.replacement); texts[path] == "" {
+					texts[path], packages = changed, append(packages, filepath.Dir(path))
+				} else {
+					texts[path] = strings.Replace(texts[path], c.passage, c.replacement, 1)
+				}
+			}
+			if *out != "" {
+				packages = []string{"-o", filepath.Join(*out, name), "./cmd/tapseal"}
+			}
+			build := exec.Command("go", append([]string{"build", "-overlay", longtest.Overlay(t, texts)}, packages...)...)
+			build.Dir = root
+			if output, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, output)
+			}
+		})
+	}
+}

@@ -1,0 +1,1 @@
+# Rounds, and how many links share a gateway
