@@ -4,7 +4,8 @@
 Flat out, at 20,000 requests a second, 50 µs for each request is a core. And [frames.md](frames.md) left a gap in paced streams unexplained.
 
 Costs are from `perf record -a -g` while `tapseal load` ran against `tapseal up --https --taps 8`. "32 cores" is a quiet VM with AMD EPYC cores, at the rates above. "14 cores" is part of a
-busy one, at a quarter to a third of those rates, where blocks are smaller and everything costs more. Each figure is one run unless it is a range. Two runs of one build differ by about a tenth.
+busy one, at a quarter to a third of those rates, where blocks are smaller and everything costs more. A cost for each piece is the time divided by all tokens, although a fifth of answers are not streamed.
+Each figure is one run unless it is a range. Two runs of one build differ by about a tenth.
 
 ## The roofline
 
@@ -54,10 +55,11 @@ so a gateway now counts as busy only from 6 MiB a second, where it was 4. Below 
 | A transcript holds its two hash states by value | 1.11 to 0.93 µs to hash and build the tree | 32 cores. With a warm cache it is no faster, since each step restores the state |
 | A token waits in its call's first cache line, and the writer encodes it | 0.90 to 0.72 µs to release | 32 cores. A stream also holds one buffer less |
 | A tight loop reads each exchange and call before the release | 1.07 to 0.74 µs to release | 14 cores |
+| A writer reads each of its 16 replies' objects before it writes any | 2.1 and 2.4 µs in user space, to 1.3 and 1.5 | 14 cores, two pairs of runs. The bare server gains this too. The cipher's state is out of reach |
 | The socket keeps its descriptor, and uses `sendmsg` | about 0.1 µs, within the noise | It pays for the encoding that the writers took over |
 | The tap reuses its buffer for batches of requests | none: 4 µs a request by the profile before, but not seen in the totals | 14 cores |
 
-Together they save about 0.6 of a core at 3,000 requests a second, and did not measurably change the latency.
+Together they save about one core at 3,000 requests a second, by adding up these rows. We could not measure a change in latency.
 
 ## What did not help
 

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"crypto/tls"
 	"runtime"
 	"slices"
 	"sync"
@@ -59,6 +60,7 @@ func (ws *writers) run() {
 	defer writerPool.Put(w)
 	var mine [writerBatch]flusher
 	for n := ws.next(mine[:]); n > 0; n = ws.next(mine[:]) {
+		w.prefetch(mine[:n])
 		for _, r := range mine[:n] {
 			r.flush(w)
 		}
@@ -107,8 +109,28 @@ func (ws *writers) waiting() int64 {
 
 // A writer is the working memory of one of the writers.
 type writer struct {
-	body []byte // what was taken from a call
-	wire []byte // the bytes to write
+	body   []byte // what was taken from a call
+	wire   []byte // the bytes to write
+	loaded bool   // means nothing, but keeps the compiler from dropping the loads in prefetch
+}
+
+// prefetch reads a little of each object that flushing the batch will use, and only fields that never change. A slow stream's
+// objects have left the processor's cache since its last token. Here the misses of the whole batch overlap, whereas
+// each flush would wait for its own, one after another. Go has no instruction for this. See journal/pieces.md.
+func (w *writer) prefetch(batch []flusher) {
+	for _, f := range batch {
+		r, ok := f.(*reply)
+		if !ok {
+			continue
+		}
+		w.loaded = w.loaded != (r.socket.server != nil)
+		if e, ok := r.call.encoder.(*chatEncoder); ok {
+			w.loaded = w.loaded != (e.head[0] == e.head[len(e.head)/2])
+		}
+		if secure, ok := r.to.(*tls.Conn); ok {
+			w.loaded = w.loaded != (secure.NetConn() != nil)
+		}
+	}
 }
 
 var writerPool = sync.Pool{New: func() any { return new(writer) }}
