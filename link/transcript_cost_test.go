@@ -1,3 +1,7 @@
+//go:build !race
+
+// The race detector turns off an optimisation that crypto/sha256 needs to save a state without allocating.
+
 package link_test
 
 import (
