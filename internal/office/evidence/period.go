@@ -24,13 +24,19 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 	}
 	r = r.verifyingOnce()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
-		l.status, err = r.ledger.Pinned(l.replica).Status(ctx)
+		replica := r.ledger.Pinned(l.replica)
+		l.incidents, l.cursor, err = replica.Incidents(ctx, 0)
+		if err != nil {
+			return err
+		}
+		l.status, err = replica.Status(ctx)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	start, frozen := new(Reading), lastFrozen(listings)
+	start.deriveFindings(new(Reading), listings) // An early finding can have a date in the period, and then needs its watches.
 
 	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
 	a := r.self.Accord()
