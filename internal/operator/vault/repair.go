@@ -36,12 +36,18 @@ const (
 	hedgeAfter = 500 * time.Millisecond
 	// repairWorkers is how many batches are rebuilt at once. Each mostly waits, for peers and then for an fsync.
 	repairWorkers = 3
-	// repairRate is the rate limit on rebuilt shards, in bytes a second. With nine vaults, the peers read and send
-	// six times as much.
-	repairRate = 24 << 20
+	// repairBurst is how many bytes may be rebuilt at once, ahead of [repairRate]. It is about one batch.
+	repairBurst = 1 << 20
+	// shardCost is what each shard counts for against the rate, besides its size, because tiny ones cost more for each byte.
+	shardCost = 512
 	// roundSize bounds the index entries that are read from one peer in one round.
 	roundSize = 4096
 )
+
+// repairRate returns the limit on rebuilt shards, in bytes a second, for a vault that holds so many bytes. The peers read
+// and send six times as much, and at the highest rate that takes about one core in all. So an empty vault begins gently, and
+// speeds up as it fills. That makes a refill of any size at most 20 s longer.
+func repairRate(held int64) rate.Limit { return rate.Limit(min(max(held/8, 4<<20), 24<<20)) }
 
 // A repairer does the I/O that a [repair.Planner] asks for. It runs all the time, and not only after a failure.
 type repairer struct {
@@ -56,7 +62,7 @@ type repairer struct {
 }
 
 func newRepairer(v *Vault) *repairer {
-	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.localStore), limiter: rate.NewLimiter(repairRate, repairRate/4)}
+	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.localStore), limiter: rate.NewLimiter(repairRate(0), repairBurst)}
 	v.self.Counter("vault_repair_shards_total", "Shards rebuilt since the start.", func() float64 { return float64(r.rebuilt.Load()) })
 	v.self.Gauge("vault_repair_backlog", "Segments known to lack shards here.", func() float64 { return float64(v.repairState.Load().Backlog) })
 	v.self.Gauge("vault_repair_unconfirmed", "Segments in the backlog that lack only blocks that were never confirmed. They stay there until they are pruned.",
@@ -166,9 +172,12 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 	r.rebuilt.Add(int64(len(shards)))
 	var size int
 	for _, s := range shards {
-		size += len(s)
+		size += shardCost + len(s)
 	}
-	_ = r.limiter.WaitN(ctx, min(size, r.limiter.Burst())) // It fails only when ctx ends.
+	r.limiter.SetLimit(repairRate(r.store.Stats().Bytes))
+	for ; size > 0; size -= repairBurst {
+		_ = r.limiter.WaitN(ctx, min(size, repairBurst)) // It fails only when ctx ends.
+	}
 	return true
 }
 
