@@ -12,7 +12,8 @@
 #     openings   200 samples an epoch
 #
 # So compare pruning and repair with calm, and openings with pruning. Name some trials last to run only those.
-# TRIAL is the length of each in seconds, and should be a multiple of the epoch's 10. It needs Linux and jq.
+# TRIAL is the length of each in seconds, and should be a multiple of the epoch's 10. LOAD_FLAGS, such as --http2, go to
+# the generator. It needs Linux, curl and jq.
 set -euo pipefail
 tapseal=$1 rate=$2 pace=${3:-0} trials=${*:4} seconds=${TRIAL:-20} work=$(mktemp -d -p "${TMPDIR:-/var/tmp}")
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
@@ -65,7 +66,7 @@ trial() {
 	start=$(($(date +%s) + 2))
 	for i in $(seq $generators); do
 		"$tapseal" load --dir "$dir" --rate $((rate / generators)) --pace "$pace" --seed "$i" --start "$(date -Iseconds -d @$start)" \
-			--warmup ${warmup}s --duration "${seconds}s" --quiet --json >"$work/load-$i" &
+			--warmup ${warmup}s --duration "${seconds}s" --quiet --json ${LOAD_FLAGS:-} >"$work/load-$i" &
 		loads+=($!)
 	done
 	sleep $((start + warmup - $(date +%s)))

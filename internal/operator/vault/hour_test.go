@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -198,7 +199,7 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 	defer cancel()
 	var all errgroup.Group
 	all.SetLimit(repairWorkers)
-	limiter := rate.NewLimiter(repairRate*2/3/realShard, turn)
+	limiter := rate.NewLimiter(repairRate(math.MaxInt64)*2/3/realShard, turn)
 	for first := uint64(0); first < rounds && ctx.Err() == nil; first += turn {
 		for tap := range hourLinks {
 			for kind, blocks := range blocksPerSegment {
