@@ -4,27 +4,27 @@
 #     lab/bench/upkeep.sh ./tapseal 20000       # requests a second, flat out
 #     lab/bench/upkeep.sh ./tapseal 3000 50     # at 50 tokens a second
 #
-# One cluster with eight HTTPS links goes through the first three trials, and another through the last:
+# Each trial has a new cluster, with eight HTTPS links:
 #
-#     pruning    2 samples an epoch, so that each epoch is pruned, but hardly anything is opened
 #     calm       the office is paused, so that nothing is drawn or pruned
 #     repair     the same, while a vault that has lost its disk refills
-#     openings   200 samples an epoch
+#     pruning    2 samples an epoch, so that each epoch is pruned, but hardly anything is opened
+#     openings   200 samples an epoch, and pruning
 #
-# So compare pruning and repair with calm, and openings with pruning. Name some trials last to run only those.
+# So compare repair and pruning with calm, and openings with pruning. Name some trials last to run only those.
 # TRIAL is the length of each in seconds, and should be a multiple of the epoch's 10. LOAD_FLAGS, such as --http2, go to
 # the generator. It needs Linux, curl and jq.
 set -euo pipefail
-tapseal=$1 rate=$2 pace=${3:-0} trials=${*:4} seconds=${TRIAL:-20} work=$(mktemp -d -p "${TMPDIR:-/var/tmp}")
+tapseal=$1 rate=$2 pace=${3:-0} trials=("${@:4}") seconds=${TRIAL:-20} work=$(mktemp -d -p "${TMPDIR:-/var/tmp}")
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 
-# Paced streams take a while to build up, and one generator holds about 12,000 of them.
-warmup=2 generators=1
+# The first epoch has too little traffic to open or to prune. Paced streams take a while to build up, and one generator holds
+# about 12,000 of them.
+warmup=10 generators=1
 if [ "$pace" != 0 ]; then
-	warmup=8 generators=$((rate * 211 / pace / 12000 + 1))
+	warmup=14 generators=$((rate * 211 / pace / 12000 + 1))
 fi
 
-wanted() { [[ -z $trials || " $trials " == *" $1 "* ]]; }
 node() { jq -r --arg name "$1" ".nodes[] | select(.name == \$name).$2" "$dir/cluster.json"; }
 metric() { curl -s "$(node "$1" monitor)/metrics" | awk -v name="tapseal_$2" '$1 == name { printf "%d", $2 }'; }
 
@@ -39,8 +39,6 @@ up() {
 	"$tapseal" up --dir "$dir" --https --taps 8 --pace "$pace" "$@" >"$dir.log" 2>&1 &
 	cluster=$!
 	until [ -e "$dir/cluster.json" ]; do sleep 0.1; done
-	# The first epochs have no traffic to open or to prune, and a new process is slow to get its memory.
-	warmup=$((warmup + 8))
 }
 
 down() {
@@ -84,27 +82,32 @@ trial() {
 		def both: "\(.p50_ms | short)/\(.p99_ms | short)";
 		.groups.ordinary | "\($title): p50/p99 first token \(.first_token | both), gap \(.gap | both), total \(.total | both); " +
 		"\(.refused + .failed) lost; \($used / $ticks | short) cores, \($stolen / $ticks | short) stolen"'
-	warmup=$((pace == 0 ? 2 : 8))
 }
 
-if wanted pruning || wanted calm || wanted repair; then
+calm() {
 	up --samples 2
-	if wanted pruning; then
-		trial pruning
-	fi
 	kill -STOP "$(node office-0 pid)"
-	if wanted calm; then
-		trial calm
-	fi
-	if wanted repair; then
-		trial repair wipe vault-4
-		echo "  vault-4 holds $(($(metric vault-4 vault_bytes) * 100 / $(metric vault-5 vault_bytes)))% as much as vault-5"
-	fi
+	trial "${@:-calm}"
 	kill -CONT "$(node office-0 pid)"
-	down
-fi
-if wanted openings; then
+}
+
+repair() {
+	calm repair wipe vault-4
+	echo "  vault-4 holds $(($(metric vault-4 vault_bytes) * 100 / $(metric vault-5 vault_bytes)))% as much as vault-5"
+}
+
+pruning() {
+	up --samples 2
+	trial pruning
+}
+
+openings() {
 	up --samples 200
 	trial openings
+	echo "  $(for i in {0..8}; do metric "vault-$i" vault_reveals_total; echo; done | awk '{ sum += $1 } END { print sum }') openings were handed in"
+}
+
+for name in ${trials[*]:-calm repair pruning openings}; do
+	$name
 	down
-fi
+done

@@ -79,7 +79,7 @@ func (w *epochWork) noteHandedIn(postings []posting) {
 		p := &postings[i]
 		if p.handedIn.IsZero() {
 			w.posted.Add(int64(len(p.tasks)))
-			w.activeUntil.Store(new(time.Now().Add(w.step + leastPatience)))
+			w.stayActive(time.Now().Add(w.step + leastPatience))
 		}
 		p.handedIn = time.Now()
 	}

@@ -22,15 +22,6 @@ import (
 // beside them. A draw comes as a burst, and must not take the processors that writes need.
 const openers = 2
 
-// The vaults deliberately spread a fresh draw's openings over some time: sampleSpread for each sample, within these
-// bounds. Otherwise the samples would load the vaults, replicas and checkers all at once, and delay users'
-// requests.
-const (
-	sampleSpread = 6 * time.Millisecond
-	minSpread    = 3 * time.Second
-	maxSpread    = 20 * time.Second
-)
-
 // pollEvery is how often a vault asks a tap which challenges still need an opening.
 const pollEvery = 250 * time.Millisecond
 
@@ -131,17 +122,14 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	window, age := r.self.Accord().At(epoch).Policy.Window(len(tasks)), max(0, status.Time-drawn.Draw.At)
 	schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: window}
 	untaken := divide(tasks, len(schedule.vaults))
-
-	// The openings should be in before they are due, and before the next draw. Spreading them may use a third of
-	// that time, which leaves the rest for retries and for taking over from other vaults.
-	available := min(schedule.window, r.self.Accord().Policy.Epoch.Duration)
-	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, available/3)
-	if status.Published > epoch {
-		spread = 0 // The next epoch's draw is waiting for these reveals.
+	if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
+		schedule.spread = spreadFor(len(tasks), min(window, r.self.Accord().Policy.Epoch.Duration))
 	}
+	drawnAt := began.Add(-age)
+	r.stayActive(drawnAt.Add(schedule.spread / 4)) // It needs some time to begin, and to make its first opening.
 
 	w := &epochWork{revealer: r, epoch: epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
-	w.lastStart = began.Add(spread - age)
+	w.lastStart = drawnAt.Add(schedule.spread)
 	defer r.cache.Clear() // An idle vault holds no plaintext.
 	defer w.running.Wait()
 	w.running.Go(func() { w.deliver(ctx) })
@@ -162,6 +150,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	gathering := make(chan []*share, len(untaken))
 	defer close(gathering)
 	w.running.Go(func() {
+		sleep.For(ctx, time.Until(drawnAt.Add(schedule.firstStart())))
 		for shares := range gathering {
 			w.gather(ctx, shares)
 		}
@@ -174,7 +163,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 			quiet, unreachable = r.quietVaults(ctx, schedule.step()/2)
 			cutOff.Store(unreachable > 1) // A confirmed write is sure to survive the loss of only one.
 		}
-		elapsed := age + time.Since(began) // since the draw
+		elapsed := time.Since(drawnAt)
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := schedule.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
@@ -199,7 +188,14 @@ func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task)
 	}
 }
 
-// active reports whether a tap has lately taken an opening from this vault.
+// stayActive makes the vault say that it is revealing, until at least the given time.
+func (r *revealer) stayActive(until time.Time) {
+	if was := r.activeUntil.Load(); was == nil || until.After(*was) {
+		r.activeUntil.Store(&until)
+	}
+}
+
+// active reports whether a tap has lately taken an opening from this vault, or the vault has only just begun on a draw.
 func (r *revealer) active() bool {
 	until := r.activeUntil.Load()
 	return until != nil && time.Now().Before(*until)

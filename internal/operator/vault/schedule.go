@@ -16,12 +16,32 @@ import (
 //   - Every vault before it is quiet, which means that it handed in nothing during the last step (at most 2 s). The
 //     second vault waits for at least one step after the draw, the third for two, and so on. A dead vault's shares
 //     are thus spread over the others within a step or two, while vaults that are merely busy are left alone.
-//   - Much of the time has gone, whatever the others seem to be doing. The second vault starts after a third of the
-//     window, the third after half of it, the fourth after three fifths, and so on.
+//   - Much of the time has gone, whatever the others seem to be doing. Of the time that the spread leaves, the second
+//     vault waits for a third, the third for half, the fourth for three fifths, and so on. If they did not allow for the
+//     spread, the last openings of every share would be made twice, all at once, and with nothing cached.
 type revealSchedule struct {
 	vaults []string
 	self   string        // one of vaults
 	window time.Duration // from the draw to the deadline
+	spread time.Duration // from the draw to when the first vault of each share means to start its last opening
+}
+
+// spreadFor returns the time over which to spread a fresh draw's openings. Otherwise they would load the vaults, replicas
+// and checkers all at once, and delay users' requests.
+//
+// They should be in before they are due, and before the next draw, and available is the time until the sooner of those. The
+// spread leaves enough of it to notice that a vault or a tap has died, and to do its work again. Noticing takes about
+// two seconds however short the deadline is, so a short one is spread over only a third.
+func spreadFor(samples int, available time.Duration) time.Duration {
+	const perSample, least, most = 25 * time.Millisecond, 3 * time.Second, 18 * time.Second
+	wanted := min(max(perSample*time.Duration(samples), least), most)
+	return min(wanted, max(available/3, (available-2*time.Second)*3/5))
+}
+
+// firstStart returns how long after the draw this vault starts. A share's first opening is its dearest, since nothing is
+// cached yet, so the vaults begin one after another. They have all begun within an eighth of the spread.
+func (r revealSchedule) firstStart() time.Duration {
+	return r.spread / 8 * time.Duration(slices.Index(r.vaults, r.self)) / time.Duration(len(r.vaults))
 }
 
 // step returns how often a vault asks whether the others are revealing.
@@ -40,7 +60,7 @@ func (r revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(
 		allQuiet := !slices.ContainsFunc(order[:rank], func(vault string) bool { return !quiet(vault) })
 		n := time.Duration(rank)
 		othersStopped := allQuiet && elapsed >= n*r.step()
-		timeIsShort := elapsed >= r.window/(n+2)*n
+		timeIsShort := elapsed >= r.spread+(r.window-r.spread)/(n+2)*n
 		if othersStopped || timeIsShort {
 			s.rank = rank
 			byRank[rank] = append(byRank[rank], s)

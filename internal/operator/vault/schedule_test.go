@@ -36,7 +36,7 @@ func TestWhichVaultTakesEachShare(t *testing.T) {
 		quiet := func(v string) bool { return !c.busy || v >= fmt.Sprint(c.alive) }
 		taken, most := map[int]bool{}, 0
 		for _, self := range vaults[:c.alive] {
-			mine := revealSchedule{vaults, self, window}.take(draw(), c.elapsed, quiet)
+			mine := revealSchedule{vaults, self, window, 0}.take(draw(), c.elapsed, quiet)
 			for _, s := range mine {
 				taken[s.number] = true
 			}
@@ -49,7 +49,7 @@ func TestWhichVaultTakesEachShare(t *testing.T) {
 }
 
 func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
-	second := revealSchedule{[]string{"slow", "second"}, "second", 9 * time.Second}
+	second := revealSchedule{[]string{"slow", "second"}, "second", 9 * time.Second, 0}
 	never := func(string) bool { return false }
 	one := []*share{{}}
 	if len(second.take(one, 2*time.Second, never)) != 0 || len(second.take(one, 3*time.Second, never)) != 1 {
@@ -57,11 +57,28 @@ func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 	}
 }
 
+func TestASpreadDrawLeavesTimeToCoverForAnyVault(t *testing.T) {
+	for _, window := range []time.Duration{time.Second, 5 * time.Second, 10 * time.Second, time.Minute, time.Hour} {
+		for _, samples := range []int{1, 200, 3000} {
+			second := revealSchedule{[]string{"slow", "second"}, "second", window, spreadFor(samples, window)}
+			takes := func(elapsed time.Duration) bool {
+				return len(second.take([]*share{{}}, elapsed, func(string) bool { return false })) == 1
+			}
+			if takes(second.spread + second.step()) {
+				t.Errorf("%d samples in %v: a vault that keeps to the spread has its share taken", samples, window)
+			}
+			if !takes(window*3/4) || second.spread > 20*time.Second {
+				t.Errorf("%d samples in %v: a spread of %v leaves too little time", samples, window, second.spread)
+			}
+		}
+	}
+}
+
 // On a starved machine a poll comes late, and finds every vault quiet. Each then takes every sample.
 func TestVaultsThatTakeEachOtherForQuietDoNotRepeatEachOthersWork(t *testing.T) {
 	begun := map[int]bool{}
 	for _, self := range vaults {
-		mine := revealSchedule{vaults, self, window}.take(draw(), window, func(string) bool { return true })
+		mine := revealSchedule{vaults, self, window, 0}.take(draw(), window, func(string) bool { return true })
 		if len(mine) != samples {
 			t.Fatalf("vault %s would leave %d samples to the others", self, samples-len(mine))
 		}
