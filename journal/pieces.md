@@ -46,6 +46,7 @@ A window of 32 KiB for zstd saved a third, and a new zstd stream for each block 
 
 **The price is an eighth more storage** on busy gateways. The limits are 0.75 of the text, and 1 when paced. A gateway that served eight links at 1,000 requests a second in all took 0.751 on disk,
 so a gateway now counts as busy only from 6 MiB a second, where it was 4. Below that it uses zstd's default level, as before.
+Just above it, the vaults' files grew by 0.68 of the text flat out, with four links to a gateway, and by 0.85 paced.
 
 ## What each other change gains
 
