@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,16 +36,51 @@ func TestSimulationWithALiar(t *testing.T) {
 // TestSimulationWithALiarInEveryMessage has no other fault, and a liar that changes every question, answer and acknowledgement
 // that it sends, with no idea what they mean. The honest replicas must keep every committed record, and no lane may end (P9).
 func TestSimulationWithALiarInEveryMessage(t *testing.T) {
-	runSchedules(t, evenKeys(t), 6, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
-		s := startSchedule(t, keys, seed, logf, true)
-		defer s.stop()
-		s.run(200 * time.Millisecond)
-		s.liar = s.replicas[0]
-		s.anyLies = liar.New(s.keys.Accord, func(st audit.Statement) { s.keys.Sign(st, "replica-0") }, uint64(seed))
-		s.after = func() { s.check(); s.checkNothingIsGivenUp() }
-		s.run(8 * time.Second)
-		return s.trace
+	runSchedules(t, evenKeys(t), 6, simulateAnyLies)
+}
+
+func simulateAnyLies(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+	s := startSchedule(t, keys, seed, logf, true)
+	defer s.stop()
+	s.run(200 * time.Millisecond)
+	s.liar = s.replicas[0]
+	s.anyLies = liar.New(s.keys.Accord, func(st audit.Statement) { s.keys.Sign(st, "replica-0") }, uint64(seed))
+	s.after = func() { s.check(); s.checkNothingIsGivenUp(); s.checkNoLaneEnds() }
+	s.run(8 * time.Second)
+	return s.trace
+}
+
+// The liar changes the counters in a true head. The others hold its records, but a seal with that head could never be cosigned.
+func TestALiarCannotGetAForgedHeadIntoACut(t *testing.T) {
+	s := startSchedule(t, evenKeys(t), 0, nil, true)
+	defer s.stop()
+	s.run(time.Second)
+	l, sealer, done := s.writers[0], s.replicas[1], false
+	s.write(l, 5)
+	s.idle = true
+	s.run(100 * time.Millisecond)
+	sealer.process.spawn(func() {
+		edges := []Edge{{Previous: audit.Head{Lane: l.Lane()}}}
+		replies, err := sealer.inc.surveyMajority(context.Background(), edges)
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		forged, _ := parseHead(replies[0].Lanes[0].Head)
+		forged.Counters.Delivered++
+		replies[0].Lanes[0].Head = audit.Marshal(forged)
+		heads, err := sealer.inc.holdHighest(context.Background(), edges, replies, false)
+		if err != nil || heads[0].Size != l.Committed() || heads[0].Verify(s.keys.Accord) != nil {
+			t.Errorf("the cut is %+v: %v", heads, err)
+		}
+		if _, err := sealer.inc.holdHighest(context.Background(), edges, replies, true); !errors.As(err, new(unheldError)) {
+			t.Errorf("a seal may use the liar's report: %v", err)
+		}
+		done = true
 	})
+	s.run(time.Second)
+	if !done {
+		t.Error("no cut was made")
+	}
 }
 
 // anyLie returns a message from one replica to another, or to a tap, which is false if the sender is the liar.
