@@ -31,4 +31,9 @@ We first caught the panic around each message. That was not enough: a term of 2â
 
 That term also stops Raft for good, and a reading needs Raft's quorum. So in about two runs of five, a new reader could not read the epochs even with the liar switched off. It was told so, and was still shown every mismatch.
 
+## Can it fail?
+
+`TestTheLiarExploitsPlantedBugs` takes away one defence at a time, and requires that the ordinary seeds break the matching clause. We also planted "believe one replica that a receipt is missing", and no run caught it in ten minutes:
+the liar must be asked first, and must set one field to one value, which we put at one complaint in a thousand. A liar that knows no protocol is weak wherever the lie must be exact. So the aimed liars of the simulations stay.
+
 Gossip of amendments is not covered, since it is not a protobuf and these runs have no amendments.

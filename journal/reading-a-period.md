@@ -38,7 +38,12 @@ The reader had no cache, and shared two threads with the stand-ins, on a busy VM
 | The last hour | 2 | 1.1 s | 8,760 bundles |
 | The last day | 25 | 14.5 s | 8,760 bundles |
 
-That is the floor for two threads. The whole life still costs the whole life, once, and is what `tapseal standing` reads if it is given no period.
+That is the floor for two threads.
+
+A real cluster then ran to 10,360 epochs of 200 ms with 2 samples (`tapseal up --taps 1 --vaults 3 --epoch 200ms --samples 2`), on the same VM at a load average of 37. With no cache, `tapseal standing --last 5s` took 1.7 s, and 0.6 s of CPU.
+A console on an empty disk showed the newest epochs after 2.9 s, and had the whole epoch log after 17 s. After 100 s it had read back to epoch 2,058.
+
+The whole life still costs the whole life, once, and is what `tapseal standing` reads if it is given no period.
 
 ## The console
 

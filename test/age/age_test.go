@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	consoleURL = "http://127.0.0.1:7999"
-	token      = "a token that nobody could guess, for the console"
-	day        = 24 * time.Hour
+	consoleURL  = "http://127.0.0.1:7999"
+	webhookAddr = "127.0.0.1:7998"
+	token       = "a token that nobody could guess, for the console"
+	day         = 24 * time.Hour
 )
 
 // judge returns the standing of a period, by a reader with no cache.
@@ -84,12 +85,23 @@ func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 	})
 }
 
-// startConsole serves the console from an empty disk. It returns a function that gets a path.
-func (h *history) startConsole(t *testing.T) (get func(path string) (status int, body string)) {
+// startConsole serves the console from an empty disk. It returns a function that gets a path, and passes on the
+// standings that the webhook is sent.
+func (h *history) startConsole(t *testing.T, announced chan<- audit.Compliance) (get func(path string) (status int, body string)) {
 	self := h.Self("office-0")
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { console.Serve(t.Context(), self, console.Options{Token: token}, func() error { return nil }) })
+	webhook := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var s audit.Standing
+		if json.NewDecoder(r.Body).Decode(&s) == nil && s.Overall != "" {
+			announced <- s.Overall
+		}
+	})}
+	listener := must(self.Machine.Listen(webhookAddr))
+	running.Go(func() { webhook.Serve(listener) })
+	t.Cleanup(func() { webhook.Close() })
+	options := console.Options{Token: token, Webhook: "http://" + webhookAddr}
+	running.Go(func() { console.Serve(t.Context(), self, options, func() error { return nil }) })
 	client := &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(self.Machine), DisableKeepAlives: true}}
 	return func(path string) (int, string) {
 		request := must(http.NewRequest(http.MethodGet, consoleURL+path, nil))
@@ -107,7 +119,8 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 200, 2, 4, true)
 		h.slow = 500 * time.Millisecond
-		get := h.startConsole(t)
+		announced := make(chan audit.Compliance, 100)
+		get := h.startConsole(t, announced)
 		standing := func(period string) (s audit.Standing) {
 			_, body := get("/api/v1/overview?period=" + period)
 			_ = json.Unmarshal([]byte(body), &s)
@@ -139,6 +152,9 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 		}
 		if s := standing("all"); s.Overall != audit.NotCompliant || s.Claims.Answers.Requests != 200*2*answers || s.Claims.Coverage.UnrecordedSeconds != outage.Seconds() {
 			t.Errorf("at last, the whole life is %+v", s)
+		}
+		if first := <-announced; first != audit.NotCompliant {
+			t.Errorf("the webhook was first told that the operator is %s", first)
 		}
 	})
 }

@@ -91,8 +91,9 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 
 	stops := []func(){
 		r.startLoad(fork(rng)),
-		r.repeat(fork(rng), 300*time.Millisecond, r.askOneReplica),
-		r.repeat(fork(rng), time.Second, func(ctx context.Context, rng *rand.Rand) { r.askMajority(ctx, r.someEpoch(rng)) }),
+		r.repeat(fork(rng), 300*time.Millisecond, r.askEachReplica),
+		r.repeat(fork(rng), 30*time.Millisecond, r.askLiar),
+		r.repeat(fork(rng), 200*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.askMajority(ctx, r.someEpoch(rng)) }),
 		r.repeat(fork(rng), 2*time.Second, func(ctx context.Context, _ *rand.Rand) { r.judge(ctx, false) }),
 		r.repeat(fork(rng), time.Second, r.complain),
 	}
@@ -167,10 +168,24 @@ func (r *liarRun) lastPublished(before time.Time) (last uint64) {
 	return last
 }
 
-// askOneReplica asks the liar for a seal, or every honest replica for a bundle. Whatever verifies must agree with the history.
-func (r *liarRun) askOneReplica(ctx context.Context, rng *rand.Rand) {
+// askLiar asks the liar for a seal. It does not wait long, so that it hears many lies.
+func (r *liarRun) askLiar(ctx context.Context, rng *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+	defer cancel()
+	if p, err := r.Ledger().Pinned(r.name).Seal(ctx, r.someEpoch(rng)); err == nil {
+		r.sawEpoch(r.name, p.Summary())
+	}
+}
+
+// askEachReplica asks every replica for an epoch's bundle, or else its seal. Whatever verifies must agree with the history.
+func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
+	for _, name := range r.Names("checker", "tap") {
+		if self := r.Self(name); self != nil && self.Epoch() > uint64(r.Elapsed()/r.Accord().Policy.Epoch.Duration)+2 {
+			r.violate("MISLED: %s believes that epoch %d is open", name, self.Epoch())
+		}
+	}
 	epoch := r.someEpoch(rng)
 	var asking sync.WaitGroup
 	defer asking.Wait()

@@ -15,7 +15,7 @@ import (
 // liar then breaks the clause of P9 which that defence protects.
 func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong, want string }{
-		{"believe one replica that a receipt is missing", "internal/ledger/releases.go", "err != nil || len(c.replicas) == 1", "true", "call a true receipt missing"},
+		{"believe one replica's count of seals", "internal/ledger/follow.go", "c.self.SetSealed(progress.Sealed)", "c.self.SetSealed(status.Sealed)", "MISLED"},
 		{"take the cosignatures of another root", "audit/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
 		{"let a replica vote", "audit/verdict.go", "a.checkSigned(v, v.Epoch, Checker)", "a.checkSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
 		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},

@@ -53,7 +53,7 @@ type Tactic string
 const (
 	Replay     Tactic = "replay"     // send an earlier message of the same type
 	Corrupt    Tactic = "corrupt"    // change one field
-	Omit       Tactic = "omit"       // leave things out of every list, in the message and in its statements
+	Omit       Tactic = "omit"       // leave things out of the message's lists, and of those in its statements
 	Forge      Tactic = "forge"      // change and sign its statements, in the same way for everybody
 	Equivocate Tactic = "equivocate" // likewise, but in another way for each peer
 	Invent     Tactic = "invent"     // add accusations of its own to a list of facts
@@ -219,24 +219,29 @@ func (l *Liar) omit(m protoreflect.Message) {
 			list.Truncate(int(float64(list.Len()) * (1 - share)))
 		}
 	})
-	var thin func(v reflect.Value)
-	thin = func(v reflect.Value) {
-		if v.Kind() == reflect.Slice && v.Len() > 0 && v.Type().Elem().Kind() == reflect.Struct && l.rng.Float64() < share/2 {
-			cut(v, l.rng.IntN(v.Len()))
-		}
-		for _, part := range parts(v) {
-			thin(part)
-		}
-	}
 	eachBytes(m, func(_ protoreflect.FieldDescriptor, data []byte) []byte {
 		s := parseStatement(data)
 		if s == nil {
 			return data
 		}
-		// Most lists are needed for the statement to verify, so aim at one of its fields.
-		thin(oneOf(l.rng, parts(reflect.ValueOf(s).Elem())...))
+		// Most lists are needed for the statement to verify, so shorten only one.
+		if all := lists(reflect.ValueOf(s)); len(all) > 0 {
+			list := oneOf(l.rng, all...)
+			cut(list, l.rng.IntN(list.Len()))
+		}
 		return l.encode(s, data)
 	})
+}
+
+// lists returns every slice of structs in a Go value that is not empty.
+func lists(v reflect.Value) (all []reflect.Value) {
+	if v.Kind() == reflect.Slice && v.Len() > 0 && v.Type().Elem().Kind() == reflect.Struct {
+		all = append(all, v)
+	}
+	for _, part := range parts(v) {
+		all = append(all, lists(part)...)
+	}
+	return all
 }
 
 // corrupt changes one field of a message, at any depth. It prefers those that are set.

@@ -383,7 +383,7 @@ func (c *cluster) putBlobs(r *replica, epoch uint64) error {
 		blobs = append(blobs, fmt.Appendf(nil, "%060d", c.rand.Uint64()))
 	}
 	err := r.inc.putBlobs(context.Background(), epoch, blobs)
-	if err == nil {
+	if err == nil && (r != c.liar || c.anyLies == nil) { // If it began to lie meanwhile, it sent other blobs.
 		c.log("replica %d stores %d blobs of epoch %d", r.index, len(blobs), epoch)
 		for _, data := range blobs {
 			c.blobs = append(c.blobs, simBlob{epoch, sha256.Sum256(data)})

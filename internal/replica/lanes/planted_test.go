@@ -75,6 +75,21 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 	}
 }
 
+func TestTheLiarInEveryMessageExploitsPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"commit on half of the replicas", "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
+		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
+		{"believe that blobs are deleted", "antientropy.go", "inc.believeDropped(r.Dropped)", "r.Dropped"},
+		{"give up a lane on one word", "../../tap/lanewriter/fence.go", "return f.fenced }) >= 2", "return f.fenced }) >= 1"},
+		{"cut at a head that the tap did not sign", "cut.go", "s.Head.VerifyWith(inc.accord(), inc.tapSigned) == nil", "true"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarInEveryMessage$", fmt.Sprint("-schedules=", 6*longSchedules))
+		})
+	}
+}
+
 // TestTheLiarFencesThroughPlantedFaults takes away one defence at a time, and requires that a healthy lane is then fenced.
 func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 	longtest.Only(t)
