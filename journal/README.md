@@ -109,7 +109,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side |
 | [fake-clock](fake-clock.md) | Can the real roles run without real time? | Yes, in one process, at about a second of one core for a short scenario |
 | [explorer](explorer.md) | Can a program find what only people had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
-| [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but two ways to end honest processes, and one to lose a checker's counts |
+| [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but ways to end honest processes, to lose a checker's counts, and to spoil an honest replica's seal |
 
 ## Where the system departs from the first plan
 

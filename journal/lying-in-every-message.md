@@ -26,6 +26,7 @@ Three times in four it starts as Raft's leader. Half of the runs have six replic
 | One false refusal of a status call made the caller's process exit, whatever its role. It happened in 3 of the first 5 runs that got so far | Every client now needs two replicas' word for a refusal, as only checkers did |
 | A false commit index or term made etcd's library panic, and with it every honest replica. It happened in 7 of 20 runs | The library starts again from the disk, in the same process. Tests with no liar still fail if it does |
 | A false count of seals made a checker report its probes for an epoch that had not begun. The replicas refused the report, and the counts were lost | A node takes a new seal from two of a majority |
+| In the lanes' simulation, which has the same liar: it changed the counters in a true head. The others held that head's records and looked no further, so an honest replica put it in its cut, which nobody could cosign. It was seed 219 | A head's signature is checked before it goes into a cut |
 
 We first caught the panic around each message. That was not enough: a term of 2⁶⁴−1 is accepted, and overflows at the next election.
 
