@@ -338,6 +338,14 @@ func (a *Accord) Serves(name string, epoch uint64) bool {
 	return ok
 }
 
+// AmendmentCount returns how many amendments a includes. Unlike [Accord.Amendments], it copies nothing.
+func (a *Accord) AmendmentCount() uint64 {
+	if a.amendment == nil {
+		return 0
+	}
+	return a.amendment.Number
+}
+
 // Amendments returns the amendments that a includes, oldest first.
 func (a *Accord) Amendments() []Amendment {
 	if a.amendment == nil {

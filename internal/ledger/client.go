@@ -363,7 +363,7 @@ func (c *Client) readEpoch(ctx context.Context, open epochStream, epoch uint64) 
 // accord returns self's accord. If that has fewer than the given number of amendments, it first fetches
 // them from r.
 func (c *Client) accord(ctx context.Context, r replicapb.ReplicaClient, amendments uint64) (*audit.Accord, error) {
-	if a := c.self.Accord(); uint64(len(a.Amendments())) >= amendments {
+	if a := c.self.Accord(); a.AmendmentCount() >= amendments {
 		return a, nil
 	}
 	reply, err := r.Amendments(ctx, &replicapb.Empty{})

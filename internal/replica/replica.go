@@ -182,7 +182,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 func (r *replica) stateOf(v *kv.View) (state rules.State) {
 	defer r.haltOnPanic(nil)
 	state = rules.State{View: v, Saved: r.evidence.view(), Accord: r.self.Accord(), Sign: r.sign, Wall: r.self.Machine.Now()}
-	if state.AmendmentCount() > uint64(len(state.Accord.Amendments())) {
+	if state.AmendmentCount() > state.Accord.AmendmentCount() {
 		amended, err := ledger.Adopt(r.self, state.Amendments())
 		if err != nil {
 			// An honest replica verifies an amendment before it writes it.

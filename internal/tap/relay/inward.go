@@ -59,7 +59,7 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 	var inTouch bool
 	s.poll(ctx, func() bool {
 		known, inTouch = s.status, s.inTouch()
-		known.Amendments = uint64(len(s.self.Accord().Amendments()))
+		known.Amendments = s.self.Accord().AmendmentCount()
 		timeless := known.Message()
 		timeless.Time = req.Known.GetTime()
 		return !inTouch || req.Known == nil || !proto.Equal(timeless, req.Known)
@@ -102,7 +102,7 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Facts{Facts: d.SealReply.Facts, Amendments: uint64(len(s.self.Accord().Amendments()))}, nil
+	return &pb.Facts{Facts: d.SealReply.Facts, Amendments: s.self.Accord().AmendmentCount()}, nil
 }
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {

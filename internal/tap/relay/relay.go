@@ -102,7 +102,7 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 		copy(nonce[:], answer.GetNonce())
 		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
 		// from a tap that is in touch with a majority.
-		if err == nil && answer.Progress.GetAmendments() <= uint64(len(r.self.Accord().Amendments())) {
+		if err == nil && answer.Progress.GetAmendments() <= r.self.Accord().AmendmentCount() {
 			r.update(func() { r.learn(replica, reply{answer, asked, standby.Offered}) })
 		} else if err == nil {
 			_, _ = r.ledger.Pinned(replica).Amendments(call) // The next round tries again.
