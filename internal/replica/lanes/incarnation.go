@@ -205,11 +205,15 @@ func (inc *incarnation) silence(id audit.LaneID) time.Duration {
 func (inc *incarnation) snapshotIfDue() error {
 	bytes, lanes := inc.logStore.Journalled()
 	forBusyLanes := min(int64(lanes)*journalPerLane, 8*inc.journal)
-	if bytes < max(inc.journal*3/4, forBusyLanes) {
+	if bytes < inc.staggered(max(inc.journal*3/4, forBusyLanes)) {
 		return inc.logStore.Err()
 	}
 	return inc.logStore.Snapshot()
 }
+
+// staggered shortens the interval between snapshots, by a different part for each replica. A snapshot slows a replica's
+// syncs, which no commit notices unless others are slow too. But all replicas get the same bytes, and would fall due together.
+func (env *environment) staggered(interval int64) int64 { return interval - interval*int64(env.me)/16 }
 
 // repairFromMemory makes one attempt to go on after a failed write. The process has kept running, so it still knows
 // all that it has acknowledged, and needs no other replica. If the error is logstore.ErrBeyondRepair,

@@ -115,7 +115,7 @@ func (s *Store) runIncarnation(running context.Context) error {
 		s.keepUp(ctx, inc)
 		return nil
 	})
-	repeat(scrubEvery, func() error {
+	repeat(time.Duration(s.staggered(int64(scrubEvery))), func() error {
 		inc.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep))
 		return nil
 	})
