@@ -59,6 +59,8 @@ each tile starts with the tree's spine, so any hash in a proof is one read away.
 
 ## How many batches in flight
 
+This rule has [since been replaced](price-of-a-commit.md).
+
 A replica's CPU follows batches. At 40,000 records a second from 64 writers, 55% of it checks Ed25519 signatures and 5% stores records.
 A writer never waits on a timer: while its window is full, records gather into the next batch. We began with a window of two, sure that more in
 flight meant less waiting. With replicas short of CPU it was the opposite: windows of 1, 2 and 4 gave a p50 of 11, 17 and 26 ms. A second batch only joins the queue.

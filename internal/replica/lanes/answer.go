@@ -70,7 +70,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 }
 
 // tapSigned is the [audit.SignatureCheck] for batches. It keeps a table for each key that it is given, which is always one of
-// the accord's. The taps' signatures would otherwise be half of a replica's work.
+// the accord's. The taps' signatures would otherwise be a third of a batch's cost.
 func (env *environment) tapSigned(key audit.Key, message []byte, signature [ed25519.SignatureSize]byte) bool {
 	known, ok := env.tapKeys.Load(key)
 	if !ok {

@@ -51,7 +51,7 @@ func newJournal(d disk.Disk, size int64, generation uint64) *journal {
 }
 
 // reserveStep is how many zeros are written at once. Linux caches a file in pieces as large as the writes that made it,
-// and each later write and sync visits every block of its piece. With pieces of 1 MiB, that was a fifth of a sync's CPU.
+// and each later write and sync visits every block of its piece. With pieces of 1 MiB, that was a seventh of a sync's CPU.
 const reserveStep = 16 << 10
 
 // reserve preallocates both files, by filling them with zeros up to their size.
