@@ -269,7 +269,11 @@ func (s *Stream) Arrived() bool {
 	if err != nil || header[0] != messagePacket {
 		return false
 	}
-	_, err = ahead.Peek(packetHeader + int(min(binary.BigEndian.Uint32(header[1:]), lookAhead)))
+	size := binary.BigEndian.Uint32(header[1:])
+	if size > lookAhead-packetHeader { // A Peek beyond the buffer would keep the socket's timeout, and fail the next read with it.
+		return false
+	}
+	_, err = ahead.Peek(packetHeader + int(size))
 	return err == nil
 }
 

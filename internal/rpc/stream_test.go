@@ -239,3 +239,26 @@ func TestArrivedSeesWholeMessagesWithoutWaitingOrLosingAny(t *testing.T) {
 		}
 	})
 }
+
+// A message that is too large to be seen ahead has usually arrived only in part when Arrived looks at it.
+func TestArrivedLeavesAStreamWorkingWhateverPartOfAMessageItSees(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := nodetest.New(t, nil)
+		serveStream(t.Context(), c.Self("vault-0"), func(call grpc.ServerStream) error {
+			s := rpc.StreamOf(call.Context())
+			for m := new(wrapperspb.BytesValue); s.RecvMsg(m) == nil; s.Arrived() {
+				s.Post(wrapperspb.Int64(int64(len(m.Value))))
+			}
+			return nil
+		})
+		p := openStream(t, c.Self("gateway-0"))
+		for size := 1000; size < 200_000; size += size / 4 {
+			p.Post(slices.Repeat([]proto.Message{wrapperspb.Bytes(make([]byte, size))}, 8)...)
+			for range 8 {
+				if got := new(wrapperspb.Int64Value); p.RecvMsg(got) != nil || got.Value != int64(size) {
+					t.Fatalf("a message of %d bytes was not received: %v", size, context.Cause(p.Context()))
+				}
+			}
+		}
+	})
+}
