@@ -1,7 +1,7 @@
 # The runs on many machines
 
-This is the record of our own measurements on separate machines, each with its commit. **All of them are over cleartext HTTP**, and the model is unpaced unless a pace is given.
-[docs/performance.md](../docs/performance.md) has the current figures. Those are later and include HTTPS, and they supersede these where the two overlap.
+This is the record of our own measurements on separate machines, each with its commit. **All but [the last section's](#over-https-with-the-floor) are over cleartext HTTP**, and the model is unpaced unless a pace is given.
+[docs/performance.md](../docs/performance.md) has the current figures. Those include HTTPS, and they supersede the cleartext ones where the two overlap.
 The deployment guide has the [current advice on sizing](../docs/deployment.md#sizing).
 
 Tapseal is sized for [a fleet](main-job.md) of 12,000 accelerators that serves 40,000 requests a second over 64 links, under a treaty called the Accord.
@@ -166,3 +166,67 @@ the hosts' own work. For each 1,000 requests a second, an hour stores 12 GB acro
 | Checker, office | 2 cores each, beside the replayers | samples |
 
 Leave machines half idle. Wherever less than a quarter was free, or a host stole time, the p99 doubled: a request wakes some two dozen threads on its way.
+
+## Over HTTPS, with the floor
+
+These runs followed [a timetable](../experiments/scale/README.md), on VMs with AMD EPYC processors of family 26. All have four replicas, and 200 samples every 10 s. Each trial is 10 s, after 9 or 10 s of warm-up, or 2.5 s between the steps of a ramp.
+Every epoch that held a trial's answers was awaited, and every verdict was a match. Times are to the first token, in ms, over all links together. The [floor](measuring.md) is the median of the same trial, and stolen time is in cores, over all the hosts.
+Trials are listed in the order run, and none is left out.
+
+### Twenty machines
+
+Six hosts of 8 cores had the taps, their generators and the gateways. Nine vaults had 2 cores each, four replicas 3, and the office and checkers 4. **The hosts were busy**: they stole up to a fifth of the 82 cores.
+
+**Flat out, 7,500 requests a second on 12 links**, of which the busiest has 24%. A gateway was mostly on another host than its tap. The variants are those of [rounds.md](rounds.md).
+
+| Build | p50, p99 | Floor | Added at p50, in floors | Stolen | The audit's cores | Frames a second | Mean retain, commit |
+|---|---|---|---|---|---|---|---|
+| Bare | 1.1, 8.4 | 4.1 | | 6.5 | | | |
+| `ef129ae` | 19.6, 59 | 3.7 | 5.0 | 7.5 | 7.7 | 1,325 | 7.0, 5.1 |
+| `172f2ec`, with rounds that follow the vaults | 16.7, 34 | 3.1 | 5.1 | 7.5 | 7.5 | 1,455 | 5.0, 3.9 |
+| Rounds of 4 ms | 12.1, 22 | 2.5 | 4.3 | 3.4 | 9.2 | 2,852 | 4.2, 3.1 |
+| That, with four frames in flight and no wait to gather shards | 19.6, 50 | 4.4 | 4.3 | 13.8 | 10.2 | 2,742 | 5.9, 5.5 |
+| Frames that leave as soon as they can | 15.2, 49 | 4.0 | 3.5 | 8.6 | 10.7 | 4,117 | 4.5, 5.4 |
+| Retaining and committing at once, which is unsafe | 12.9, 57 | 4.1 | 2.9 | 10.8 | 9.7 | 2,686 | 5.3, 5.9 |
+| Whole copies in place of 6+3 | 12.3, 27 | 3.0 | 3.7 | 5.0 | 8.0 | 2,848 | 3.6, 4.2 |
+| Bare, ten minutes later | 0.9, 3.7 | 4.7 | | 1.8 | | | |
+| `ef129ae` | 15.3, 29 | 2.6 | 5.7 | 4.6 | 8.3 | 1,486 | 4.8, 3.1 |
+| `64e28c8`, with rounds of 4 ms | 17.1, 65 | 2.7 | 6.1 | 9.9 | 9.3 | 2,358 | 7.9, 3.9 |
+| That, with 3 gateways in place of 12 | 19.4, 51 | 2.6 | 7.1 | 9.5 | 6.5 | 1,510 | 7.2, 4.5 |
+| `ef129ae` | 16.5, 40 | 2.6 | 6.0 | 6.8 | 8.3 | 1,440 | 5.7, 4.0 |
+| `64e28c8` | 23.2, 74 | 4.9 | 4.6 | 15.6 | 10.1 | 2,393 | 7.5, 7.2 |
+| That, with 3 gateways | 33.9, 94 | 2.9 | 11.5 | 15.0 | 6.7 | 1,336 | 13.3, 5.4 |
+
+The p99 follows the stolen time, and not the build. The floor explains only part of that, because it needs three of four replicas and one tap's host, while an answer also needs its gateway's host and seven of nine vaults.
+With its gateway on another host, an answer makes three round trips and two syncs, which is nearly three floors before any wait for a round.
+Sharing a gateway among four links saves three cores, but was slower at the median in both pairs, and one bad host then delays four links.
+
+**At 50 tokens a second.** Our first layout was a mistake. With the same 12 links, three hosts had no idle time even for the bare server, whose p99 was 344 ms. `172f2ec` had 434 ms, and `ef129ae` and the five variants 3.5 to 5.6 s.
+A tap and its generator take four to five cores for each 1,000 paced requests a second. So we halved the load: 3,750 a second on 6 links, each with its gateway on its own host, and the busiest at 1.5 times the mean.
+
+| Build | p50, p99 | The median link's p99 | Longest gap, p99 | Floor | Stolen | The audit's cores |
+|---|---|---|---|---|---|---|
+| Bare | 2.7, 23 | 6.6 | 81 | 7.4 | 7.5 | |
+| `ef129ae` | 21.3, 60 | 33 | 65 | 3.0 | 3.8 | 7.5 |
+| `64e28c8` | 19.2, 58 | 39 | 102 | 3.7 | 5.0 | 8.3 |
+| That, with 2 gateways | 25.6, 53 | 50 | 113 | 5.3 | 6.4 | 5.8 |
+| `ef129ae` | 22.6, 70 | 33 | 68 | 3.6 | 4.2 | 7.3 |
+| `64e28c8` | 22.5, 64 | 39 | 83 | 5.7 | 7.2 | 7.8 |
+| That, with 2 gateways | 34.2, 83 | 78 | 106 | 3.8 | 4.8 | 5.4 |
+| `ef129ae` | 20.5, 42 | 36 | 92 | 4.4 | 2.6 | 6.7 |
+| `64e28c8` | 14.9, 36 | 25 | 56 | 2.6 | 2.6 | 7.6 |
+
+The bare trial had the most stolen time of all, so subtracting it would flatter the others.
+
+**What refuses first.** Flat out, on those 6 links, with the busiest at 1.2 times the mean:
+
+| Requests a second on the mean link | `64e28c8`: p50, p99 | Refused | Stolen | `ef129ae`: p50, p99 | Refused | Stolen |
+|---|---|---|---|---|---|---|
+| 625 | 11.1, 27 | 0 | 6.5 | 15.0, 44 | 0 | 7.3 |
+| 3,750 | 11.4, 45 | 0 | 5.6 | 18.0, 63 | 0 | 8.9 |
+| 6,250 | 13.9, 70 | 0 | 6.7 | 18.4, 92 | 0 | 7.5 |
+| 8,750 | 13.5, 184 | 4.9% | 7.2 | 18.9, 95 | 0 | 4.3 |
+| 11,250 | 15.9, 159 | 9.2% | 6.5 | not run | | |
+
+We expected a shared role to run out. None did: the vaults stayed under 3 cores, and the replicas at 2 or less. All of the first refusals were one tap's own shedding, on a host that lost 3.2 of its 8 cores to the hypervisor.
+In that same trial a quiet host carried more, with 3.3 cores idle. So a fleet that refuses while four fifths of its cores are idle is showing its worst host, or its busiest link. A link cannot borrow another's cores.

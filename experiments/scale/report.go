@@ -137,7 +137,7 @@ func (t *total) print(counters bool) {
 		busiest := slices.MaxFunc(slices.Collect(maps.Keys(r.Grown)), func(a, b string) int {
 			return cmp.Compare(r.Grown[a][processorTime], r.Grown[b][processorTime])
 		})
-		fmt.Printf(" %s %.0f%% (%s %.1f)", r.Host, 100*idle(r), busiest, r.Grown[busiest][processorTime])
+		fmt.Printf(" %s %.0f%% (%s %.1f, stolen %.1f)", r.Host, 100*idle(r), busiest, r.Grown[busiest][processorTime], r.Conditions.Stolen)
 	}
 
 	fmt.Print("\n  stages, each second × mean ms:")
