@@ -36,7 +36,7 @@ type Flags struct {
 	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
-	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
+	Threads  int           `help:"The most threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
 	Linger   time.Duration `help:"Tap: how much of --drain to serve even if idle, so that a load balancer has time to see /readyz fail."`
@@ -48,7 +48,14 @@ type Role func(ctx context.Context, self *node.Self) error
 // Run runs a role as the node that the flags name. It returns nil once ctx has ended, and an error
 // if the role fails or an amendment gives the node another key or address. If an amendment retires the node, Run
 // returns [node.ErrRetired] once the role has finished its work.
-func (f Flags) Run(ctx context.Context, role Role) error { return f.RunAlone(ctx, Following(role)) }
+func (f Flags) Run(ctx context.Context, role Role) error {
+	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
+		if kind := self.Node().Role; kind == audit.Tap || kind == audit.Vault || kind == audit.Replica {
+			go adjustThreads(ctx) // The other roles run models, whose threads do not sleep between messages.
+		}
+		return Following(role)(ctx, self)
+	})
+}
 
 // Following returns a role that also follows amendments, and ends if one changes or retires the node.
 func Following(role Role) Role {

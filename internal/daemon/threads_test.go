@@ -1,0 +1,40 @@
+package daemon
+
+import "testing"
+
+// settle polls a node that could use demand cores, and whose threads each get the given share of one. It returns the
+// number of threads after the last poll.
+func settle(c *threadCount, threads, polls int, demand, share float64) int {
+	for range polls {
+		threads = c.next(min(demand, float64(threads)*share))
+	}
+	return threads
+}
+
+func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
+	c, threads := newThreadCount(16), 16
+	for _, step := range []struct {
+		what          string
+		polls         int
+		demand, share float64
+		want          int
+	}{
+		{"while it starts", threadsMemory - 1, 0, 1, 16},
+		{"once it has been idle", 1, 0, 1, leastThreads},
+		{"under a light load", 50, 0.4, 1, leastThreads},
+		{"three polls into a flood", 3, 100, 1, 16},
+		{"in a lull", threadsMemory - 1, 0, 1, 16},
+		{"under a steady load", 50, 1.5, 1, 4},
+		{"under more, on a machine that is short of cores", 10, 3, 0.5, 7},
+	} {
+		if threads = settle(c, threads, step.polls, step.demand, step.share); threads != step.want {
+			t.Errorf("%s, a node runs %d threads, not %d", step.what, threads, step.want)
+		}
+	}
+}
+
+func TestANodeWithOneCoreRunsOneThread(t *testing.T) {
+	if threads := settle(newThreadCount(1), 1, 50, 4, 1); threads != 1 {
+		t.Errorf("it runs %d", threads)
+	}
+}
