@@ -27,10 +27,14 @@ const (
 	// maxUnread bounds the bytes of long prompts that wait to be read.
 	maxUnread = 512 << 20
 
-	// On limited hardware an unpaced engine has one worker for each model, which answers limitedBatch exchanges at a
-	// time. Others wait their turn, up to limitedQueue for each accelerator. Sharing the hardware among them all would
-	// finish none sooner, and would waste the work on those whose clients gave up.
+	// An unpaced worker answers limitedBatch exchanges at a time, and the others wait their turn. Sharing its time among
+	// them all would finish none sooner, and would waste the work on those whose clients gave up. It would also cut every
+	// answer into many small pieces, and so make each dearer to deliver just when there is a backlog.
 	limitedBatch = 32
+	// On the CPU, an answer that has reached longAnswer tokens gives up its place and runs beside the others, so that a few
+	// long ones cannot keep the rest waiting.
+	longAnswer = 1024
+	// On limited hardware there is one worker for each model, and up to limitedQueue exchanges wait for each accelerator.
 	limitedQueue = 256
 )
 
@@ -39,6 +43,7 @@ type Options struct {
 	Models     []*Model // default: Declared()
 	Pace       float64  // tokens a second for each stream, which is an exchange in progress; 0 for no limit
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
+	Links      int      // how many links share the engine, each of which may have MaxStreams; default 1
 	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
 	Metrics    prometheus.Registerer
 
@@ -55,7 +60,8 @@ type Options struct {
 type Engine struct {
 	pools      map[string][]*worker // by model name
 	hardware   *hardware.Pool
-	maxStreams int64
+	maxStreams int64 // of all links together
+	links      int64
 	fill       int64 // how many streams a worker takes before the next worker is used
 
 	streams atomic.Int64  // admitted and not yet ended
@@ -72,7 +78,7 @@ type Engine struct {
 // NewEngine starts an engine's workers. Close stops them.
 func NewEngine(o Options) *Engine {
 	if o.Hardware != nil && o.Pace == 0 {
-		o.Workers = cmp.Or(o.Workers, 1)
+		o.Workers, o.Links = cmp.Or(o.Workers, 1), 1 // the queue is the hardware's, however many links feed it
 		o.MaxStreams = cmp.Or(o.MaxStreams, limitedQueue*int(math.Ceil(o.Hardware.Rate()/hardware.Rate)))
 	}
 	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
@@ -89,6 +95,8 @@ func NewEngine(o Options) *Engine {
 		// tenth busy.
 		e.maxStreams, e.fill = int64(cmp.Or(o.MaxStreams, 1<<19)), max(e.fill, int64(40_000/o.Pace))
 	}
+	e.links = int64(max(o.Links, 1))
+	e.maxStreams *= e.links
 	metrics := promauto.With(o.Metrics)
 	e.refused = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tapseal_model_refused_total", Help: "Exchanges refused because the model had no room."})
@@ -119,8 +127,8 @@ func NewEngine(o Options) *Engine {
 	return e
 }
 
-// Capacity returns how many exchanges the engine runs at once.
-func (e *Engine) Capacity() int { return int(e.maxStreams) }
+// Capacity returns how many exchanges each link may have in the engine at once.
+func (e *Engine) Capacity() int { return int(e.maxStreams / e.links) }
 
 // Start implements link.Engine. The exchange must not change afterwards.
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {

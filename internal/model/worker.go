@@ -155,13 +155,17 @@ func (w *worker) step(rows []*stream) []*stream {
 	return kept
 }
 
-// stepFirst is like step, but on limited hardware it leaves all rows but the first few waiting.
+// stepFirst is like step, but leaves all rows but the first few waiting. See limitedBatch.
 func (w *worker) stepFirst(rows []*stream) []*stream {
-	if w.engine.hardware == nil || len(rows) <= limitedBatch {
+	n := limitedBatch
+	for i := 0; w.engine.hardware == nil && i < len(rows) && rows[i].sequence.steps >= longAnswer; i++ {
+		n++
+	}
+	if len(rows) <= n {
 		return w.step(rows)
 	}
-	kept := w.step(rows[:limitedBatch])
-	return slices.Delete(rows, len(kept), limitedBatch)
+	kept := w.step(rows[:n])
+	return slices.Delete(rows, len(kept), n)
 }
 
 // end emits a stream's last piece. It frees the stream's capacity first, so that a caller who sees that

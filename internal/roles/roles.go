@@ -5,6 +5,7 @@ package roles
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/checker"
@@ -109,7 +110,13 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics, Hardware: accelerators})
+	links := 0 // Each gets room of its own, so that one which surges cannot have another's requests refused.
+	for _, n := range self.Accord().Nodes {
+		if slices.Contains(n.Gateways, self.Name) {
+			links++
+		}
+	}
+	standIn := model.NewEngine(model.Options{Pace: f.Pace, Links: links, Metrics: self.Metrics, Hardware: accelerators})
 	defer standIn.Close()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx)) // the gateway drains after ctx has ended
 	defer stop()
