@@ -7,7 +7,7 @@ import (
 )
 
 // cpuWeight is the relative amount of CPU that each role uses under the reference load.
-var cpuWeight = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
+var cpuWeight = map[string]float64{"gateway": 20, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
 
 // overcommit lets a node that is busier than its peers use more than its share.
 const overcommit = 3
