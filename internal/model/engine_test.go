@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -250,6 +251,73 @@ func TestAnswersTakeAsLongAsTheHardwareNeedsForWhatTheyEarn(t *testing.T) {
 		}
 		for _, c := range calls {
 			c.wantReplay(t, audit.Length)
+		}
+	}
+}
+
+// backlog starts n exchanges on an engine's only worker, while that is held up. It returns the order in which
+// they began and ended, as an exchange's number and its negative.
+func backlog(t *testing.T, n int, tokens func(n int) int) (order []int) {
+	e := newEngine(t, Options{Workers: 1})
+	held, queued := make(chan struct{}), make(chan struct{})
+	e.Start(exchange("nano", 0, 1), func(*link.Piece) { close(held); <-queued })
+	<-held
+	var ended sync.WaitGroup
+	for i := 1; i <= n; i++ {
+		ended.Add(1)
+		e.Start(exchange("nano", i, tokens(i)), func(p *link.Piece) {
+			if p.Profile != (audit.Hash{}) {
+				order = append(order, i)
+			}
+			if p.Finish != audit.Open {
+				order = append(order, -i)
+				ended.Done()
+			}
+		})
+	}
+	close(queued)
+	ended.Wait()
+	return order
+}
+
+func TestABacklogIsAnsweredInTurn(t *testing.T) {
+	running, latest := 0, 0
+	for _, n := range backlog(t, 5*limitedBatch, func(n int) int { return 100 + n }) {
+		if n < 0 {
+			running--
+			continue
+		}
+		if running++; running > limitedBatch || n != latest+1 {
+			t.Fatalf("exchange %d began after %d, with %d running", n, latest, running)
+		}
+		latest = n
+	}
+}
+
+func TestLongAnswersDoNotKeepAShortOneWaiting(t *testing.T) {
+	const short = limitedBatch + 1
+	order := backlog(t, short, func(n int) int {
+		if n == short {
+			return 10
+		}
+		return 2 * longAnswer
+	})
+	if first := order[slices.IndexFunc(order, func(n int) bool { return n < 0 })]; first != -short {
+		t.Errorf("exchange %d ended first", -first)
+	}
+}
+
+func TestEachLinkHasRoomOfItsOwn(t *testing.T) {
+	e := newEngine(t, Options{Pace: 5, MaxStreams: 3, Links: 2})
+	for n := range 2*e.Capacity() + 1 {
+		refused := false
+		e.Start(exchange("nano", n, 100), func(p *link.Piece) {
+			if p.Finish == audit.Overloaded {
+				refused = true
+			}
+		})
+		if refused != (n == 6) {
+			t.Errorf("exchange %d: refused is %v", n, refused)
 		}
 	}
 }
