@@ -27,7 +27,7 @@ const (
 
 	// maxRetaining is how many frames of a connection may wait for the vaults at once. The frames of one flush count
 	// as one. While that many are waiting, the next frame keeps growing.
-	maxRetaining = 2
+	maxRetaining = 3
 
 	// maxFrame is the size in bytes at which a frame is full. If one flush has more than that, the remaining pieces
 	// go in further frames.

@@ -32,8 +32,8 @@ func (r *rounds) length() time.Duration {
 	return shortRound
 }
 
-// after returns the start of the first round after t. Rounds are aligned to the wall clock, so that the shards of
-// gateways whose clocks agree reach a vault together and share an fsync. A wrong clock costs only that sharing.
+// after returns the start of the first round after t. Rounds are aligned to the wall clock, so that the frames of
+// gateways whose clocks agree reach a replica together and share an fsync. A wrong clock costs only that sharing.
 func (r *rounds) after(t time.Time) time.Time {
 	length := r.length()
 	return t.Add(length - time.Duration(t.UnixNano())%length)

@@ -3,11 +3,9 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"time"
 
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // This file writes shards. They are all appended to one file, the active file, and appends that arrive together share
@@ -23,8 +21,6 @@ const (
 	maxFileShards = 1 << 16
 	// maxGroup is the size at which a group commit takes no further appends.
 	maxGroup = 4 << 20
-	// gatherDelay is how long an append waits for others to share its fsync, when several gateways are busy.
-	gatherDelay = time.Millisecond
 )
 
 // zeros are written ahead of the shards, once the active file is larger than minFileSize. An fdatasync after
@@ -79,19 +75,13 @@ func (s *Store) finishActive() {
 }
 
 // commitLoop does group commit: all the appends that arrived during one fsync share the next.
-// Gateways flush their frames at the same instants, so if the last group had several appends, the next
-// one probably will too, and it is worth waiting briefly for the rest of them.
 func (s *Store) commitLoop() {
 	defer close(s.stopped)
 	out := appender{Store: s}
 	defer out.finish()
 	var group []appendRequest
 	var buf []byte
-	var concurrent bool
 	for first := range s.appends {
-		if concurrent && len(s.appends) == 0 {
-			sleep.Precisely(gatherDelay)
-		}
 		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {
 			buf = out.append(buf, group[i])
@@ -100,7 +90,6 @@ func (s *Store) commitLoop() {
 			}
 		}
 		err := out.write(group, buf)
-		concurrent = len(group)+len(s.appends) > 1
 		for _, r := range group {
 			if r.done == nil {
 				out.finish()
