@@ -3,8 +3,8 @@ package model
 import (
 	"fmt"
 	"reflect"
-	"strings"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
