@@ -294,7 +294,7 @@ type Counters struct {
 	// TurnedAway counts the requests that the tap refused itself, which have no record, by the reason:
 	//
 	//   - ByOperator: no gateway was offering to take requests;
-	//   - ByInput: the gateway had as many open as it said that it could take, or a queue stood on the link;
+	//   - ByInput: the gateway had as many open as it said that it could take;
 	//   - ByClient: the link was over its quota or its rate limit;
 	//   - ByTap: the tap could not commit or had only just opened its lane, or the audit had stopped the link or the model.
 	TurnedAway [Parties]uint64

@@ -65,6 +65,10 @@ type Options struct {
 	// operator can change at will.
 	UntilTick func() time.Duration
 
+	// Overloaded, if it is set, is asked once for each request, before its body is read or parsed. If it returns true, the
+	// request is refused with [ErrOverloaded]. It must not block.
+	Overloaded func() bool
+
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
 	MaxConns      int           // the most open connections; default: see maxConns
@@ -222,9 +226,9 @@ type reservation struct {
 	bytes  int64
 }
 
-// admit returns a reservation for one more call, or false if the server already has MaxCalls.
+// admit returns a reservation for one more call, or false if the server already has MaxCalls or the backend is overloaded.
 func (s *server) admit() (reservation, bool) {
-	if s.calls.Add(1) > int64(s.MaxCalls) {
+	if s.calls.Add(1) > int64(s.MaxCalls) || s.Overloaded != nil && s.Overloaded() {
 		s.calls.Add(-1)
 		return reservation{}, false
 	}

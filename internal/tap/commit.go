@@ -112,10 +112,6 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			}
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
-		if x.inQueue && p.Size() > 0 { // An engine's refusal is quick, and would hide the queue.
-			x.inQueue = false
-			s.shedder.answered(m.received, m.received.Sub(x.admitted))
-		}
 		x.size, x.last = x.size+p.Size(), f.Number
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
@@ -248,9 +244,6 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 	}
 	if !x.isSeed() && reason == audit.OverAge {
 		c.session.counters.OverAge++
-	}
-	if x.inQueue {
-		c.session.shedder.abandon()
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil

@@ -83,7 +83,6 @@ type exchange struct {
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
-	inQueue   bool               // the shedder counts it as waiting for its first piece
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the goroutine that runs conn.receive.
@@ -141,6 +140,11 @@ func (s *session) sortConns() {
 	slices.SortFunc(s.conns, func(x, y *conn) int { return slices.Index(s.gateways, x.gateway) - slices.Index(s.gateways, y.gateway) })
 }
 
+// full reports whether the connection has no room for another exchange. The caller holds session.mu.
+func (c *conn) full() bool {
+	return len(c.open) >= min(c.capacity+len(c.seeds), maxOpen) || c.queued > maxQueued
+}
+
 // admit begins a client's exchange on a gateway that has room for it.
 func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Profile) error {
 	s.mu.Lock()
@@ -155,17 +159,13 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Prof
 		}
 		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
 	}
-	if len(c.open) >= min(c.capacity+len(c.seeds), maxOpen) || c.queued > maxQueued {
+	if c.full() {
 		if c.capacity == 0 {
 			return s.turnAway(audit.ByOperator, openai.ErrOverloaded)
 		}
 		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
 	}
 	c.begin(x, request)
-	if request.Stream {
-		x.inQueue = true
-		s.shedder.enqueue(x.admitted)
-	}
 	if x.scheduled != nil {
 		s.enqueue(x, &request.Request, profile)
 	}

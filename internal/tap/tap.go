@@ -18,7 +18,7 @@
 //   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
-// the samples can cover. overload.go refuses what would only queue. seeds.go hands out idle work, and says what credit an exchange earns.
+// the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
 //
 // The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
@@ -49,9 +49,16 @@ import (
 // Options are a tap's own settings. All else is in the accord.
 type Options struct {
 	TLS      *tls.Config  // for clients; nil serves plain HTTP
-	MaxRate  float64      // requests a second, beyond which they are refused; 0 for no limit
 	Listener net.Listener // where clients connect; nil for the link's address in the accord
+
+	// MaxRate is the requests a second beyond which they are refused, or 0 for no limit. It keeps a link that surges from
+	// slowing the others. It is off by default, because only people know what a link's share is. Set it wherever links
+	// share processors or engines. journal/overload.md has the measurements.
+	MaxRate float64
 }
+
+// maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
+const maxRateBurst = 250 * time.Millisecond
 
 // A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
 type tap struct {
@@ -59,7 +66,6 @@ type tap struct {
 	relay   *relay.Relay
 	limiter *rate.Limiter
 	quota   quota
-	shedder shedder
 	session atomic.Pointer[session]     // nil between lanes
 	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
 	seals   sealCheck
@@ -90,14 +96,11 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0), firstTick: time.Now()}
 	if opts.MaxRate > 0 {
-		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
+		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate*maxRateBurst.Seconds()))
 	}
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
-	self.Gauge("tap_waiting_streams", "Streamed requests that have had no output yet.", func() float64 { return float64(t.shedder.state(time.Now()).waiting) })
-	self.Gauge("tap_overload_limit", "How many of those there may be while the link is overloaded. Otherwise 0.", func() float64 { return t.shedder.state(time.Now()).limit })
-	self.Counter("tap_overload_refused_total", "Requests refused with 429 because a queue stood on the link.", func() float64 { return float64(t.shedder.state(time.Now()).refused) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
@@ -132,7 +135,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		defer stop()
 		return openai.Serve(ctx, listener, t, openai.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
-			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick,
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
 		})
 	})
 	return running.Wait()
@@ -229,10 +232,32 @@ func (t *tap) ready() error {
 	return cmp.Or(err, t.models().err)
 }
 
+// overloaded reports whether the link is over its rate or its gateway is full, and if so counts a refusal. The server asks
+// before it reads a request's body, so that a surge costs the tap little.
+//
+// How long requests wait plays no part. So a pause or a slow machine refuses nothing until it has filled the gateway, and a
+// gateway cannot have requests refused by being a little slow.
+func (t *tap) overloaded() bool {
+	s := t.session.Load()
+	if s == nil || s.writer.Err() != nil || s.ticker != nil {
+		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
+	}
+	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
+		t.turnedAway[audit.ByClient].Add(1)
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.pick(); c != nil && c.capacity > 0 && c.full() { // For a gateway that offers nothing, admit charges the operator.
+		t.turnedAway[audit.ByInput].Add(1)
+		return true
+	}
+	return false
+}
+
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
-// commit now, if the checkers cannot replay the model, if the link is over its rate limit or its quota, if it
-// is overloaded, or if no gateway has room.
+// commit now, if the checkers cannot replay the model, or if the link is overloaded.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
@@ -250,12 +275,10 @@ func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReas
 	if t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
 	}
-	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
-		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
-	}
+	// The quota may have filled while the request was uploaded. The rate limit has counted it already, unless there is a schedule.
 	models, now := t.models(), time.Now()
-	if !t.shedder.admits(now) {
-		return nil, t.turnAway(audit.ByInput, openai.ErrOverloaded)
+	if !t.quota.admitsRequest(now) || s.ticker != nil && !t.limiter.Allow() {
+		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
 	}
 	a, model := models.accord, models.admitted[call.Request.Model]
 	if model == nil {

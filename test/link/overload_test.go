@@ -1,42 +1,90 @@
 package link
 
 import (
-	"fmt"
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/tap"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// An overloaded tap limits the streams that wait for their first piece. If it lost count of one, that would take a place
-// under the limit for ever. Package tap tests how the limit is found.
-func TestEveryWayOutOfTheQueueIsCounted(t *testing.T) {
+// wantRefusedUnread sends the head of a request and none of its body, and expects to be told that the link is overloaded.
+func (r *rig) wantRefusedUnread() {
+	r.t.Helper()
+	link, _ := url.Parse(r.url)
+	conn, err := rpc.DialFunc(r.Machine("client"))(r.t.Context(), "tcp", link.Host)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "POST "+link.Path+" HTTP/1.1\r\nHost: tap\r\nContent-Length: 1000\r\n\r\n")
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	if resp.StatusCode != http.StatusTooManyRequests {
+		r.t.Fatalf("the status is %d, want 429", resp.StatusCode)
+	}
+}
+
+// The operator decides how long requests wait. That must not let it have any refused, and nor must a pause.
+func TestASlowGatewayHasNothingRefusedUntilItIsFull(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		wantWaiting := func(n float64) {
-			t.Helper()
-			nodetest.Eventually(t, fmt.Sprint(n, " streams to be waiting"), func() bool {
-				families, _ := r.nodes["tap-0"].Metrics.Gather()
-				for _, f := range families {
-					if f.GetName() == "tapseal_tap_waiting_streams" {
-						return f.Metric[0].GetGauge().GetValue() == n
-					}
-				}
-				return false
-			})
+		c, x := r.ask(true)
+		x.answer("quick", audit.Stop)
+		c.rest()
+		before := r.sealedCounters(1).TurnedAway
+
+		var waiting []exchange
+		for i := range r.capacity.Load() {
+			_, x := r.ask(i%2 == 0)
+			waiting = append(waiting, x)
+			time.Sleep(20 * time.Millisecond)
 		}
-		_, answered := r.ask(true)
-		_, refused := r.ask(true)
-		_, disconnected := r.ask(true)
-		r.ask(false)
-		wantWaiting(3)
-		answered.answer("one", audit.Open)
-		answered.answer("two", audit.Stop)
-		wantWaiting(2)
-		refused.answer("", audit.Overloaded)
-		wantWaiting(1)
-		_ = disconnected.conn.send([]byte("not a frame"))
-		wantWaiting(0)
+		r.wantRefusedUnread()
+		waiting[0].answer("slow", audit.Stop)
+		r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 })
+		_, x = r.ask(true)
+		x.answer("there was room again", audit.Stop)
+
+		want := before
+		want[audit.ByInput]++
+		got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 3 }).Counters.TurnedAway
+		if got != want {
+			t.Errorf("the refusals went from %v to %v, want %v", before, got, want)
+		}
+	})
+}
+
+func TestALinkGetsItsRateAndTheRestIsRefusedUnread(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rate, burst, seconds = 8, 3, 2
+		r := newRig(t)
+		r.stopTap()
+		r.run("tap-0", func(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{MaxRate: rate}) })
+		r.ask(true)
+		time.Sleep(time.Minute) // A link cannot save up more than its burst.
+
+		began := time.Now()
+		for range burst {
+			r.ask(true)
+		}
+		r.wantRefusedUnread()
+		for range rate * seconds {
+			r.ask(false) // which tries again until it is admitted
+		}
+		if took := time.Since(began); (took - seconds*time.Second).Abs() > time.Second/rate {
+			t.Errorf("%d requests were admitted in %v", burst+rate*seconds, took)
+		}
+		r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByClient] > 0 })
 	})
 }

@@ -1,4 +1,4 @@
-package tap
+package shedding
 
 import (
 	"math/rand/v2"

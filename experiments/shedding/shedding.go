@@ -1,11 +1,19 @@
-package tap
+// Package shedding is the limit that a tap once found for itself, from how long streamed requests waited for their first
+// piece. It lost to a fixed rate, since it could begin only after a surge had done its harm, and took a busy host for
+// a surge. See journal/overload.md.
+//
+// A tap called admits before it passed a request on, enqueue for a streamed request, and then answered or abandon. The
+// tests run it against a simulated queue:
+//
+//	go test -v ./shedding
+package shedding
 
 import (
 	"sync"
 	"time"
 )
 
-// This file sheds load. A gateway's capacity bounds memory, but a link that fills it makes every request wait for a
+// A gateway's capacity bounds memory, but a link that fills it makes every request wait for a
 // second, and takes the processors and disks that other links share with it. So a tap that finds a standing queue on its
 // link keeps that queue short, and refuses the rest at once.
 //
