@@ -5,6 +5,7 @@
 #
 # It needs Linux, jq and iproute2, and a network namespace of its own, in which it can drop a node's packets.
 # PACED is the rate under which nodes fail. RATE is about two thirds of what the machine can serve flat out.
+# MAX_RATE limits each link during a surge. The default is one and a half times the busiest one's share, and 0 is no limit.
 # SERVE_ON and LOAD_ON, such as 0-15 and 16-31, keep the cluster and the clients on different cores.
 set -euo pipefail
 tapseal=$1 paced=${PACED:-1000} rate=${RATE:-20000} links=${LINKS:-8} work=$(mktemp -d)
@@ -87,7 +88,7 @@ flat() {
 
 # surge prints the median and the p99 of whole answers and of refusals, in ms. Its warm-ups leave out how an overload begins.
 surge() {
-	up
+	up --node-flag "tap=--max-rate=${MAX_RATE:-$((rate * 2 / 5))}"
 	flat calm --rate "$rate" --apart --warmup 3s --duration 2s
 	(sleep 1.5 && pause 0.2 gateway-0) &
 	flat paused --rate "$rate" --warmup 1s --duration 2s
