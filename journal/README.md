@@ -31,6 +31,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [overlap](overlap.md) | Can a frame be retained and committed at the same time? | No. After a power cut, an honest operator and a cheat would look the same |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
+| [overload](overload.md) | Why did a busy host collapse, and how should a tap refuse load? | The generator ran out of threads; by a fixed rate and the gateway's capacity, before parsing |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
