@@ -43,6 +43,9 @@ We tried to tell the kernel what matters. None of it is in the product.
 
 Short slices of 0.1 to 0.5 ms for every node were no better. They let the nodes push the clients aside, and the wait moves there.
 
+Later, with cheaper requests and two gateways for the eight links, 20,000 a second took 19 cores with the clients. With noise the p99 was then 35, 65 and 32, and nothing was refused.
+Twice the threads for taps and gateways gave 38 and 35. Without noise it was 21 in one run. In another, the first on a fresh VM, it was 127, and 456 on the busiest link, and we do not know why.
+
 ## A link that surges
 
 A tap had five reasons to refuse load. One was a [shedder](slowest.md#a-link-that-surges) that watched how long streams waited, and found a limit for itself. It is now in `experiments/shedding`.
@@ -70,13 +73,27 @@ The rate and the gateway's capacity are now checked before the body is read. Und
 | No shedder, and no rate | 180 | 2,728 | 3,039 |
 | **`--max-rate 2200`** | **22** | **13** | **6** |
 
-No request of the other links was lost in any run. `lab/bench/slowest.sh ./tapseal surge` measures this, and with `MAX_RATE=0` sets no rate.
+| Eight links and two gateways on 32 cores, at 20,000 a second. The first goes from 5,400 to 25,000 | The other links | Its answers, median | Its refusals |
+|---|---|---|---|
+| No surge | 21, and the 127 above | 13 | none |
+| The shedder | 228 | 27 | 1,365 |
+| No shedder, and no rate | 181 | 1,186 | 1,604 |
+| **`--max-rate 8000`** | **33, 51** | **14, 14** | **70, 116** |
+
+So both targets, 5 ms for the others and 50 ms for a refusal, are met on the small cluster and missed on the large one. There the surge and its refusals still take nearly five more cores, clients included.
+The late refusals spent 54 and 100 ms unsent, and nine in ten refusals took about 3 ms at most.
+
+**A bug that the shedder had hidden.** In the large run with no rate, 1,971 requests of the other links were refused. A gateway offered each of its taps all the room in the stand-in,
+so one link could fill it. Each link now has room of its own. On 14 cores, with `--hot 16 --http2`, that took the others' refusals from 121 to none. They lost nothing in the tables' other runs.
+
+`lab/bench/slowest.sh ./tapseal surge` measures this, and with `MAX_RATE=0` sets no rate.
 A refusal now costs little but the kernel's read and write, and their TLS. Parsing no longer shows in its profile.
 
-**What is left.** With no rate set, a surge does somewhat more harm than it did, to its own link and to those on its machine. It ends at the gateway's capacity.
-A gateway offers its whole capacity to each of its taps, so links that share one need rates too.
+**What is left.** With no rate set, a surge slows the others about as much as it did, and its own answers wait for a second or more, until it reaches the gateway's capacity.
+Outside engines and imitated accelerators have one queue for all their links, so those links need rates to keep each other from being refused.
 
 ## Long prompts and unruly clients
 
 With `--prompt-scale 2 --unruly 0.1` we found no fault of its own, only more work. Half of the unruly requests end their connections, and the handshakes that follow took 6% of a tap's time.
 Compressing the prompts, then with zstd, took a third of a gateway's. At 30,000 a second the bare server and the generator alone took 21.5 cores, which leaves the audit about five of the 27.
+That is not enough: at 30,000 a second the cluster refused 18%, and first tokens took seconds. At 20,000 it refused nothing, with a median of 18 and a p99 of 385, of which 265 were spent unsent.
