@@ -5,7 +5,7 @@
 #
 # It needs Linux, jq and iproute2, and a network namespace of its own, in which it can drop a node's packets.
 # PACED is the rate under which nodes fail. RATE is about two thirds of what the machine can serve flat out.
-# MAX_RATE limits each link during a surge. The default is one and a half times the busiest one's share, and 0 is no limit.
+# MAX_RATE limits each link during a surge. The default is one and a half times the share of the busiest of eight, and 0 is no limit.
 # SERVE_ON and LOAD_ON, such as 0-15 and 16-31, keep the cluster and the clients on different cores.
 set -euo pipefail
 tapseal=$1 paced=${PACED:-1000} rate=${RATE:-20000} links=${LINKS:-8} work=$(mktemp -d)

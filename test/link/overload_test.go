@@ -70,7 +70,9 @@ func TestALinkGetsItsRateAndTheRestIsRefusedUnread(t *testing.T) {
 		const rate, burst, seconds = 8, 3, 2
 		r := newRig(t)
 		r.stopTap()
-		r.run("tap-0", func(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{MaxRate: rate}) })
+		r.run("tap-0", func(ctx context.Context, self *node.Self) error {
+			return tap.Run(ctx, self, tap.Options{MaxRate: rate})
+		})
 		r.ask(true)
 		time.Sleep(time.Minute) // A link cannot save up more than its burst.
 
