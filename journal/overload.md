@@ -5,7 +5,7 @@ Two things went wrong when processors ran short. On a busy host, first tokens to
 Figures are times to the first token in ms, at p99 unless they say otherwise, over HTTPS with four replicas, on VMs with AMD EPYC cores that the clients shared.
 Each is one run of five to seven seconds, so small differences mean nothing. "Noise" takes a tenth of each core in slices of 2 or 3 ms, as `tapseal bench --noise 0.1` does.
 
-## The collapse was mostly the generator's
+## The generator's part in the collapse
 
 We had two guesses: that short stalls add up along a frame's hand-offs, and that clients' new connections bury the taps in TLS handshakes. So we timed each request's wait
 inside the generator, and each handshake, and read from `/proc/PID/task/*/schedstat` how long each role's threads ran, and how long they waited for a core.
@@ -21,6 +21,8 @@ counts a waiting thread as busy. So the generator was full, and its own goroutin
 
 The generator now takes three times the threads that a request needs, for the bare server as for a cluster. **That is no gain for the product.** It corrects a measurement.
 Its results have a row `unsent`, so that this cannot hide again.
+
+The stand-in had a part too, which is mended separately: with a backlog it cut each answer into more pieces. The figures here are from before that.
 
 Handshakes were a symptom. Opening eight times as many connections in advance made nothing better (5,300 against 4,661, at 30,000 a second with noise). Together they cost about a core at most,
 and resuming a session would not save the key exchange. So we left TLS alone.
