@@ -383,6 +383,9 @@ func (c *http2Conn) goAway(err error) {
 	for _, st := range c.streams {
 		st.close(why)
 	}
+	if c.ticking { // A client can end its connection at any moment, and must not get a refusal before its tick that way.
+		c.out = nil
+	}
 	c.frame(http2.FrameGoAway, 0, 0, binary.BigEndian.AppendUint64(nil, uint64(c.lastID)<<32|uint64(code)))
 	c.ring(true)
 	time.AfterFunc(cutTimeout, func() { c.socket.Close() }) // in case the client is not reading

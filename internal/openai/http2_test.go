@@ -368,6 +368,16 @@ func TestUnderAScheduleAPingIsAnsweredOnATick(t *testing.T) {
 	next[*http2.PingFrame](c)
 }
 
+func TestUnderAScheduleBreakingTheProtocolBringsNoResponseForward(t *testing.T) {
+	tick := make(chan struct{})
+	defer close(tick)
+	c := newStage(t, openai.Options{UntilTick: func() time.Duration { <-tick; return 0 }}).dialHTTP2()
+	c.headers(1, true, ":method", "GET", ":scheme", "http", ":path", "/elsewhere")
+	c.WritePing(false, [8]byte{})
+	c.WriteData(3, true, nil)
+	next[*http2.GoAwayFrame](c)
+}
+
 func TestAServerThatStopsEndsItsStreamsAndSaysSo(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
