@@ -223,6 +223,7 @@ func (st *stream) answer(json []byte, e *Error) {
 	st.uploading, st.body = false, nil
 	st.setDeadline(time.Time{})
 	st.accept(output{body: json, refusal: e, last: true})
+	st.head, st.method = head{}, "" // It may have no reservation, and so must not keep the client's headers while it waits.
 	st.enqueue()
 	st.conn.ringAtTick()
 }

@@ -297,6 +297,26 @@ func framedRequest(id byte) string {
 	return http2Frame(1, 4, id, "\x83\x86\x04\x0d/v1/responses") + http2Frame(0, 1, id, `{"model":"nano","input":"a","stream":true}`)
 }
 
+// No limit of the server's counts a stream that has been refused, so it must not keep what its client sent.
+func TestARefusalThatWaitsForAWindowKeepsNothingOfItsRequest(t *testing.T) {
+	s, long := newStage(t, openai.Options{ClientTimeout: time.Minute}), strings.Repeat("x", 5000)
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for range 10 {
+		c := s.dialHTTP2(window(0))
+		for id := uint32(1); id < 500; id += 2 {
+			c.headers(id, true, ":method", long, ":scheme", "http", ":path", path, "authorization", long, "tapseal-receipts", long)
+			c.wantStatus(id, http.StatusMethodNotAllowed)
+		}
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if kept := int64(after.HeapAlloc - before.HeapAlloc); kept > 8<<20 {
+		t.Errorf("they keep %d MiB", kept>>20)
+	}
+}
+
 func TestAcknowledgementsDoNotPileUp(t *testing.T) {
 	pings := []byte(strings.Repeat(http2Frame(6, 0, 0, "12345678"), 1000))
 	for name, o := range map[string]openai.Options{

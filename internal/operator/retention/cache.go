@@ -68,6 +68,13 @@ func (c *Cache) Clear() {
 	c.decoding.Unlock()
 }
 
+// Size returns how many bytes of plaintext the cached segments have.
+func (c *Cache) Size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.size
+}
+
 // find returns the cached segment that has a block, or nil.
 func (c *Cache) find(stream shard.Stream, block uint64) *decodedSegment {
 	c.mu.Lock()

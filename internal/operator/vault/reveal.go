@@ -61,6 +61,7 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 	self.Gauge("vault_openings_pending", "Challenges that this vault is opening or waiting to.", func() float64 { return float64(r.pending.Load()) })
 	const allEpochs = math.MaxUint64
 	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })
+	self.Gauge("vault_opening_cache_bytes", "Plaintext that is kept for the openings of a draw.", func() float64 { return float64(r.cache.Size()) })
 	counter := func(name, help string, n *atomic.Int64) {
 		self.Counter("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}

@@ -92,3 +92,23 @@ func TestBehindAHungDiskBatchesAreTakenInUpToALimitAndNoneIsAcknowledged(t *test
 		}
 	})
 }
+
+func TestABatchWhoseSyncFailsIsNotAcknowledged(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRigOn(t, false, 3, Hooks{})
+		stream, machine, b := r.dial("tap-0"), r.Machine("replica-0").(*sim.Process), r.batches(3, 10)
+		acks := acksOf(stream)
+		machine.SetHung(true)
+		for _, batch := range b { // The first is in the sync that fails, and the others wait for the next.
+			stream.Post(batch)
+			time.Sleep(10 * time.Millisecond)
+		}
+		machine.Drive.FailAfter(0, false)
+		machine.SetHung(false)
+		for i := range b {
+			if ack := <-acks; ack.Status != pb.Ack_LATER {
+				t.Errorf("batch %d got %v", i, ack)
+			}
+		}
+	})
+}
