@@ -202,6 +202,16 @@ type Published struct {
 	Cosignatures []Cosignature
 }
 
+func (*Published) kind() string      { return "published" }
+func (p *Published) Key() string     { return fmt.Sprintf("published/%010d", p.Seal.Epoch) }
+func (p *Published) signed() *Signed { return &p.Seal.Signed }
+
+// body is for replicas that pass a published seal to each other as one fact, which ends in the seal's own signature.
+func (p *Published) body(c *canon.Coder) {
+	canon.List(c, &p.Cosignatures, codeSigned)
+	p.Seal.body(c)
+}
+
 func (p *Published) code(c *canon.Coder) {
 	codeSigned(&p.Seal, c)
 	canon.List(c, &p.Cosignatures, codeSigned)

@@ -59,6 +59,7 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Summary) },
 	func() Fact { return new(Attestation) },
 	func() Fact { return new(Note) },
+	func() Fact { return new(Published) },
 }
 
 // Signed is embedded at the end of every statement. It names the signing node and holds its signature.

@@ -41,3 +41,37 @@ A finding's figures can now grow, and its date can move earlier, as more measure
 and its second verifier derives every exported version again. That verifier now also checks the budgets against the seals, which it used to take on two replicas' word.
 
 Replicas can split over a close call, such as the epoch in which a link's gaps pass the budget. With three honest replicas running, two always agree. With only two, such a finding can be missed, but the coverage claim measures the same gaps from the watches.
+
+## Taking the rest out of Raft
+
+The plan went on to keep only decisions in Raft, as certificates. Two steps of it were built, each of which stands by itself.
+
+### One store for what needs no order
+
+Watches, probes, probe reports, complaints and notes were written to the ledger, and then saved again because a liar could erase them. Now they are only saved, through one call, in one file. The file of seen reveals and the folder of notes went the same way.
+
+In 20 s of a small audit, counted with `strace`, one replica's syncs of the ledger and the evidence fell from about 430 to about 365. Ticks are most of what is left.
+
+### Readers need no Raft
+
+A liar can stop Raft for good, and [in two runs of five it did](lying-in-every-message.md). Published seals and draws are now saved like votes, and every answer to a reader comes from the saved evidence.
+The checks by which a replica noticed an erasure and fell silent are gone, since it now has what was erased.
+
+A replica still asks Raft for a barrier first, or a vote that one reader has just seen could be missing for the next. After 5 s without one, it answers if a majority of replicas is in the same state, and it has copied all that they have.
+This step makes the code no smaller. Its gain is that the explorer now requires all evidence to be readable after every run with a liar.
+
+### What was not built
+
+The aim was 3,000 fewer lines in the replica, its client and the office's evidence code. The three steps removed about 1,100.
+
+| Step | Why not |
+|---|---|
+| Certificates for settling and archiving | Each adds a round of signing beside the ledger's keys. Nothing gets smaller until seals, draws, reveals and votes all leave those keys at once, and that is a rewrite of the rules behind P2 to P4, not a step |
+| Votes and reveals out of Raft | The barrier is what keeps a verdict from seeming to go back. Without it a reader must write back what it read to a majority. Freezing an epoch also races with its last votes, so it needs a certificate first |
+| Ledger time from signed ticks, with no coordinator | More code for as many syncs. Deadlines already need two replicas' own clocks |
+| Dropping the files of failed epochs | They are the only evidence that one replica can serve alone |
+
+Whoever goes on should begin with the freeze certificate, and move votes and reveals in the same change. That would take most of the ledger's writes with it.
+
+Three weaknesses remain. A liar can make the ledger pass for an old copy, by erasing the last seal or by writing the unsigned key that says so. Readers are then told, and get only the files of failed epochs. The cure is for that key to hold a cosigned seal, which the saved evidence could refute.
+Nothing limits how many measurements or watches it saves. And measurements pass no barrier, so for a moment one reader can see a shorter finding than another just did.

@@ -30,7 +30,7 @@ Three times in four it starts as Raft's leader. Half of the runs have six replic
 
 We first caught the panic around each message. That was not enough: a term of 2⁶⁴−1 is accepted, and overflows at the next election.
 
-That term also stops Raft for good, and a reading needs Raft's quorum. So in about two runs of five, a new reader could not read the epochs even with the liar switched off. It was told so, and was still shown every mismatch.
+That term also stops Raft for good, and a reading needed Raft's quorum. So in about two runs of five, a new reader could not read the epochs even with the liar switched off. It was told so, and was still shown every mismatch. [Readers now need no Raft](facts.md#readers-need-no-raft).
 
 ## Can it fail?
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -153,11 +154,12 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 // Incidents returns the measurements and exhibits that a replica saved after a cursor, and the cursor for the next call.
 // Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []audit.Fact, cursor uint64, err error) {
-	return c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f audit.Fact) bool {
+	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f audit.Fact) bool {
 		_, measurement := f.(*audit.Measurement)
 		_, exhibit := f.(*audit.Exhibit)
 		return measurement || exhibit
 	})
+	return all.facts, all.cursor, err
 }
 
 // Findings returns the findings that one replica's incidents give. Those that follow from an epoch's own evidence are
@@ -171,6 +173,7 @@ func (c *Client) Findings(ctx context.Context) ([]*audit.Finding, error) {
 type page[T any] struct {
 	facts  []T
 	cursor uint64
+	time   time.Duration // ledger time, if the listing gives it
 }
 
 // A listing is a method of the replicas that returns facts a page at a time.
@@ -184,23 +187,23 @@ func fetch[T any, F fact[T]](ctx context.Context, c *Client, list listing, after
 			return page[T]{}, err
 		}
 		facts, err := verified[T, F](ctx, c, r, reply)
-		return page[T]{facts, reply.Cursor}, err
+		return page[T]{facts: facts, cursor: reply.Cursor}, err
 	})
 }
 
 // list returns the verified facts of a listing that follow a cursor, and the cursor after them. It is an error if
 // a replica lists one that is not wanted.
-func (c *Client) list(ctx context.Context, method listing, epochs EpochRange, after uint64, wanted func(audit.Fact) bool) (facts []audit.Fact, cursor uint64, _ error) {
+func (c *Client) list(ctx context.Context, method listing, epochs EpochRange, after uint64, wanted func(audit.Fact) bool) (all page[audit.Fact], _ error) {
 	for {
 		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {
 			return c.factsPage(ctx, r, method, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through}, wanted)
 		})
 		if err != nil {
-			return nil, 0, err
+			return page[audit.Fact]{}, err
 		}
-		facts, after = append(facts, p.facts...), p.cursor
+		all, after = page[audit.Fact]{append(all.facts, p.facts...), p.cursor, p.time}, p.cursor
 		if len(p.facts) == 0 {
-			return facts, after, nil
+			return all, nil
 		}
 	}
 }
@@ -227,6 +230,6 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 		}
 		p.facts = append(p.facts, f)
 	}
-	p.cursor = reply.Cursor
+	p.cursor, p.time = reply.Cursor, time.Duration(reply.Time)
 	return p, nil
 }

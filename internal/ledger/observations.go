@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/proto/replicapb"
@@ -14,6 +15,7 @@ import (
 type Observations struct {
 	Watches []*audit.Watch
 	Reports []*audit.ProbeReport
+	Time    time.Duration // ledger time, when they were listed
 }
 
 // An EpochRange leaves out the first Skip epochs, and those after Through unless that is 0. The zero value has every epoch.
@@ -39,8 +41,8 @@ func (r EpochRange) HasObservation(f audit.Fact) bool {
 // for the next call. Start with a cursor of 0. A cursor is good for one process of one replica, and any other
 // lists everything again. An observation that is replaced during the call may be listed twice.
 func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
-	facts, cursor, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.HasObservation)
-	for _, f := range facts {
+	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.HasObservation)
+	for _, f := range all.facts {
 		switch f := f.(type) {
 		case *audit.Watch:
 			o.Watches = append(o.Watches, f)
@@ -48,7 +50,8 @@ func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint
 			o.Reports = append(o.Reports, f)
 		}
 	}
-	return o, cursor, err
+	o.Time = all.time
+	return o, all.cursor, err
 }
 
 // ProbeReports returns the latest probe report of each checker that has made one. The operator's nodes may not ask.

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
@@ -20,10 +22,15 @@ import (
 // the facts are deleted, so a crash in between leaves the epoch frozen, and the next round archives it again.
 func (r *replica) archive(ctx context.Context, state rules.State) error {
 	for epoch := state.LastArchived() + 1; epoch <= state.LastFrozen(); epoch++ {
-		bundle, err := r.assemble(ctx, state, epoch, state.Bundle)
+		p, d := state.CosignedSeal(epoch), state.Draw(epoch)
+		if p == nil || d == nil {
+			return fmt.Errorf(`a replica has erased the draw of epoch %d, or its seal, from the ledger; see "A lying replica" in docs/runbook.md`, epoch)
+		}
+		proofs, err := r.checkedProofs(ctx, state, p, d)
 		if err != nil {
 			return err
 		}
+		bundle := state.Bundle(epoch, proofs)
 		// The bundle is about to be the only copy of the epoch's facts, so check it first.
 		if err := bundle.Verify(state.Accord); err != nil {
 			return fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
@@ -41,28 +48,31 @@ func (r *replica) archive(ctx context.Context, state rules.State) error {
 	return r.commit(ctx, state.Forget()...)
 }
 
-// assemble builds the bundle of a drawn epoch whose facts are still in the ledger. build is [rules.State.Bundle] or
-// [rules.State.SavedBundle].
-func (r *replica) assemble(ctx context.Context, state rules.State, epoch uint64, build func(uint64, []audit.Proof) *audit.Bundle) (*audit.Bundle, error) {
-	if state.CosignedSeal(epoch) == nil || state.Draw(epoch) == nil {
-		return nil, rules.Erased(epoch)
-	}
-	data, err := r.proofs(ctx, state, epoch)
+// checkedProofs returns the proofs of a draw's samples. It makes them again from the lanes, unless the ledger
+// names blobs that hold the right ones.
+func (r *replica) checkedProofs(ctx context.Context, state rules.State, p *audit.Published, d *audit.Draw) ([]audit.Proof, error) {
+	picked, err := d.Samples(state.Accord, &p.Seal)
 	if err != nil {
 		return nil, err
 	}
-	proofs, err := ledger.ParseProofs(data)
-	if err != nil {
-		return nil, err
+	data, _ := r.proofs(ctx, state, d.Epoch)
+	proofs, _ := ledger.ParseProofs(data)
+	if slices.EqualFunc(proofs, picked, func(proof audit.Proof, s audit.Sample) bool { return proof.Check(&p.Seal, s) == nil }) {
+		return proofs, nil
 	}
-	return build(epoch, proofs), nil
+	return r.prove(ctx, &p.Seal, picked)
 }
 
-// archivedBundle reads a bundle from its blobs, and returns it with its encoding. It does not verify it.
+// archivedBundle reads a bundle from its blobs, and returns it with its encoding. It does not verify it, and it works while
+// this replica's lanes are catching up.
 func (r *replica) archivedBundle(ctx context.Context, epoch uint64, stored rules.Chunks) (*audit.Bundle, []byte, error) {
-	data, err := r.getChunks(ctx, lanes.Permanent, stored)
-	if err != nil {
-		return nil, nil, err
+	var data []byte
+	for _, hash := range stored {
+		chunk, err := r.lanes.PermanentBlob(ctx, hash)
+		if err != nil {
+			return nil, nil, err
+		}
+		data = append(data, chunk...)
 	}
 	bundle := new(audit.Bundle)
 	if audit.Unmarshal(data, bundle) != nil || bundle.Published.Seal.Epoch != epoch {
@@ -71,21 +81,75 @@ func (r *replica) archivedBundle(ctx context.Context, epoch uint64, stored rules
 	return bundle, data, nil
 }
 
+// verifiedArchive checks that the bundle which the ledger names for an epoch has a verdict for every challenge, and returns
+// it with this replica's own summary. It saves an exhibit if the ledger's summary miscounts the verdicts.
+func (r *replica) verifiedArchive(ctx context.Context, state rules.State, epoch uint64) (*rules.Archive, error) {
+	if kept := state.KeptArchive(epoch); kept != nil {
+		return kept, nil
+	}
+	r.evidence.verifying.Lock()
+	defer r.evidence.verifying.Unlock()
+	if verified, ok := r.evidence.verified.Load(epoch); ok {
+		return verified.(*rules.Archive), nil
+	}
+	listed := state.ListedArchive(epoch)
+	if listed == nil {
+		return nil, fmt.Errorf("%w: epoch %d is not archived", rules.ErrNotYet, epoch)
+	}
+	bundle, data, err := r.archivedBundle(ctx, epoch, listed.Chunks)
+	if err != nil {
+		return nil, err
+	}
+	if err := bundle.Verify(state.Accord); err != nil {
+		return nil, err
+	}
+	if err := r.saveExhibit(state.MiscountExhibit(bundle)); err != nil {
+		return nil, err
+	}
+	verified := &rules.Archive{Summary: r.summarize(state, bundle, data), Chunks: listed.Chunks}
+	if state.HasSavedVotes(epoch) { // Otherwise nothing would ever remove it.
+		r.evidence.verified.Store(epoch, verified)
+	}
+	return verified, nil
+}
+
+// summarize returns this replica's encoded summary of a bundle. data is the encoding that was archived.
+func (r *replica) summarize(state rules.State, bundle *audit.Bundle, data []byte) []byte {
+	summary := bundle.Count(state.Accord)
+	summary.Bundle = sha256.Sum256(data)
+	r.sign(summary)
+	return audit.Marshal(summary)
+}
+
+// archiveOf returns an epoch's archive, or nil if the saved evidence is all that this replica can show. It takes the ledger's word
+// only for an epoch that was archived before this replica knew of it, as after the loss of its disk.
+func (r *replica) archiveOf(ctx context.Context, state rules.State, epoch uint64) *rules.Archive {
+	if p, _ := state.SavedSeal(epoch); !state.HasSavedVotes(epoch) && (p == nil || epoch <= r.proved.Load().Archived) {
+		return cmp.Or(state.KeptArchive(epoch), state.ListedArchive(epoch))
+	}
+	verified, _ := r.verifiedArchive(ctx, state, epoch) // The task cleanDisk reports a failure.
+	return verified
+}
+
 // bundle returns the encoded bundle of a drawn epoch, with every vote that this replica has saved. Until the epoch is
 // archived, this is the evidence so far. After that it is the archived bundle, unless a liar left votes out of that.
 func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) ([]byte, error) {
-	if epoch == 0 || epoch > state.LastDrawn() {
-		return nil, fmt.Errorf("%w: epoch %d is not drawn", rules.ErrNotYet, epoch)
-	}
-	stored, archived := state.BundleChunks(epoch)
-	if !archived {
-		bundle, err := r.assemble(ctx, state, epoch, state.SavedBundle)
+	archive := r.archiveOf(ctx, state, epoch)
+	if archive == nil {
+		p, d := state.SavedSeal(epoch)
+		if d == nil {
+			return nil, fmt.Errorf("%w: epoch %d is not drawn", rules.ErrNotYet, epoch)
+		}
+		proofs, err := r.checkedProofs(ctx, state, p, d)
 		if err != nil {
 			return nil, err
 		}
-		return audit.Marshal(bundle), nil
+		if bundle := state.SavedBundle(epoch, proofs); bundle != nil {
+			return audit.Marshal(bundle), nil
+		}
+		return nil, fmt.Errorf("this replica lacks the seal of epoch %d", epoch-1)
 	}
-	bundle, data, err := r.archivedBundle(ctx, epoch, stored)
+	bundle, data, err := r.archivedBundle(ctx, epoch, archive.Chunks)
 	if err != nil || !state.AddSaved(epoch, bundle.Challenges) {
 		return data, err
 	}
@@ -96,28 +160,30 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 
 // summary returns the encoded summary of a published epoch, which counts every vote that this replica has saved.
 func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) ([]byte, error) {
-	if _, summed := state.ArchivedSummary(epoch); !summed && state.CosignedSeal(epoch) == nil {
-		return nil, rules.Erased(epoch)
+	archive := r.archiveOf(ctx, state, epoch)
+	if archive == nil {
+		if summary := state.SavedSummary(epoch, &r.savedCounts); summary != nil {
+			return audit.Marshal(summary), nil
+		}
+		return nil, fmt.Errorf("this replica lacks the seal of epoch %d", epoch)
 	}
-	stored, archived := state.BundleChunks(epoch)
-	if !archived || !state.HasSavedVotes(epoch) {
-		return state.SignedSummary(epoch, &r.savedCounts), nil
+	if !state.HasSavedVotes(epoch) {
+		return archive.Summary, nil
 	}
-	bundle, _, err := r.archivedBundle(ctx, epoch, stored)
-	if err != nil {
-		return nil, err
+	bundle, data, err := r.archivedBundle(ctx, epoch, archive.Chunks)
+	if err != nil || !state.AddSaved(epoch, bundle.Challenges) {
+		return archive.Summary, err
 	}
-	state.AddSaved(epoch, bundle.Challenges)
-	if len(bundle.Challenges) < int(state.VotedChallenges(epoch)) {
-		return nil, fmt.Errorf("the archived bundle of epoch %d lacks challenges that have votes", epoch)
-	}
-	return state.Recounted(epoch, bundle), nil
+	return r.summarize(state, bundle, data), nil
 }
 
 // published returns a published seal, and the epoch's draw if it has one.
-// It reads both from the bundle if the seal has left the ledger.
+// It reads both from the bundle if the seal is in neither the saved evidence nor the ledger.
 func (r *replica) published(ctx context.Context, state rules.State, epoch uint64) (*audit.Published, *audit.Draw, error) {
-	if epoch == 0 || epoch > state.LastPublished() {
+	if p, d := state.SavedSeal(epoch); p != nil {
+		return p, d, nil
+	}
+	if epoch == 0 || epoch > state.LastSavedSeal() && epoch > state.LastPublished() {
 		return nil, nil, fmt.Errorf("%w: epoch %d is not published", rules.ErrNotYet, epoch)
 	}
 	if p := state.CosignedSeal(epoch); p != nil {

@@ -70,7 +70,7 @@ func (c *cleaner) proveArchives(ctx context.Context, state rules.State, proved *
 		next = max(next, archived)
 	}
 	for epoch := next; epoch <= archived; epoch++ {
-		if err := c.verifyArchive(ctx, state, epoch); err != nil {
+		if _, err := c.verifiedArchive(ctx, state, epoch); err != nil {
 			return fmt.Errorf("the archived bundle of epoch %d: %w", epoch, err)
 		}
 		proved.Archived = epoch
@@ -83,31 +83,6 @@ func (c *cleaner) proveArchives(ctx context.Context, state rules.State, proved *
 		proved.OldestKept, c.expiryProved = kept, expired
 	}
 	return nil
-}
-
-// verifyArchive checks that an archived epoch's bundle has a verdict for every challenge. It saves an exhibit if the
-// epoch's summary miscounts them.
-func (r *replica) verifyArchive(ctx context.Context, state rules.State, epoch uint64) error {
-	chunks, _ := state.BundleChunks(epoch)
-	var data []byte
-	for _, hash := range chunks {
-		chunk, err := r.lanes.PermanentBlob(ctx, hash)
-		if err != nil {
-			return err
-		}
-		data = append(data, chunk...)
-	}
-	bundle := new(audit.Bundle)
-	if err := audit.Unmarshal(data, bundle); err != nil {
-		return err
-	}
-	if bundle.Published.Seal.Epoch != epoch {
-		return errors.New("it is that of another epoch")
-	}
-	if err := bundle.Verify(state.Accord); err != nil {
-		return err
-	}
-	return r.saveExhibit(state.MiscountExhibit(bundle))
 }
 
 // clean closes, prunes and deletes as far as has been proved.

@@ -39,18 +39,24 @@ func (c *cluster) awaitReading(name string) {
 	})
 }
 
-// wantEpochOrError checks that no honest replica gives a list of epochs that lacks the first.
-func (c *cluster) wantEpochOrError() {
+// wantFirstEpoch checks that each honest replica lists the first epoch, with the root that it had.
+func (c *cluster) wantFirstEpoch(root audit.Hash) {
 	c.t.Helper()
 	for _, name := range honestReplicas {
 		c.awaitReading(name)
-		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, 1, 0); err == nil && len(summaries) == 0 {
-			c.t.Errorf("%s lists no epoch, and does not say that one is missing", name)
+		if summaries, err := c.office.Pinned(name).Epochs(c.ctx, 1, 1); len(summaries) == 0 || summaries[0].Root != root {
+			c.t.Errorf("%s lists %v, and says %v", name, summaries, err)
 		}
 	}
 }
 
-func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
+func (c *cluster) firstRoot() audit.Hash {
+	p, err := c.office.Seal(c.ctx, 1)
+	must(c.t, err)
+	return p.Seal.Root()
+}
+
+func TestAPublishedSealOutlivesItsErasure(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newPublishedCluster(t, Options{})
 		for _, name := range honestReplicas {
@@ -59,8 +65,9 @@ func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
 				return cosigned
 			})
 		}
+		root := c.firstRoot()
 		c.tamper(kv.Txn{DeletePrefix: []string{"seal/", "sealed/"}})
-		c.wantEpochOrError()
+		c.wantFirstEpoch(root)
 
 		// The coordinator seals epoch 1 again, with another root. A restart does not make the replicas forget the first.
 		for _, name := range honestReplicas {
@@ -68,11 +75,11 @@ func TestAReplicaSaysNothingOnceASealThatItCosignedIsErased(t *testing.T) {
 			c.start(name)
 			c.awaitReading(name)
 		}
-		c.wantEpochOrError()
+		c.wantFirstEpoch(root)
 	})
 }
 
-func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testing.T) {
+func TestAPublishedSealOutlivesTheErasureOfItsCosignatures(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		// Honest replicas would cosign again at once. Holding them up stands for a lying leader that drops their proposals.
 		var held atomic.Bool
@@ -87,13 +94,14 @@ func TestAReplicaSaysNothingOnceAnEpochThatItListedLosesItsCosignatures(t *testi
 				return len(summaries) > 0
 			})
 		}
+		root := c.firstRoot()
 		held.Store(true)
 		var erase kv.Txn
 		for epoch := range c.status().Sealed + 2 {
 			erase.DeletePrefix = append(erase.DeletePrefix, fmt.Sprintf("%s/", (&audit.Seal{Epoch: epoch}).Key()))
 		}
 		c.tamper(erase)
-		c.wantEpochOrError()
+		c.wantFirstEpoch(root)
 	})
 }
 

@@ -113,10 +113,7 @@ func (s service) Save(ctx context.Context, req *pb.Submission) (*pb.Results, err
 }
 
 func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(rules.State) (*pb.Facts, error) {
-		if err := s.copyEvidence(ctx); err != nil {
-			return nil, err
-		}
+	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		epochs := ledger.EpochRange{Skip: req.Skip, Through: req.Through}
 		unwanted := func(data []byte) bool {
 			f, err := audit.ParseFact(data)
@@ -124,7 +121,8 @@ func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 		}
 		// An empty page ends the listing, so go past those that have nothing of these epochs.
 		for after := req.After; ; {
-			page := s.evidence.page(s.local(), after, rules.State.ObservationsPage)
+			page := s.evidence.page(state, after, rules.State.ObservationsPage)
+			page.Time = int64(state.Now())
 			last := len(page.Facts) == 0
 			page.Facts, after = slices.DeleteFunc(page.Facts, unwanted), page.Cursor
 			if last || len(page.Facts) > 0 {

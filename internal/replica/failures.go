@@ -16,12 +16,12 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Votes prove nothing without their epoch's seal, draw and proofs, which a liar can erase from the ledger. So as soon as an
+// The saved evidence can be read only while a majority of replicas runs, and a liar can stop that. So as soon as an
 // epoch has a failed verdict, which is a mismatch or a missed reveal, each replica writes the epoch's whole bundle to a file
 // of its own, and keeps that for ever. Reading it takes neither the ledger nor another replica.
 //
 // A replica writes the file before it tells a checker that the verdict's second vote is saved, before it shows the verdict
-// to a reader, and otherwise within a second. Once the file is there, later votes can be added without the ledger.
+// to a reader, and otherwise within a second.
 
 // failureFile is the format of the name of an epoch's saved bundle.
 const failureFile = "failed-%010d.bundle"
@@ -67,7 +67,7 @@ func (r *replica) saveProof(ctx context.Context, facts []audit.Fact) error {
 	r.evidence.failures.writing.Lock()
 	defer r.evidence.failures.writing.Unlock()
 	for epoch := range epochs {
-		if err := r.saveFailure(ctx, r.local(), epoch); err != nil {
+		if err := r.saveFailure(ctx, r.forListing(), epoch); err != nil {
 			return err
 		}
 	}
@@ -81,7 +81,7 @@ func (r *replica) saveFailures(ctx context.Context) (errs error) {
 	r.evidence.failures.writing.Lock()
 	defer r.evidence.failures.writing.Unlock()
 	for epoch, mark := range r.evidence.failures.due.Range {
-		err := r.saveFailure(ctx, r.local(), epoch.(uint64))
+		err := r.saveFailure(ctx, r.forListing(), epoch.(uint64))
 		if err == nil {
 			r.evidence.failures.due.CompareAndDelete(epoch, mark) // A vote that came meanwhile has left another mark.
 		}
@@ -100,39 +100,17 @@ func (r *replica) saveFailure(ctx context.Context, state rules.State, epoch uint
 	if err != nil && !disk.Classify(err).NeedsRepair() {
 		return err
 	}
-	if audit.Unmarshal(data, bundle) != nil {
-		bundle, err = r.bundleWithoutVotes(ctx, state, epoch)
+	if audit.Unmarshal(data, bundle) != nil || state.AddSaved(epoch, bundle.Challenges) {
+		data, err = r.bundle(ctx, state, epoch)
 		if err != nil {
 			return fmt.Errorf("saving the evidence of a failed verdict in epoch %d: %w", epoch, err)
 		}
-	}
-	if state.AddSaved(epoch, bundle.Challenges) {
-		bundle.Amendments = state.Accord.Amendments()
-		r.sign(bundle)
-		if err := disk.Replace(folder, name, audit.Marshal(bundle)); err != nil {
+		if err := disk.Replace(folder, name, data); err != nil {
 			return err
 		}
 	}
 	r.evidence.failures.written.Store(epoch, nil)
 	return nil
-}
-
-// bundleWithoutVotes returns an epoch's verified seal, draw and proofs. The saved votes have been verified already.
-func (r *replica) bundleWithoutVotes(ctx context.Context, state rules.State, epoch uint64) (*audit.Bundle, error) {
-	data, err := r.bundle(ctx, state, epoch)
-	if err != nil {
-		return nil, err
-	}
-	bundle := new(audit.Bundle)
-	if audit.Unmarshal(data, bundle) != nil || bundle.Published.Seal.Epoch != epoch {
-		return nil, rules.Erased(epoch)
-	}
-	for i, ch := range bundle.Challenges {
-		bundle.Challenges[i] = audit.Challenge{Proof: ch.Proof}
-	}
-	bundle.Amendments = state.Accord.Amendments()
-	r.sign(bundle)
-	return bundle, bundle.VerifySoFar(state.Accord)
 }
 
 func (s service) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {

@@ -15,7 +15,7 @@ import (
 // ledger runs under haltOnPanic.
 //
 // A halted replica writes nothing to the ledger, reports no heads, takes no appends and answers no read of the ledger. It
-// still takes part in Raft, and still saves and serves evidence. Only a restart ends the halt.
+// still takes part in Raft, and still saves evidence and answers readers from that. Only a restart ends the halt.
 
 // halted returns why this replica has halted, or nil.
 func (r *replica) halted() error {

@@ -42,6 +42,7 @@ func TestReplicasHaltOnAWreckedLedgerAndStillServeTheirEvidence(t *testing.T) {
 					if err == nil || !strings.Contains(err.Error(), "A lying replica") {
 						t.Errorf("%s answers a read with %v", name, err)
 					}
+					c.wantMismatches(epoch, n)
 					c.eventually(name+" serves the bundle", func() bool { return exported(name) })
 					c.eventually(name+" lists the finding", func() bool {
 						findings, _ := c.office.Pinned(name).Findings(c.ctx)

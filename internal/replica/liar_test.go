@@ -40,9 +40,9 @@ func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
 		c.stops[liar]()
 		// The liar has no saved evidence and copies none, so that it denies the reveals.
 		must(t, nodedisk.Of(c.Self(liar)).Remove(saved.FileName))
-		c.options.Forget = true
+		c.options.Forget = func(audit.Fact) bool { return true }
 		c.start(liar)
-		c.options.Forget = false
+		c.options.Forget = nil
 		c.stops[restarted]()
 		c.start(restarted)
 		c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })

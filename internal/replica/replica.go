@@ -72,6 +72,7 @@ type replica struct {
 	halt        atomic.Pointer[error]           // why this replica has halted, or nil (see halt.go)
 	proved      atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	revealed    atomic.Pointer[audit.Revealed]  // what other nodes are told; replaced by watchReveals, and never modified
+	unreadSince atomic.Pointer[time.Time]       // since when every barrier has failed, or nil (see reading.go)
 	stopwatch   rules.Stopwatch
 	observer    rules.Observer
 	counts      rules.VoteCountCache // of the ledger
@@ -98,8 +99,8 @@ type Options struct {
 	Tamper func(rules.State) []kv.Txn
 	// Invent is called again and again, and returns signed facts that the replica saves unchecked.
 	Invent func(rules.State) []audit.Fact
-	// Forget makes the replica save no evidence for itself, and so tell nobody of any.
-	Forget bool
+	// Forget picks the facts that the replica does not save for itself, and so tells nobody of.
+	Forget func(audit.Fact) bool
 }
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
@@ -209,9 +210,7 @@ func (r *replica) read(ctx context.Context) (rules.State, error) {
 	if err := cmp.Or(r.halted(), r.lost(), r.lanes.Err()); err != nil {
 		return rules.State{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readLimit)
-	defer cancel()
-	v, err := r.ledger.Read(ctx)
+	v, err := r.barrier(ctx)
 	if err != nil {
 		return rules.State{}, err
 	}

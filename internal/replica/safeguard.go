@@ -24,9 +24,9 @@ type safeguard struct {
 
 func (r *replica) safeguard() task {
 	s := &safeguard{replica: r, leftOut: map[uint64]int{}}
-	return func(ctx context.Context, state rules.State) error {
+	return func(ctx context.Context, _ rules.State) error {
 		// Each step is tried even if one before it failed, because a liar can make any one of them fail.
-		return errors.Join(r.notePublished(state), s.copyEvidence(ctx), s.saveFailures(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
+		return errors.Join(s.copyEvidence(ctx), s.saveFailures(ctx), s.pursue(ctx), s.restore(ctx), s.prune(ctx), r.syncEvidence())
 	}
 }
 
@@ -35,6 +35,7 @@ func (r *replica) saveAfterHalt(ctx context.Context, _ rules.State) error {
 	if r.halted() == nil {
 		return nil
 	}
+	_, _ = r.barrier(ctx) // Only so that this replica knows whether it is stranded.
 	return errors.Join(r.copyEvidence(ctx), r.saveFailures(ctx), r.syncEvidence())
 }
 
@@ -80,24 +81,30 @@ func (s *safeguard) restore(ctx context.Context) error {
 	return nil
 }
 
-// prune deletes the saved reveals and votes that are in an archived bundle, once this replica has its own copy of that.
+// prune deletes the saved facts that are in an archived bundle, once this replica has its own copy of that. It takes the
+// epochs in order.
 func (s *safeguard) prune(ctx context.Context) error {
 	state := s.local()
 	for epoch := range state.SavedEpochs() {
-		stored, archived := state.BundleChunks(epoch)
-		lacksChunk := slices.ContainsFunc(stored, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
-		_, failureUnwritten := s.evidence.failures.due.Load(epoch)
-		if !archived || failureUnwritten || epoch > s.proved.Load().Archived || lacksChunk || state.SavedCount(epoch) == s.leftOut[epoch] {
+		if state.SavedCount(epoch) == s.leftOut[epoch] {
 			continue
 		}
-		bundle, _, err := s.archivedBundle(ctx, epoch, stored)
+		if _, failureUnwritten := s.evidence.failures.due.Load(epoch); failureUnwritten || epoch > s.proved.Load().Archived {
+			return nil
+		}
+		archive, err := s.verifiedArchive(ctx, state, epoch)
+		if err != nil || slices.ContainsFunc(archive.Chunks, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 }) {
+			return err
+		}
+		bundle, _, err := s.archivedBundle(ctx, epoch, archive.Chunks)
 		if err != nil {
 			return err
 		}
-		err = s.changeEvidence(func(state rules.State) kv.Txn { return state.KeepBundle(epoch, bundle, stored) })
+		err = s.changeEvidence(func(state rules.State) kv.Txn { return state.KeepBundle(epoch, bundle, archive) })
 		if err != nil {
 			return err
 		}
+		s.evidence.verified.Delete(epoch)
 		if left := s.local().SavedCount(epoch); left > 0 {
 			s.leftOut[epoch] = left
 		}

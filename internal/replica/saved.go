@@ -42,6 +42,9 @@ type savedEvidence struct {
 
 	cursors sync.Map // from another replica's name to the cursor of its last reply
 
+	verifying sleep.Mutex // held while an archived bundle is verified
+	verified  sync.Map    // from an epoch to its verified *rules.Archive, until that is kept
+
 	failures savedFailures
 }
 
@@ -138,7 +141,7 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 	store.Update(func(draft *kv.View) {
 		state.Saved = draft
 		for _, f := range facts {
-			if f == nil || !state.Lacks(f) || r.options.Forget {
+			if f == nil || !state.Lacks(f) || r.options.Forget != nil && r.options.Forget(f) {
 				continue
 			}
 			draft.Apply(rules.Save(f))
@@ -155,27 +158,37 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 func (r *replica) copyLedger() error {
 	r.evidence.copying.Lock()
 	defer r.evidence.copying.Unlock()
-	view := r.local().View
-	var fresh [][]byte
-	for e := range view.Since(r.evidence.revision) {
-		if rules.IsEvidence(e.Key) {
-			fresh = append(fresh, e.Value)
-		}
-	}
-	if err := r.addEvidence(fresh); err != nil {
+	if _, err := r.openEvidence(); err != nil {
 		return err
 	}
-	r.evidence.revision = view.Revision()
+	state := r.local()
+	if err := r.addEvidence(state.NewEvidence(r.evidence.revision)); err != nil {
+		return err
+	}
+	r.evidence.revision = state.View.Revision()
 	return nil
 }
 
-// copyPeer adds the evidence that another replica has saved since it was last asked.
-func (r *replica) copyPeer(ctx context.Context, name string) error {
+// followLedger is the task that saves the ledger's evidence as soon as it comes, before a liar can erase it.
+func (r *replica) followLedger(ctx context.Context, state rules.State) error {
+	if err := r.copyLedger(); err != nil {
+		return err
+	}
+	r.await(ctx, state, func(later rules.State) bool { return later.View.Revision() != state.View.Revision() })
+	return nil
+}
+
+// copyPeer adds the evidence that another replica has saved since it was last asked. With stranded set,
+// it is an error unless that replica is stranded (see reading.go).
+func (r *replica) copyPeer(ctx context.Context, name string, stranded bool) error {
 	peer := pb.NewReplicaClient(r.self.RPC.Dial(name))
 	stored, _ := r.evidence.cursors.Load(name)
 	cursor, _ := stored.(uint64)
 	for {
 		reply, err := peer.Saved(ctx, &pb.Cursor{After: cursor})
+		if err == nil && stranded && !reply.Stranded {
+			return errors.New("it can read the ledger")
+		}
 		if err != nil || len(reply.Facts) == 0 {
 			return err
 		}
@@ -192,7 +205,7 @@ func (r *replica) copyPeer(ctx context.Context, name string) error {
 
 // copyPeers copies from all the other replicas at once. It returns when those that are done make a majority with this one.
 // The other calls go on in the background, for up to readLimit.
-func (r *replica) copyPeers(ctx context.Context) error {
+func (r *replica) copyPeers(ctx context.Context, stranded bool) error {
 	a := r.self.Accord()
 	names := a.Names(audit.Replica)
 	results := make(chan error, len(names))
@@ -204,7 +217,7 @@ func (r *replica) copyPeers(ctx context.Context) error {
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readLimit)
 			defer cancel()
-			results <- r.guard(func() error { return r.copyPeer(ctx, name) })
+			results <- r.guard(func() error { return r.copyPeer(ctx, name, stranded) })
 		}()
 	}
 	var errs []error
@@ -232,38 +245,7 @@ func (r *replica) copyEvidence(ctx context.Context) error {
 	if err := r.copyLedger(); err != nil {
 		return err
 	}
-	return r.copyPeers(ctx)
-}
-
-// readEvidence returns a state whose saved evidence has all that a majority had saved, and all that the ledger held, before
-// the call. The caller must have made a quorum read.
-func (r *replica) readEvidence(ctx context.Context) (rules.State, error) {
-	if err := r.copyEvidence(ctx); err != nil {
-		return rules.State{}, err
-	}
-	cosigned, err := r.lastCosigned()
-	if err != nil {
-		return rules.State{}, err
-	}
-	state := r.local()
-	_ = r.saveFailures(ctx)                        // A full disk must not hide a verdict. The task safeguard logs the failure, and tries again.
-	if state.CheckNothingErased(cosigned) != nil { // Another replica may only be ahead of this one.
-		saved := state.Saved
-		if state, err = r.read(ctx); err != nil {
-			return rules.State{}, err
-		}
-		state.Saved = saved
-		if err := state.CheckNothingErased(cosigned); err != nil {
-			return rules.State{}, err
-		}
-	}
-	return state, r.notePublished(state)
-}
-
-// notePublished makes this replica remember, without syncing it, the last epoch that a state shows as published.
-func (r *replica) notePublished(state rules.State) error {
-	epoch := state.LastPublished()
-	return r.changeEvidence(func(now rules.State) kv.Txn { return now.NotePublished(epoch) })
+	return r.copyPeers(ctx, false)
 }
 
 // saveSubmitted syncs the votes among a caller's facts that the ledger has taken, or would have taken if a liar had not filled
@@ -285,30 +267,12 @@ func (r *replica) saveSubmitted(ctx context.Context, facts []audit.Fact, results
 	return errors.Join(r.syncEvidence(), r.saveProof(ctx, taken))
 }
 
-// answerFromEvidence is like answerQueued, for a call whose answer must have all the evidence that was saved.
-func answerFromEvidence[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
-	return answerQueued(ctx, s, func(rules.State) (*T, error) {
-		state, err := s.readEvidence(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return do(state)
-	})
-}
-
-// forListing returns the state from which saved evidence is listed. After a halt it leaves out the ledger, which may be garbage.
-func (r *replica) forListing() rules.State {
-	state := r.local()
-	if r.halted() != nil {
-		state.View = kv.Empty()
-	}
-	return state
-}
-
 // Saved answers from memory, and without a quorum, since the caller asks every replica.
 func (s service) Saved(_ context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	if _, err := s.openEvidence(); err != nil {
 		return nil, toStatus(err)
 	}
-	return s.evidence.page(s.forListing(), req.After, rules.State.SavedPage), nil
+	page := s.evidence.page(s.forListing(), req.After, rules.State.SavedPage)
+	page.Stranded = s.isStranded()
+	return page, nil
 }

@@ -233,15 +233,31 @@ func (c *cluster) eraseEpoch(epoch uint64) {
 	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
 }
 
-func TestAReplicaSaysNothingOnceTheDrawOfItsVotesIsErased(t *testing.T) {
+func TestVotesAreStillShownOnceTheirDrawIsErased(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newErasedCluster(t)
-		epoch, _ := c.mismatchedEpoch()
+		epoch, n := c.mismatchedEpoch()
 		c.eraseEpoch(epoch)
-		for _, name := range honestReplicas {
-			if summaries, err := c.office.Pinned(name).Epochs(c.ctx, epoch, 1); err == nil {
-				t.Errorf("%s shows %+v", name, summaries[0].Verdicts())
-			}
+		c.wantMismatches(epoch, n)
+	})
+}
+
+func TestTheEvidenceCanBeReadAfterTheLedgerHasStoppedForGood(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newErasedCluster(t)
+		epoch, n := c.mismatchedEpoch()
+		c.ledgerDown.Store(true)
+		c.stops[eraser]()
+		c.wantMismatches(epoch, n)
+		standing, reading, err := evidence.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
+		if err != nil || reading.Trouble != nil || standing.Claims.Answers.State != audit.Violated || standing.Claims.Coverage.State != audit.Unconfirmed {
+			t.Errorf("the standing is %+v, with %v and %v", standing, err, reading.Trouble)
+		}
+
+		// A minority cannot know what it has missed.
+		c.stops["replica-3"]()
+		if _, err := c.office.Pinned("replica-1").Epochs(c.ctx, 1, 0); err == nil {
+			t.Error("two replicas of four list the epochs")
 		}
 	})
 }

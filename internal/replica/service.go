@@ -193,7 +193,11 @@ func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 }
 
 func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	state, err := s.readSaved(ctx, false)
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	reply, err := inQueue(ctx, &s.queue, state, func(state rules.State) (*pb.Facts, error) {
 		p, d, err := s.published(ctx, state, req.Epoch)
 		if err != nil {
 			return nil, err
@@ -207,21 +211,11 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 		}
 		return factsReply(state, 0, facts...), nil
 	})
+	return reply, toStatus(err)
 }
 
-// stream answers a call with data that may be too large for one message.
-// The caller's slot is released before the data is sent, because the caller may be slow to read.
-func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context.Context, rules.State) ([]byte, error)) error {
-	data, err := answerQueued(out.Context(), s, func(state rules.State) (*[]byte, error) {
-		data, err := do(out.Context(), state)
-		return &data, err
-	})
-	if err != nil {
-		return err
-	}
-	return sendChunks(out, *data)
-}
-
+// sendChunks answers a call with data that may be too large for one message. The caller's slot must have been released,
+// because the caller may be slow to read.
 func sendChunks(out grpc.ServerStreamingServer[pb.Data], data []byte) error {
 	for chunk := range slices.Chunk(data, chunkSize) {
 		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
@@ -232,22 +226,28 @@ func sendChunks(out grpc.ServerStreamingServer[pb.Data], data []byte) error {
 }
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	return s.stream(out, func(ctx context.Context, state rules.State) ([]byte, error) {
+	data, err := answerQueued(out.Context(), s, func(state rules.State) (*[]byte, error) {
 		if err := state.CheckUnderReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		return s.proofs(ctx, state, req.Epoch)
+		data, err := s.proofs(out.Context(), state, req.Epoch)
+		return &data, err
 	})
+	if err != nil {
+		return err
+	}
+	return sendChunks(out, *data)
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	return s.stream(out, func(ctx context.Context, _ rules.State) ([]byte, error) {
-		state, err := s.readEvidence(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return s.bundle(ctx, state, req.Epoch)
+	data, err := answerFromEvidence(out.Context(), s, func(state rules.State) (*[]byte, error) {
+		data, err := s.bundle(out.Context(), state, req.Epoch)
+		return &data, err
 	})
+	if err != nil {
+		return err
+	}
+	return sendChunks(out, *data)
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
@@ -301,7 +301,7 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		var summaries [][]byte
-		published := state.LastPublished()
+		published := state.LastSavedSeal()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
 			summary, err := s.summary(ctx, state, last+1)
 			if err != nil {

@@ -32,6 +32,7 @@ func (r *replica) runTasks(ctx context.Context) error {
 		wg.Go(func() { r.repeat(ctx, name, pause, r.untilHalted(do)) })
 	}
 	wg.Go(func() { r.repeat(ctx, "saving evidence after a halt", safeguardEvery, r.saveAfterHalt) }) // safeguard.go
+	wg.Go(func() { r.repeat(ctx, "saving the ledger's evidence", 0, r.followLedger) })               // saved.go
 	// A task whose pause is 0 does its own waiting. A task that is built by a call, such as r.keepTime(), keeps
 	// something in memory from one round to the next.
 	repeat("keeping time", 0, r.keepTime())                          // clock.go

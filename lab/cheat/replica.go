@@ -30,7 +30,7 @@ func (s Set) Replica() replica.Options {
 	l := &lyingReplica{cheats: s, heads: map[audit.LaneID]audit.Head{}}
 	options := replica.Options{Hurry: true, BeforeSigning: l.lie}
 	if s[ErasingReplica] > 0 {
-		options.Tamper, options.Forget = erase, true
+		options.Tamper, options.Forget = erase, forget
 	}
 	if s[SlanderingReplica] > 0 {
 		options.Invent = slander
@@ -46,6 +46,15 @@ func erase(state rules.State) (txns []kv.Txn) {
 		}
 	}
 	return txns
+}
+
+// forget spares only what the liar needs to go on listing epochs.
+func forget(f audit.Fact) bool {
+	switch f.(type) {
+	case *audit.Published, *audit.Draw:
+		return false
+	}
+	return true
 }
 
 // slander signs a false measurement of each kind, for the last published epoch or for the victim's lane. It also dates each true

@@ -518,6 +518,8 @@ type Facts struct {
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
 	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`         // what to send as Cursor.after for the next page
 	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many amendments the ledger holds, so that a reader knows if its accord is behind
+	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`             // ledger time, in nanoseconds; only Observations sets it
+	Stranded      bool                   `protobuf:"varint,5,opt,name=stranded,proto3" json:"stranded,omitempty"`     // this replica has long been unable to read the ledger; only Saved sets it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,20 @@ func (x *Facts) GetAmendments() uint64 {
 		return x.Amendments
 	}
 	return 0
+}
+
+func (x *Facts) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Facts) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 // Progress gives the last epoch to have passed each stage, and the number of amendments.
@@ -1291,13 +1307,15 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athrough\"U\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\"\x85\x01\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x03 \x01(\x04R\n" +
-	"amendments\"\xbc\x01\n" +
+	"amendments\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x1a\n" +
+	"\bstranded\x18\x05 \x01(\bR\bstranded\"\xbc\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +

@@ -214,9 +214,9 @@ func (h *history) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, er
 	h.oldest = min(h.oldest, req.Skip+1)
 	h.mu.Unlock()
 	epochs, open := ledger.EpochRange{Skip: req.Skip, Through: req.Through}, h.last()+1
-	reply := &pb.Facts{Cursor: max(req.After, req.Skip)}
+	reply := &pb.Facts{Cursor: max(req.After, req.Skip), Time: int64(time.Since(h.began))}
 	if reply.Cursor == open {
-		return &pb.Facts{Cursor: open - 1}, nil
+		return &pb.Facts{Cursor: open - 1, Time: reply.Time}, nil
 	}
 	for reply.Cursor < open && epochs.Has(reply.Cursor+1) && len(reply.Facts) < ledger.MaxBatch {
 		reply.Cursor++

@@ -33,15 +33,12 @@ var (
 const fewSeeds, manySeeds = "1-2", "1-100"
 
 // totals is what all the runs did.
-var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges, unreadable atomic.Int64 }
+var totals struct{ runs, faults, lies, actions, exchanges, whole, challenges atomic.Int64 }
 
 func TestMain(m *testing.M) {
 	status := m.Run()
 	fmt.Printf("explorer: %d runs, %d faults, %d lies, %d administrator's actions, %d exchanges (%d whole), %d challenges\n",
 		totals.runs.Load(), totals.faults.Load(), totals.lies.Load(), totals.actions.Load(), totals.exchanges.Load(), totals.whole.Load(), totals.challenges.Load())
-	if n := totals.unreadable.Load(); n > 0 {
-		fmt.Printf("explorer: in %d runs a liar left some evidence unreadable, and readers were told so\n", n)
-	}
 	os.Exit(status)
 }
 

@@ -4,7 +4,6 @@ package explorer
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -32,10 +31,6 @@ import (
 // leave most messages alone, and it lies in all of them only at the end. In some runs the operator cheats, so that there are
 // mismatches to hide.
 func TestOneLyingReplicaChangesNoEvidence(t *testing.T) { eachSeed(t, exploreWithLiar) }
-
-// readable adds a check that about two runs in five fail. While seals and draws are kept only in Raft's store, a liar can
-// spoil that for every reader. They are told so, and still see every mismatch, but not the votes for matches.
-var readable = flag.Bool("readable", false, "require that all evidence can be read once the liar is switched off")
 
 // A liarRun is a run in which one replica lies.
 type liarRun struct {
@@ -362,11 +357,8 @@ func (r *liarRun) checkWhatIsLeft() {
 	_ = r.readEverything() // The liar may keep a reader waiting.
 	r.Kill(r.name)
 	time.Sleep(3 * time.Second)
-	err := r.readEverything()
-	if err != nil && *readable {
+	if err := r.readEverything(); err != nil {
 		r.violate("VIOLATION P9: with the liar gone, the honest replicas cannot show what they saved: %v", err)
-	} else if err != nil {
-		totals.unreadable.Add(1)
 	}
 }
 

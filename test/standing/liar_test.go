@@ -13,20 +13,19 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// One lying replica changes no count (P9). The liar gets a false summary archived, so that even honest replicas
-// serve it. The commands' reader and the console must still report the mismatches, because they count the signed votes
+// One lying replica changes no count (P9). The liar gets a false summary archived, and serves false ones.
+// The commands' reader and the console must still report the mismatches, because they count the signed votes
 // themselves.
 func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const liar = "replica-0"
 		c := bubble.Start(t, "--replicas=3", "--cheat=other-model", "--cheat=miscounting-replica")
 
-		// The attack has worked once even an honest replica hands out an archived summary in which everything matched.
 		var forged audit.Summary
-		honest := c.Ledger().Pinned("replica-1")
+		lying := c.Ledger().Pinned(liar)
 		bubble.Eventually(t, "a false summary to be archived", func() bool {
 			c.Chat(5)
-			summaries, _ := honest.Epochs(t.Context(), 1, 0)
+			summaries, _ := lying.Epochs(t.Context(), 1, 0)
 			i := slices.IndexFunc(summaries, func(s audit.Summary) bool {
 				v := s.Verdicts()
 				return s.Archived() && s.Signer == liar && v.Match > 0 && v.Mismatch == 0
@@ -44,6 +43,9 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		}
 		if mismatches == 0 {
 			t.Fatal("the votes hold no mismatch, so the summary is no lie")
+		}
+		if told, err := c.Ledger().Pinned("replica-1").Epochs(t.Context(), epoch, 1); err != nil || len(told) == 0 || told[0].Verdicts().Mismatch != mismatches {
+			t.Errorf("an honest replica passes on the false count: %+v, %v", told, err)
 		}
 
 		for i, reader := range []func() *evidence.Reader{

@@ -67,14 +67,9 @@ func (o *Observed) upToDate(a *audit.Accord) bool {
 // observeOnce lists the new observations at a majority of replicas, merges them, and updates the skew.
 func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, error) {
 	fresh := clockMark{at: time.Now()}
-	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
-		replica := r.ledger.Pinned(l.replica)
-		status, err := replica.Status(ctx)
-		if err != nil {
-			return err
-		}
-		l.observations, l.cursor, err = replica.Observations(ctx, ledger.EpochRange{Skip: last.Skipped}, last.cursors[l.replica])
-		l.ledgerTime, l.at = status.Time, time.Now()
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.observations, l.cursor, err = r.ledger.Pinned(l.replica).Observations(ctx, ledger.EpochRange{Skip: last.Skipped}, last.cursors[l.replica])
+		l.at = time.Now()
 		return err
 	})
 	if err != nil {
@@ -85,7 +80,7 @@ func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, erro
 	maps.Copy(o.cursors, last.cursors)
 	var news ledger.Observations
 	for _, l := range listings { // in the order in which they were finished
-		o.cursors[l.replica], o.At, fresh.ledger = l.cursor, l.at, max(fresh.ledger, l.ledgerTime)
+		o.cursors[l.replica], o.At, fresh.ledger = l.cursor, l.at, max(fresh.ledger, l.observations.Time)
 		news.Watches = append(news.Watches, l.observations.Watches...)
 		news.Reports = append(news.Reports, l.observations.Reports...)
 	}

@@ -132,8 +132,8 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		if err != nil {
 			return err
 		}
-		l.links, err = replica.Links(ctx)
-		return err
+		l.links, _ = replica.Links(ctx) // Only the ledger knows them, and no claim depends on them.
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -141,9 +141,13 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived, Salvaged: last.Salvaged}
 	var links [][]ledger.Link
 	for _, l := range listings {
-		links = append(links, l.links)
+		if l.links != nil {
+			links = append(links, l.links)
+		}
 	}
-	next.Links = ledger.AgreeOnLinks(r.self.Accord(), links)
+	if links != nil {
+		next.Links = ledger.AgreeOnLinks(r.self.Accord(), links)
+	}
 	next.Observed, err = r.observe(ctx, last.Observed) // after listing the epochs, so that the probe reports cover those epochs
 	if err != nil {
 		return nil, err

@@ -32,8 +32,8 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		l.status, err = replica.Status(ctx)
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if err != nil { // If a liar has stopped the ledger, the saved evidence can still be read whole.
+		return r.Next(ctx, new(Reading))
 	}
 	start, frozen := new(Reading), lastFrozen(listings)
 	start.deriveFindings(new(Reading), listings) // An early finding can have a date in the period, and then needs its watches.

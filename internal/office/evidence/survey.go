@@ -28,8 +28,7 @@ type listing struct {
 	status    ledger.Status
 
 	observations ledger.Observations
-	ledgerTime   time.Duration // read just before the observations were listed
-	at           time.Time     // when the listing was finished
+	at           time.Time // when the listing was finished
 }
 
 func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }

@@ -35,29 +35,15 @@ func Freeze(epoch uint64) kv.Txn {
 // Bundle assembles and signs the evidence so far of an epoch that is drawn and not archived. proofs has each
 // challenge's proof of inclusion, in the order of their indexes.
 func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
-	bundle := s.emptyBundle(epoch)
-	for index, cast := range s.votesByChallenge(epoch) {
-		bundle.Challenges = append(bundle.Challenges, audit.Challenge{Proof: proofs[index], Reveal: s.Reveal(epoch, uint32(index)), Votes: cast})
+	bundle := &audit.Bundle{
+		Amendments: s.Accord.Amendments(), Previous: s.CosignedSeal(epoch - 1),
+		Published: *s.CosignedSeal(epoch), Draw: *s.Draw(epoch), Challenges: s.challenges(epoch),
+	}
+	for i := range bundle.Challenges {
+		bundle.Challenges[i].Proof = proofs[i]
 	}
 	s.Sign(bundle)
 	return bundle
-}
-
-func (s State) emptyBundle(epoch uint64) *audit.Bundle {
-	return &audit.Bundle{
-		Amendments: s.Accord.Amendments(), Previous: s.CosignedSeal(epoch - 1),
-		Published: *s.CosignedSeal(epoch), Draw: *s.Draw(epoch),
-	}
-}
-
-// BundleChunks returns the blobs that hold an epoch's evidence bundle, if the epoch is archived. A bundle that this replica
-// has kept (see [State.KeepBundle]) comes before the one that the ledger names.
-func (s State) BundleChunks(epoch uint64) (Chunks, bool) {
-	stored, archived := archives.at(epoch).lookup(s.saved())
-	if !archived {
-		stored, archived = archives.at(epoch).lookup(s)
-	}
-	return stored, archived
 }
 
 // Archive replaces a frozen epoch's facts with its summary. hash is the hash of the epoch's encoded bundle, and stored names

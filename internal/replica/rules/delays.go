@@ -14,6 +14,7 @@ import (
 // An observedEpoch is a published epoch.
 type observedEpoch struct {
 	seal          *audit.Seal // verified
+	root          audit.Hash
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	lastSeenAt    time.Duration // the last look before it was archived
@@ -62,7 +63,7 @@ func (o *Observer) followSeals(s State) {
 		if err != nil {
 			break
 		}
-		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
+		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, root: seal.Root(), publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
 		o.countGaps(s, seal)
 		for _, epoch := range []uint64{epoch - 1, epoch} {
 			if lasted := o.lasted(s, epoch); lasted > ServiceLimit(s.policy(epoch)) {
@@ -111,7 +112,7 @@ func (o *Observer) followEpochs(s State) {
 			continue
 		}
 		before, reached := e.count, awaitingDraw
-		if s.Draw(epoch) != nil {
+		if s.HasSaved(savedKey(&audit.Draw{Epoch: epoch, Root: e.root})) && s.HasSaved(publishedSeals.at(epoch).name) {
 			e.count = o.counts.GetSaved(s, epoch)
 			reached = e.count.stage()
 		}

@@ -27,7 +27,8 @@
 // above. admit.go checks the facts that other roles submit. gaps.go and receipts.go tell a tap's crash from
 // concealment, and coverage.go reads the evidence of when each link was recording. full.go and sweep.go deal with
 // full disks, and loss.go with a ledger that has been restored from old copies. saved.go has the evidence that each
-// replica keeps outside the ledger, where a liar cannot erase it. observer.go, delays.go and incidents.go add to that the
+// replica keeps outside the ledger, where a liar cannot erase it, and reading.go
+// answers readers from that. observer.go, delays.go and incidents.go add to that the
 // facts from which readers derive findings.
 //
 // The files in testdata are commented examples of sealing and deadlines, and run as tests.

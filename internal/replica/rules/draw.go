@@ -19,28 +19,15 @@ type Chunks []audit.Hash
 
 func (ch *Chunks) code(c *canon.Coder) { canon.List(c, (*[]audit.Hash)(ch), codeHash) }
 
-// samples records what a draw picked, so that no rule need compute the samples again. The samples of the answers come
-// first, and their bases alternate with the index, so two describe them all. The rest are by credit.
+// samples records how many samples a draw picked, and where their proofs of inclusion are.
 type samples struct {
-	count   uint32
-	answers uint32         // how many of them are samples of the answers
-	by      [2]audit.Basis // how those with even and with odd indexes were picked
-	proofs  Chunks         // the samples' proofs of inclusion
+	count  uint32
+	proofs Chunks
 }
 
 func (s *samples) code(c *canon.Coder) {
 	c.U32(&s.count)
-	c.U32(&s.answers)
-	canon.Enum(c, &s.by[0], audit.ByByte)
-	canon.Enum(c, &s.by[1], audit.ByByte)
 	s.proofs.code(c)
-}
-
-func (s *samples) basis(index int) audit.Basis {
-	if index >= int(s.answers) {
-		return audit.ByCredit
-	}
-	return s.by[index%2]
 }
 
 // Draw returns an epoch's draw, or nil if the epoch is not drawn or is archived.
@@ -93,12 +80,6 @@ func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv
 	d.At = s.Now()
 	d.Due = d.At + s.policy(d.Epoch).Window(len(picked))
 	drawn := samples{count: uint32(len(picked)), proofs: proofs}
-	for i, sample := range picked {
-		if sample.By != audit.ByCredit {
-			drawn.answers++
-			drawn.by[i%2] = sample.By
-		}
-	}
 	return s.duringThisTick(unlessFrozen(d.Epoch, create(s.signed(&d), samplesKey(d.Epoch).entry(drawn))))
 }
 

@@ -146,15 +146,6 @@ func (p prefix[V]) encoded(s State) (values [][]byte) {
 	return values
 }
 
-// last returns the value of the highest key.
-func (p prefix[V]) last(s State) (v V, ok bool) {
-	e, ok := s.View.Last(p.name)
-	if !ok {
-		return v, false
-	}
-	return p.parse(e), true
-}
-
 // lastNumber returns the number that follows the prefix in its highest key, or 0 if it has no keys. For the prefix
 // "epoch/" and the key "epoch/0000000007/draw", that is 7.
 func (p prefix[V]) lastNumber(s State) uint64 {

@@ -86,9 +86,9 @@ func (s State) UnneededBlobs(epoch uint64, held []audit.Hash) []audit.Hash {
 		needed[hash] = true
 	}
 	checkers := len(s.Accord.Names(audit.Checker))
-	for index, cast := range s.votesByChallenge(epoch) {
-		if r := s.Reveal(epoch, uint32(index)); r != nil && len(cast) < checkers {
-			hash, _ := s.StoredOpening(r)
+	for _, ch := range s.challenges(epoch) {
+		if ch.Reveal != nil && len(ch.Votes) < checkers {
+			hash, _ := s.StoredOpening(ch.Reveal)
 			needed[hash] = true
 		}
 	}

@@ -3,7 +3,6 @@ package rules
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -17,7 +16,7 @@ import (
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
-	Misses        uint32                // how many of the reveals name no opening; counted only in the saved evidence
+	Misses        uint32                // how many of the reveals name no opening
 	Verdicts      [3]audit.Verdicts     // indexed by audit.Basis
 	Participation []audit.Participation // one for each checker
 }
@@ -40,18 +39,27 @@ func (c *VoteCount) Votes() (n uint32) {
 
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
-	return s.count(epoch, reveals(epoch).count(s), s.votesByChallenge(epoch))
+	var bases []audit.Basis
+	if s.ChallengeCount(epoch) > 0 {
+		bases = s.Seal(epoch).Bases(s.Accord)
+	}
+	return s.count(bases, s.challenges(epoch))
 }
 
-// count sums up an epoch, given its number of reveals and each challenge's votes.
-func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount {
-	drawn, checkers := samplesKey(epoch).get(s), s.Accord.Names(audit.Checker)
-	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(revealed)}
+// count sums up an epoch's challenges, which were drawn on the given bases.
+func (s State) count(bases []audit.Basis, challenges []audit.Challenge) *VoteCount {
+	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(audit.Checker)
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
 	}
-	for index, votes := range cast {
-		verdict, totals := audit.Verdict(votes), &c.Verdicts[drawn.basis(index)]
+	for index, ch := range challenges {
+		if ch.Reveal != nil {
+			c.Reveals++
+		}
+		if ch.Reveal != nil && ch.Reveal.Missed() {
+			c.Misses++
+		}
+		verdict, totals := ch.Verdict(), &c.Verdicts[bases[index]]
 		totals.Challenges++
 		switch verdict.Outcome() {
 		case audit.Match:
@@ -61,7 +69,7 @@ func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount
 		case audit.RevealMissed:
 			totals.Missed++
 		}
-		for _, v := range votes {
+		for _, v := range ch.Votes {
 			at := slices.Index(checkers, v.Signer)
 			if at < 0 {
 				continue
@@ -76,34 +84,34 @@ func (s State) count(epoch uint64, revealed int, cast [][]audit.Vote) *VoteCount
 	return c
 }
 
-// votesByChallenge returns each challenge's votes, in the order of their signers' names.
-func (s State) votesByChallenge(epoch uint64) [][]audit.Vote {
-	cast := make([][]audit.Vote, s.ChallengeCount(epoch))
-	for v := range votes(epoch).values(s) {
-		cast[v.Index] = append(cast[v.Index], *v)
+// challenges returns an epoch's challenges as the ledger has them, without their proofs.
+func (s State) challenges(epoch uint64) []audit.Challenge {
+	challenges := make([]audit.Challenge, s.ChallengeCount(epoch))
+	for r := range reveals(epoch).values(s) {
+		challenges[r.Index].Reveal = r
 	}
-	return cast
+	for v := range votes(epoch).values(s) {
+		challenges[v.Index].Votes = append(challenges[v.Index].Votes, *v)
+	}
+	return challenges
 }
 
 // Summary returns the unsigned summary of a published epoch that is not archived.
 func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
-	p := s.CosignedSeal(epoch)
-	return &audit.Summary{
-		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
-		Time: time.UnixMilli(int64(p.Seal.UnixMilli)), Length: p.Seal.Length, Totals: p.Seal.Totals(),
-		Unfinished: p.Seal.Unfinished(), Service: p.Seal.Service(s.Seal(epoch - 1)),
-		Drawn: samplesKey(epoch).exists(s), Reveals: c.Reveals, Participation: c.Participation,
-		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte], ByCredit: c.Verdicts[audit.ByCredit],
-	}
+	summary := summarize(s.CosignedSeal(epoch), s.CosignedSeal(epoch-1), c)
+	summary.Drawn = samplesKey(epoch).exists(s)
+	return summary
 }
 
-// SignedSummary returns the encoded summary of a published epoch. If the epoch is archived, this is the
-// final summary that was archived. Otherwise this replica signs a summary of the votes that it has saved so far.
-func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
-	if data, archived := s.ArchivedSummary(epoch); archived {
-		return data
+func summarize(p, previous *audit.Published, c *VoteCount) *audit.Summary {
+	var before *audit.Seal
+	if previous != nil {
+		before = &previous.Seal
 	}
-	return s.signed(s.Summary(epoch, counts.GetSaved(s, epoch))).Value
+	summary := p.Summary()
+	summary.Service, summary.Reveals, summary.Participation = p.Seal.Service(before), c.Reveals, c.Participation
+	summary.ByRequest, summary.ByByte, summary.ByCredit = c.Verdicts[audit.ByRequest], c.Verdicts[audit.ByByte], c.Verdicts[audit.ByCredit]
+	return summary
 }
 
 // Unvoted returns up to limit encoded reveals that were written after a revision, and on which the named checker has
@@ -147,10 +155,7 @@ func (c *VoteCountCache) GetSaved(s State, epoch uint64) *VoteCount {
 	if !s.HasSavedVotes(epoch) { // Nothing would ever remove it from the cache.
 		return s.countSaved(epoch)
 	}
-	if count := c.get(s.saved().View, epoch, s.countSaved); count.Challenges == s.ChallengeCount(epoch) {
-		return count
-	}
-	return s.countSaved(epoch) // The cached count is from before the draw, which changes no saved evidence and so left it there.
+	return c.get(s.saved().View, epoch, s.countSaved)
 }
 
 func (c *VoteCountCache) get(view *kv.View, epoch uint64, count func(epoch uint64) *VoteCount) *VoteCount {
@@ -166,6 +171,8 @@ func (c *VoteCountCache) get(view *kv.View, epoch uint64, count func(epoch uint6
 		switch {
 		case drawnEpochs.contains(e.Key):
 			delete(c.byEpoch, drawnEpochs.numberIn(e.Key))
+		case publishedSeals.contains(e.Key):
+			delete(c.byEpoch, publishedSeals.numberIn(e.Key))
 		case summaries.contains(e.Key):
 			delete(c.byEpoch, summaries.numberIn(e.Key))
 		}

@@ -136,8 +136,8 @@ func (w *World) offerToSave(f audit.Fact, name string) error {
 
 // CopyLedger returns saved evidence with the valid facts that a state's ledger has gained since a revision.
 func CopyLedger(state rules.State, revision uint64) *kv.View {
-	for e := range state.View.Since(revision) {
-		if f := state.Wanted(e.Value); f != nil {
+	for _, data := range state.NewEvidence(revision) {
+		if f := state.Wanted(data); f != nil {
 			state.Saved, _ = state.Saved.After(rules.Save(f))
 		}
 	}

@@ -257,6 +257,7 @@ func (w *World) Draw(epoch uint64) error {
 	if err != nil {
 		return err
 	}
+	w.Proofs[epoch] = nil
 	for _, sample := range picked {
 		s := w.Lanes[sample.Lane]
 		at := slices.IndexFunc(s.Records, func(r audit.Record) bool { return sample.Holds(&r) })
