@@ -30,13 +30,15 @@ These are from a VM with 32 AMD EPYC cores, with 8 HTTPS links, 4 replicas, draw
 | **Our own streams, on `x/net`'s framer** | 100 | **2.6 + 1.1** | 17, 40 | 1.6 |
 | | 2 | 3.6 + 4.3 | 26, 210 | 0.3 |
 
-Flat out, at 30,000 a second, the host stole 2.6 to 5 cores. Every variant was overloaded, HTTP/1.1 too, and up to a quarter of the requests were refused. So these are the taps' microseconds for each answer.
+Flat out, at 30,000 a second, the host stole 2.6 to 5 cores. Every variant was overloaded, HTTP/1.1 too, and up to a quarter of the requests were refused. So these are only rough figures for the taps' microseconds for each answer.
 
 | `net/http`: 100 streams, 2 | Merged | HTTP/1.1 | Ours: 100 streams, 2 |
 |---|---|---|---|
 | 274, 251 | 306 | 153 | 172, 171 |
 
 The bare server gains as well. At that rate, on a quiet host, it went from 19.1 cores to 12.4, and from 12.8 ms at p99 to 3.7.
+
+**Against the target** of 25 ms added at p99, the paced run with 100 streams added 36 ms to the first token, 27 to the longest gap and 26 to the total, and so missed it. The runs with 2 streams, and those flat out, missed it by far, as HTTP/1.1 did beside them.
 
 **Tuning the stock server** removes system calls, and they were the smaller part. Each write passes from the handler to the connection's goroutine, to a writer and back, and that cannot be changed from outside. It is kept in `experiments/stockhttp2`.
 
