@@ -18,7 +18,7 @@ import (
 //     are thus spread over the others within a step or two, while vaults that are merely busy are left alone.
 //   - Much of the time has gone, whatever the others seem to be doing. Of the time that the spread leaves, the second
 //     vault waits for a third, the third for half, the fourth for three fifths, and so on. If they did not allow for the
-//     spread, the last openings of every share would be made twice, all at once, and with nothing cached.
+//     spread, they would all begin on the last openings of each other's shares at once, with nothing cached.
 type revealSchedule struct {
 	vaults []string
 	self   string        // one of vaults
