@@ -43,7 +43,18 @@ against an honest operator whenever that happened. An epoch of 3,000 samples is 
 
 ## Where it stands
 
-RESULTS
+On a quiet VM with 32 AMD EPYC cores, with at most 0.1 of them stolen. Each figure is one trial of 10 s, so differences of a few milliseconds are within the noise.
+A cell has the p99 to first token in ms, and the cluster's cores. These trials came before the change to the spread, and the first three of a row shared a cluster.
+
+| | Calm | Pruning | Repair | Openings and pruning |
+|---|---|---|---|---|
+| 20,000 a second | 21.5, 17.9 | 24.6, 16.5 | 24.8, 18.0 | 23.3, 16.7 |
+| 3,000 a second paced, HTTP/2 | | 21.0, 11.7 | | 20.8, 11.9 |
+| The same over HTTP/1.1, which [fills the machine](paced-streams.md) | 57, 16.5 | 93, 17.1 | 67, 16.8 | 157, 17.2 |
+
+So the draw now takes about 0.2 cores, over all roles, and each of the three stays within 5 ms where the machine has room. **On the full machine the target is missed.**
+
+With `--samples 3000 --deadline 60s --epoch 32s`, at 3,000 requests a second on 14 busy cores, the last verdict came 22 s after the seal.
 
 ## What we did not do
 
