@@ -34,7 +34,7 @@ The first five changes were made together, and each is credited with the functio
 | Passing over a piece took three calls | A tight loop and a bit filter | Scanning in `BenchmarkPacedOpening`: 3.1 s to 1.2 |
 | A cached segment kept its decoder's spare room, so that one link's frames overflowed the cache | It is copied to its exact size | That benchmark, by request and shared: 30 ms to 14 |
 | The spread ended at a third of the deadline, which was just when the second vault took over every unfinished share, with nothing cached | The spread takes about half, the vaults begin in turn, and taking over allows for the spread | Fetched for two epochs, at 700 a second paced: 54 MB to 41 |
-| A wiped vault refilled at 24 MiB/s from the start, which takes one to two cores | It begins at 4 MiB/s, and reaches 24 once it holds 192 MiB | Not timed by itself. A refill is at most 20 s longer |
+| A wiped vault refilled at 24 MiB/s from the start, which takes one to two cores | It begins at 4 MiB/s, and reaches 24 once it holds 192 MiB | Not timed by itself. A refill is at most 20 s longer, and `TestVaultsCanBeLostOneAfterAnother` takes 170 s, not 119 |
 
 `go test ./internal/operator/retention -run '^$' -bench PacedOpening` opens samples of one link with 3,000 streams. On the busy machine a sample that is alone takes 75 to 90 ms, as it did before the last four rows, and one that shares its segments about 15.
 
@@ -44,7 +44,7 @@ against an honest operator whenever that happened. An epoch of 3,000 samples is 
 ## Where it stands
 
 On a quiet VM with 32 AMD EPYC cores, with at most 0.1 of them stolen. Each figure is one trial of 10 s, so differences of a few milliseconds are within the noise.
-A cell has the p99 to first token in ms, and the cluster's cores. These trials came before the change to the spread, and the first three of a row shared a cluster.
+A cell has the p99 to first token in ms, and the cluster's cores. These trials came before the change to the spread, the first three of a row shared a cluster, and repair was somewhat slower than it is now.
 
 | | Calm | Pruning | Repair | Openings and pruning |
 |---|---|---|---|---|
@@ -52,7 +52,8 @@ A cell has the p99 to first token in ms, and the cluster's cores. These trials c
 | 3,000 a second paced, HTTP/2 | | 21.0, 11.7 | | 20.8, 11.9 |
 | The same over HTTP/1.1, which [fills the machine](paced-streams.md) | 57, 16.5 | 93, 17.1 | 67, 16.8 | 157, 17.2 |
 
-So the draw now takes about 0.2 cores, over all roles, and each of the three stays within 5 ms where the machine has room. **On the full machine the target is missed.**
+So the draw now takes 0.1 to 0.5 cores, over all roles, and each of the three stays within 5 ms where the machine has room. **On the full machine the target is not shown to hold.**
+After the change to the spread, with a new cluster for each trial, that last row was 142, 179, 124 and 108 ms, and 16.1, 16.0, 16.0 and 16.5 cores. But the host stole 1.8, 2.8, 1.1 and 0.1 cores, and the p99 follows that.
 
 With `--samples 3000 --deadline 60s --epoch 32s`, at 3,000 requests a second on 14 busy cores, the last verdict came 22 s after the seal.
 
@@ -66,6 +67,7 @@ With `--samples 3000 --deadline 60s --epoch 32s`, at 3,000 requests a second on 
 | Reusing expired files instead of freeing them | On paper. Old shards would lie beyond the end of a reused file, where a scan after a crash would take them for damage, and expired text would stay on the disk |
 | Appending blobs to one file for each epoch | With one tap posting, a replica makes four files a second |
 | Fewer questions to the other vaults during a draw | Each vault asks each, under twice a second. That did not show in the profiles, and the answers also tell a vault that it is cut off |
+| Counting each shard as 512 bytes more against the rate of repair | Built, and taken out. A vault of tiny shards took up to several times as long to refill, whatever its size |
 | A slower scrub | It is now the vaults' largest task besides writing, at 0.04 to 0.06 cores for nine. Damage would be found later |
 
 **Wrong guesses.** We expected to have to change what gateways store, and nothing there changed. We expected the second vault's early takeover to double a fifth of the openings, but it handed in only 2% more: it read their segments, and then found them settled.

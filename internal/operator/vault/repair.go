@@ -38,8 +38,6 @@ const (
 	repairWorkers = 3
 	// repairBurst is how many bytes may be rebuilt at once, ahead of [repairRate]. It is about one batch.
 	repairBurst = 1 << 20
-	// shardCost is what each shard counts for against the rate, besides its size, because tiny ones cost more for each byte.
-	shardCost = 512
 	// roundSize bounds the index entries that are read from one peer in one round.
 	roundSize = 4096
 )
@@ -172,7 +170,7 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 	r.rebuilt.Add(int64(len(shards)))
 	var size int
 	for _, s := range shards {
-		size += shardCost + len(s)
+		size += len(s)
 	}
 	r.limiter.SetLimit(repairRate(r.store.Stats().Bytes))
 	for ; size > 0; size -= repairBurst {
