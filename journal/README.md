@@ -29,6 +29,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one |
 | [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock, every 4 or 8 ms, with several links to a gateway on one machine |
 | [overlap](overlap.md) | Can a frame be retained and committed at the same time? | No. After a power cut, an honest operator and a cheat would look the same |
+| [threads](threads.md) | Why did one trial collapse, and the next not? | A backlog cut answers into more pieces, and idle threads woke for nothing |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
 | [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
 | [overload](overload.md) | Why did a busy host collapse, and how should a tap refuse load? | The generator ran out of threads; by a fixed rate and the gateway's capacity, before parsing |
