@@ -27,7 +27,8 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 		{"under a steady load", 50, 1.5, 1, 4},
 		{"under more, on a machine that is short of cores", 10, 3, 0.5, 7},
 	} {
-		if threads = settle(c, threads, step.polls, step.demand, step.share); threads != step.want {
+		threads = settle(c, threads, step.polls, step.demand, step.share)
+		if threads != step.want {
 			t.Errorf("%s, a node runs %d threads, not %d", step.what, threads, step.want)
 		}
 	}

@@ -287,7 +287,8 @@ func TestABacklogIsAnsweredInTurn(t *testing.T) {
 			running--
 			continue
 		}
-		if running++; running > limitedBatch || n != latest+1 {
+		running++
+		if running > limitedBatch || n != latest+1 {
 			t.Fatalf("exchange %d began after %d, with %d running", n, latest, running)
 		}
 		latest = n
