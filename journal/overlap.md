@@ -3,6 +3,16 @@
 **The problem.** A frame waits for the vaults, and then for the replicas. Each wait is a round trip and a sync, so the two together are twice the least that P1 needs.
 A tap could commit a frame while the vaults store it, and release it when both are done. That is built, as `overlap` in `experiments/frames`. **It is not adopted, because no rule makes it safe.**
 
+## What it would gain
+
+| Time to the first token, ms | As it is | Overlapped |
+|---|---|---|
+| [One machine](rounds.md#the-options), 18,000 a second: p50 of three trials | 14.0, 12.6, 12.5 | 10.8, 10.9, 10.7 |
+| Their p99 | 42 (with a core stolen), 21, 21 | 18, 19, 18 |
+| [Twenty machines](runs-on-many-machines.md#twenty-machines), one trial each: added at p50, in floors | 4.3 | 2.9 |
+
+So it saves 2 ms on one machine, and a third across machines, where it is the only design that met the target of three floors. It saves no processor time, so the highest rate of one machine would hardly move.
+
 ## Why no rule is enough
 
 Take two histories, in each of which the replicas have synced a frame's records, and the tap and its gateway then lose power.
