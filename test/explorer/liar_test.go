@@ -89,7 +89,10 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 		r.repeat(fork(rng), 300*time.Millisecond, r.askEachReplica),
 		r.repeat(fork(rng), 30*time.Millisecond, r.askLiar),
 		r.repeat(fork(rng), 200*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.askMajority(ctx, r.someEpoch(rng)) }),
-		r.repeat(fork(rng), 2*time.Second, func(ctx context.Context, _ *rand.Rand) { r.judge(ctx, false) }),
+		r.repeat(fork(rng), 500*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
+			r.reading = oneOf(rng, r.reading, new(evidence.Reading)) // What a reader has seen already, nobody can hide from it.
+			r.judge(ctx, false)
+		}),
 		r.repeat(fork(rng), time.Second, r.complain),
 	}
 	r.lie(rng)
