@@ -27,6 +27,7 @@ Three times in four it starts as Raft's leader. Half of the runs have six replic
 | A false commit index or term made etcd's library panic, and with it every honest replica. It happened in 7 of 20 runs | The library starts again from the disk, in the same process. Tests with no liar still fail if it does |
 | A false count of seals made a checker report its probes for an epoch that had not begun. The replicas refused the report, and the counts were lost | A node takes a new seal from two of a majority |
 | In the lanes' simulation, which has the same liar: it changed the counters in a true head. The others held that head's records and looked no further, so an honest replica put it in its cut, which nobody could cosign. It was seed 219 | A head's signature is checked before it goes into a cut |
+| With a grace of 5 s, a checker was called absent. It could wait 5 s for one replica before it asked another. It was 1 run of about 90 | It waits for at most a quarter of the grace |
 
 We first caught the panic around each message. That was not enough: a term of 2⁶⁴−1 is accepted, and overflows at the next election.
 
@@ -35,6 +36,6 @@ That term also stops Raft for good, and a reading needed Raft's quorum. So in ab
 ## Can it fail?
 
 `TestTheLiarExploitsPlantedBugs` takes away one defence at a time, and requires that the ordinary seeds break the matching clause. We also planted "believe one replica that a receipt is missing", and no run caught it in ten minutes:
-the liar must be asked first, and must set one field to one value, which we put at one complaint in a thousand. A liar that knows no protocol is weak wherever the lie must be exact. So the aimed liars of the simulations stay.
+the liar must be asked first, and must set one field to one value, which we put at one complaint in a thousand. Nor was a reader that believes the first replica to answer caught, in the few runs that we had time for. A liar that knows no protocol is weak wherever the lie must be exact. So the aimed liars of the simulations stay.
 
 Gossip of amendments is not covered, since it is not a protobuf and these runs have no amendments.

@@ -107,6 +107,15 @@ func NewWary(self *node.Self) *Client {
 	return c
 }
 
+// patience returns how long one replica may keep the client from asking another. For a wary client that is a small part of the
+// policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
+func (c *Client) patience() time.Duration {
+	if !c.wary {
+		return stuckAfter
+	}
+	return min(stuckAfter, max(c.self.Accord().Policy.Grace.Duration/4, PollHold+PollHold/4))
+}
+
 // servers returns the nodes that the client asks: the replicas, or else the taps, of which an amendment may add more.
 func (c *Client) servers() []string {
 	if c.replicas == nil {
@@ -192,7 +201,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		defer cancel()
 		conn := c.self.RPC.Dial(servers[i])
 		r := server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, r, &lastAlive, stalls)
+		go monitor(ctx, r, c.patience(), &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}
@@ -249,9 +258,9 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 
 // monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
 // passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
-// for stuckAfter.
-func monitor(ctx context.Context, r replicapb.ReplicaClient, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
-	for stuck := time.After(stuckAfter); ; {
+// for patience.
+func monitor(ctx context.Context, r replicapb.ReplicaClient, patience time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
+	for stuck := time.After(patience); ; {
 		select {
 		case <-time.After(checkEvery):
 			check, cancel := context.WithTimeout(ctx, checkEvery)

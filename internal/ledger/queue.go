@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// queueTurn is how long a queue asks one replica before it moves on to the next.
-	queueTurn = 5 * time.Second
-
 	// queueMemory is how many of the latest reveals a queue is sure to remember. It is far more than a checker has in
 	// progress. A reveal that is returned twice only gets the same vote again.
 	queueMemory = 1 << 15
@@ -25,8 +22,8 @@ const (
 // A replica could leave reveals out, so that the checker looks absent. So the queue asks the replicas in turn, and keeps a
 // separate cursor for each.
 type Queue struct {
-	client   *Client // the queue's own, so that no other call changes whose turn it is
-	turn     time.Duration
+	client   *Client       // the queue's own, so that no other call changes whose turn it is
+	turn     time.Duration // how long it asks one replica before it moves on to the next
 	turnEnds time.Time
 	cursors  map[string]uint64 // by replica
 
@@ -43,7 +40,7 @@ type revealID struct {
 func (c *Client) Unvoted() *Queue {
 	own := &Client{self: c.self, replicas: c.replicas, uploads: c.uploads, wary: c.wary}
 	own.preferred.Store(c.preferred.Load())
-	return &Queue{client: own, turn: queueTurn, turnEnds: time.Now().Add(queueTurn), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
+	return &Queue{client: own, turn: c.patience(), turnEnds: time.Now().Add(c.patience()), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
 }
 
 // Next returns from 1 to MaxBatch reveals that it has not returned before.

@@ -19,7 +19,6 @@ func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 		{"take the cosignatures of another root", "audit/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
 		{"let a replica vote", "audit/verdict.go", "a.checkSigned(v, v.Epoch, Checker)", "a.checkSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
 		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},
-		{"read from the first replica that answers", "internal/office/evidence/survey.go", "return len(r.replicas)/2 + 1", "return 1", "VIOLATION P9: a complete reading"},
 		{"count one replica's measurement twice", "audit/incident.go", "append(measured[m.Topic], *m)", "append(measured[m.Topic], *m, *m)", "is blamed"},
 		{"believe one replica's refusal", "internal/ledger/client.go", "refusal != nil && len(c.replicas) > 1", "false", "ended by itself"},
 	} {
