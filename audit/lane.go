@@ -36,11 +36,11 @@ func (id *LaneID) code(c *canon.Coder) {
 }
 
 // checkWriter verifies that s was signed by the lane's own tap.
-func (id LaneID) checkWriter(a *Accord, s Statement, signs SignatureCheck) error {
+func (id LaneID) checkWriter(a *Accord, s Statement) error {
 	if s.signed().Signer != id.Tap {
 		return fmt.Errorf("the %s of lane %s is signed by %q", s.kind(), id, s.signed().Signer)
 	}
-	return a.checkSignedWith(signs, s, anyEpoch, Tap)
+	return a.checkSigned(s, anyEpoch, Tap)
 }
 
 // A LaneClaim is a tap's request to open a lane. The ledger accepts only one claim for each lane, so
@@ -56,7 +56,7 @@ type LaneClaim struct {
 
 func (*LaneClaim) kind() string             { return "lane" }
 func (l *LaneClaim) Key() string            { return fmt.Sprintf("lane/%s/%010d", l.Lane.Tap, l.Lane.Number) }
-func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l, Key.signs) }
+func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l) }
 
 func (l *LaneClaim) body(c *canon.Coder) {
 	l.Lane.code(c)
@@ -354,12 +354,9 @@ func (h *Head) body(c *canon.Coder) {
 }
 
 // Verify checks that the lane's own tap signed the head.
-func (h *Head) Verify(a *Accord) error { return h.VerifyWith(a, Key.signs) }
-
-// VerifyWith is Verify, for a caller that has a faster way to check a signature.
-func (h *Head) VerifyWith(a *Accord, signs SignatureCheck) error {
+func (h *Head) Verify(a *Accord) error {
 	if h.Size > 0 {
-		return h.Lane.checkWriter(a, h, signs)
+		return h.Lane.checkWriter(a, h)
 	}
 	if *h != (Head{Lane: h.Lane}) {
 		return errors.New("the head of an empty lane is not empty")

@@ -85,7 +85,7 @@ type Release struct {
 }
 
 func (*Release) kind() string             { return "release" }
-func (r *Release) Verify(a *Accord) error { return r.Lane.checkWriter(a, r, Key.signs) }
+func (r *Release) Verify(a *Accord) error { return r.Lane.checkWriter(a, r) }
 
 // VerifyIn is like Verify, but refuses a tap's key that an amendment had retired by the given epoch.
 // Otherwise whoever stole such a key could go on signing releases that are in no lane, and each would be

@@ -95,16 +95,9 @@ const anyEpoch = 0
 // had in the given epoch, and any that an amendment gave it later, because a node may work on an old
 // epoch after its key has been replaced. It refuses a key that was retired before that epoch.
 func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
-	return a.checkSignedWith(Key.signs, s, epoch, roles...)
-}
-
-// A SignatureCheck gives the same answers as [ed25519.Verify].
-type SignatureCheck func(key Key, message []byte, signature [ed25519.SignatureSize]byte) bool
-
-func (a *Accord) checkSignedWith(signs SignatureCheck, s Statement, epoch uint64, roles ...Role) error {
 	sig, message := s.signed(), a.message(s)
 	for _, key := range a.keysSince(sig.Signer, epoch, roles) {
-		if signs(key, message, sig.Signature) {
+		if key.signs(message, sig.Signature) {
 			return nil
 		}
 	}

@@ -36,7 +36,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
 | [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
-| [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and verify heads with tables |
+| [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and join the batches that have queued |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |

@@ -21,8 +21,9 @@ So we ran the floor's own server under the same load. With no TLS, hashing or si
 1. **A replica reads on while it syncs.** A stream used to wait for each batch's sync before it read the next, which then missed the following sync too. Now one goroutine syncs for all streams, and sends their acknowledgements.
    Batches that have queued up on a stream are joined, and only the last head is verified.
 2. **A tap does not wait for the batch before.** Its window used to fall to one batch whenever commits were slow, to protect busy replicas. Joining does that now, so the tap measures nothing, and only spreads about 16 batches over the age of its oldest.
-3. **A table for each tap's key** halves a verification, from 55-60 µs to 26-31 (`go test -bench . ./internal/replica/lanes/fixedkey`). The count of multiplications promised a quarter. The first version gained only 40%, because a third of its time
+3. **A table for each tap's key** halves a verification, from 55-60 µs to 26-31 (`go test -bench . ./fixedkey`, in `experiments/`). The count of multiplications promised a quarter. The first version gained only 40%, because a third of its time
    was cache misses, one after another, so it now fetches all entries first. Tables three times as large save 2 to 5 µs more.
+   **We took this out again.** It is a signature check of our own, on which every seal would rest. It saves 0.12 of a core on one machine with eight links, and half a core on each replica with 64. The figures below include it.
 4. **Small things.** The tap signs and sends a head outside the lock that admissions need, which it had held 170 µs longer for each frame. It signs a frame's receipts while the replicas sync, which takes 60 µs off each release.
    And the journal's files are made with writes of 16 KB: see below.
 

@@ -2,13 +2,11 @@ package lanes
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/lanes/fixedkey"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
@@ -44,7 +42,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	}
 	var out logstore.Outcome
 	if err == nil {
-		if err := head.VerifyWith(inc.accord(), inc.tapSigned); err != nil {
+		if err := head.Verify(inc.accord()); err != nil {
 			return nil, err
 		}
 		out, err = inc.logStore.Append(head, batch.From, batch.Records)
@@ -67,20 +65,6 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 	inc.counters.batches.Add(1)
 	inc.counters.records.Add(head.Size - batch.From)
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil
-}
-
-// tapSigned is the [audit.SignatureCheck] for batches. It keeps a table for each key that it is given, which is always one of
-// the accord's. The taps' signatures would otherwise be a third of a batch's cost.
-func (env *environment) tapSigned(key audit.Key, message []byte, signature [ed25519.SignatureSize]byte) bool {
-	known, ok := env.tapKeys.Load(key)
-	if !ok {
-		prepared, err := fixedkey.New(key)
-		if err != nil {
-			return false
-		}
-		known, _ = env.tapKeys.LoadOrStore(key, prepared)
-	}
-	return known.(*fixedkey.Key).Verify(message, signature)
 }
 
 // fenceIfForked reports whether f, which may be nil, proves that a lane has two histories. If so, it fences the lane.

@@ -53,7 +53,6 @@ type environment struct {
 	net      network
 	log      *slog.Logger
 	behind   chan struct{} // signalled when there is something to copy from the others, which wakes anti-entropy
-	tapKeys  sync.Map      // from an audit.Key to its *fixedkey.Key
 	counters counters
 }
 

@@ -4,6 +4,8 @@
 // time of crypto/ed25519 goes into the 253 doublings of that sum. With tables of multiples of A and of B, it needs none.
 // This package computes the same point and compares the same bytes, so it accepts exactly the same signatures.
 // It handles no secret, and does not run in constant time.
+//
+// The product does not use it. journal/price-of-a-commit.md says why.
 package fixedkey
 
 import (
