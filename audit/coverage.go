@@ -118,6 +118,27 @@ const (
 
 func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 
+// goesOnAs reports whether next is more of the same gap. An operator can make its link's silence the tap's and the
+// inspection's by turns, and the parts must not pass for short gaps.
+func (g CoverageGap) goesOnAs(next CoverageGap) bool {
+	silence := func(c GapCause) bool { return c == LinkSilent || c == LinkHeldUp }
+	return g.To.Equal(next.From) && (g.Cause == next.Cause || silence(g.Cause) && silence(next.Cause))
+}
+
+// wholeGaps returns the link's gaps with the given causes, with the parts of each joined. A gap has the cause of its last part.
+func (l *LinkCoverage) wholeGaps(causes ...GapCause) (whole []CoverageGap) {
+	for _, g := range l.Gaps {
+		if !slices.Contains(causes, g.Cause) {
+			continue
+		}
+		if last := len(whole) - 1; last >= 0 && whole[last].goesOnAs(g) {
+			g.From, whole = whole[last].From, whole[:last]
+		}
+		whole = append(whole, g)
+	}
+	return whole
+}
+
 // AssessCoverage computes the coverage claim. A link counts as recording only while a majority of
 // replicas says that it was, so any time about which nothing is known counts against the claim.
 //
@@ -280,9 +301,10 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 			}
 		}
 		last := len(l.Gaps) - 1
-		if !recorded && last >= 0 && l.Gaps[last].Cause == g.Cause && l.Gaps[last].From.Equal(g.To) {
+		continued := !recorded && last >= 0 && g.goesOnAs(l.Gaps[last])
+		if continued && l.Gaps[last].Cause == g.Cause {
 			l.Gaps[last].From = g.From
-		} else if !g.To.After(from) && !g.Ongoing {
+		} else if !continued && !g.To.After(from) && !g.Ongoing {
 			break
 		} else if !recorded {
 			l.Gaps = append(l.Gaps, g)
@@ -330,10 +352,7 @@ func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest ti
 func (l *LinkCoverage) overBudget(causes ...GapCause) bool {
 	var counted []CoverageGap
 	var recent, total, budget time.Duration
-	for _, g := range l.Gaps {
-		if !slices.Contains(causes, g.Cause) {
-			continue
-		}
+	for _, g := range l.wholeGaps(causes...) {
 		counted, budget = append(counted, g), g.policy.GapBudget.Duration
 		recent, total = saturatingAdd(recent, g.length()), saturatingAdd(total, g.length())
 		for g.From.Sub(counted[0].To) > g.policy.Epoch.Duration {
@@ -352,7 +371,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	var downNow time.Duration
 	oftenDown := false
 	for _, l := range c.Links {
-		for _, g := range l.Gaps {
+		for _, g := range l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown) {
 			switch {
 			case g.Cause == LinkSilent && g.Ongoing && g.length() > restartGrace:
 				silent = append(silent, l.Tap)

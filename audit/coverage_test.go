@@ -66,6 +66,18 @@ func (in *inspection) run(seconds int, silent ...string) {
 	in.Epochs = append(in.Epochs, &audit.Summary{Epoch: epoch, Time: in.Now, Length: d})
 }
 
+// flap lets seconds pass in which tap-1 records nothing. The operator lets its calls through for two seconds at a time, so that
+// the gap is by turns the tap's and the inspection's.
+func (in *inspection) flap(seconds int) {
+	for i := range seconds / 2 {
+		before := len(in.Watches)
+		in.run(2, "tap-1")
+		for _, w := range in.Watches[before:] {
+			w.Heard = w.Silent[:i%2]
+		}
+	}
+}
+
 // down lets seconds pass with the inspection down. Ledger time barely moves.
 func (in *inspection) down(seconds int) {
 	in.ledger, in.Now = in.ledger+300*time.Millisecond, in.Now.Add(time.Duration(seconds)*time.Second)
@@ -125,6 +137,11 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 		"a link was dark for too long":    {unconfirmed, 31, "gaps of tap-1", func(in *inspection) { in.run(31, "tap-1"); in.run(1000) }},
 		"twice within an epoch":           {unconfirmed, 40, "gaps of tap-1", func(in *inspection) { in.run(20, "tap-1"); in.run(5); in.run(20, "tap-1"); in.run(1000) }},
 		"a period starts inside that gap": {unconfirmed, 5, "gaps of tap-1", func(in *inspection) { in.run(60, "tap-1"); in.run(100); in.From = in.Now.Add(-105 * time.Second) }},
+
+		"a silence keeps changing hands": {unconfirmed, 10, "heard from tap-1", func(in *inspection) { in.flap(10) }},
+		"it did so for too long":         {unconfirmed, 40, "than the gap budget", func(in *inspection) { in.flap(40); in.run(1000) }},
+		"a period starts inside that":    {unconfirmed, 5, "than the gap budget", func(in *inspection) { in.flap(40); in.run(100); in.From = in.Now.Add(-105 * time.Second) }},
+
 		"dark for most of the time": {unconfirmed, 290, "gaps of tap-1", func(in *inspection) {
 			for range 10 {
 				in.run(29, "tap-1")
