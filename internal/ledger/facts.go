@@ -173,6 +173,7 @@ func (c *Client) Findings(ctx context.Context) ([]*audit.Finding, error) {
 type page[T any] struct {
 	facts  []T
 	cursor uint64
+	last   bool          // the replica had no more to list
 	time   time.Duration // ledger time, if the listing gives it
 }
 
@@ -201,8 +202,8 @@ func (c *Client) list(ctx context.Context, method listing, epochs EpochRange, af
 		if err != nil {
 			return page[audit.Fact]{}, err
 		}
-		all, after = page[audit.Fact]{append(all.facts, p.facts...), p.cursor, p.time}, p.cursor
-		if len(p.facts) == 0 {
+		all, after = page[audit.Fact]{append(all.facts, p.facts...), p.cursor, p.last, p.time}, p.cursor
+		if p.last {
 			return all, nil
 		}
 	}
@@ -225,11 +226,22 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 		if !wanted(f) {
 			return p, fmt.Errorf("%s is not among what was asked for", f.Key())
 		}
-		if err := c.verify(a, data, f.Verify); err != nil {
+		err = c.verify(a, data, f.Verify)
+		if err != nil && !onceVerified(a, f) {
 			return p, err
 		}
-		p.facts = append(p.facts, f)
+		// An exhibit is kept even so. It counts only once an honest replica has verified and measured it.
+		if _, isExhibit := f.(*audit.Exhibit); err == nil || isExhibit {
+			p.facts = append(p.facts, f)
+		}
 	}
-	p.cursor, p.time = reply.Cursor, time.Duration(reply.Time)
+	p.cursor, p.last, p.time = reply.Cursor, len(reply.Facts) == 0, time.Duration(reply.Time)
 	return p, nil
+}
+
+// onceVerified reports whether a fact verifies under an earlier version of the accord. A liar can sign a fact about an epoch
+// that is still ahead, and its key can be replaced before that epoch. The fact then verifies no longer, but honest
+// replicas have saved it and go on listing it.
+func onceVerified(a *audit.Accord, f audit.Fact) bool {
+	return slices.ContainsFunc(a.Amendments(), func(m audit.Amendment) bool { return f.Verify(a.At(m.From-1)) == nil })
 }
