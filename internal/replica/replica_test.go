@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -114,6 +115,13 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 		if f := c.finding(audit.TapReturned, "tap-0"); f.Length < 3*time.Second {
 			t.Fatal(f.Detail())
 		}
+		c.eventually("the lane is closed", func() bool {
+			closed, ok := c.replicas["replica-0"].local().Closed(paused.id)
+			if ok && closed.Size != 6 {
+				t.Fatalf("the lane was closed with %d records", closed.Size)
+			}
+			return ok
+		})
 		c.sealed(release)
 		s, err := c.office.Complain(c.ctx, release)
 		must(t, err)
@@ -216,7 +224,12 @@ func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
 			}
 			release = tap.serve(1)
 		}
-		if len(c.findings()) > 0 || deaf.local().View.Count("gap/") > 0 {
+		var reading *evidence.Reading
+		c.eventually("the findings are read", func() bool {
+			reading, _ = evidence.NewReader(c.Self("office-0"), "").Next(c.ctx, new(evidence.Reading))
+			return reading != nil && reading.Trouble == nil
+		})
+		if len(reading.Findings) > 0 || deaf.local().View.Count("gap/") > 0 {
 			t.Fatal("a live lane was fenced")
 		}
 		c.sealed(release)

@@ -189,7 +189,7 @@ var causes = map[audit.Cause][]string{
 	audit.TapReturned:    {"tap", "replica"},
 	audit.TapSilent:      {"tap", "replica"},
 	audit.SealOverdue:    {"replica"},
-	audit.DrawOverdue:    {"office", "replica", "checker"},
+	audit.DrawOverdue:    {"office", "replica"},
 	audit.CheckerAbsent:  {"checker", "replayer", "replica"},
 	audit.VerdictOverdue: {"checker", "replayer", "replica", "vault", "tap"},
 	audit.RevealsOverdue: {"vault", "tap", "replica"},
@@ -198,6 +198,9 @@ var causes = map[audit.Cause][]string{
 func (r *run) checkCause(f *audit.Finding) {
 	r.mu.Lock()
 	roles, listed := causes[f.Cause]
+	if f.Cause == audit.DrawOverdue && f.Subject == audit.Inspection { // A draw also waits for a checker, which is not the office's time.
+		roles = append(slices.Clip(roles), "checker")
+	}
 	possible := !listed || slices.ContainsFunc(roles, func(role string) bool { return r.touched[role] })
 	r.mu.Unlock()
 	if !possible {

@@ -297,6 +297,9 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 	for _, m := range r.observer.Follow(state, s.now) {
 		s.log("%s", m.Key())
+		if m.Verify(s.Accord) != nil || (&audit.Finding{Cause: m.Cause}).Kind() == "concealment" {
+			s.fatalf("a false measurement: %s", m.Key())
+		}
 		s.Save(m, "")
 	}
 	ids := state.OpenLanes()
