@@ -124,11 +124,20 @@ func (r *replica) summarize(state rules.State, bundle *audit.Bundle, data []byte
 // archiveOf returns an epoch's archive, or nil if the saved evidence is all that this replica can show. It takes the ledger's word
 // only for an epoch that was archived before this replica knew of it, as after the loss of its disk.
 func (r *replica) archiveOf(ctx context.Context, state rules.State, epoch uint64) *rules.Archive {
-	if p, _ := state.SavedSeal(epoch); !state.HasSavedVotes(epoch) && (p == nil || epoch <= r.proved.Load().Archived) {
+	p, d := state.SavedSeal(epoch)
+	if !state.HasSavedVotes(epoch) && (p == nil || epoch <= r.proved.Load().Archived) {
 		return cmp.Or(state.KeptArchive(epoch), state.ListedArchive(epoch))
 	}
 	verified, _ := r.verifiedArchive(ctx, state, epoch) // The task cleanDisk reports a failure.
+	if verified != nil && d != nil && !r.holds(verified) {
+		return nil // A liar may have the only copy of the bundle.
+	}
 	return verified
+}
+
+// holds reports whether this replica has its own copy of an archived bundle.
+func (r *replica) holds(a *rules.Archive) bool {
+	return !slices.ContainsFunc(a.Chunks, func(chunk audit.Hash) bool { return r.lanes.BlobSize(lanes.Permanent, chunk) == 0 })
 }
 
 // bundle returns the encoded bundle of a drawn epoch, with every vote that this replica has saved. Until the epoch is

@@ -3,13 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -93,7 +91,7 @@ func (s *safeguard) prune(ctx context.Context) error {
 			return nil
 		}
 		archive, err := s.verifiedArchive(ctx, state, epoch)
-		if err != nil || slices.ContainsFunc(archive.Chunks, func(chunk audit.Hash) bool { return s.lanes.BlobSize(lanes.Permanent, chunk) == 0 }) {
+		if err != nil || !s.holds(archive) {
 			return err
 		}
 		bundle, _, err := s.archivedBundle(ctx, epoch, archive.Chunks)

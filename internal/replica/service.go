@@ -102,9 +102,10 @@ func rejected(err error) error { return fmt.Errorf("%w: %w", rules.ErrRejected, 
 var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
 
 // factsReply wraps encoded facts. cursor says where the next page starts, and is 0 in a reply that has no next page.
-// The reply also has the number of amendments, by which the caller sees whether its accord is behind.
+// The reply also has the number of amendments, by which the caller sees whether its accord is behind. A liar can put
+// any number in the ledger, so it is never more than this replica has verified.
 func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
-	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: state.AmendmentCount()}
+	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: min(state.AmendmentCount(), state.Accord.AmendmentCount())}
 }
 
 // longPoll holds a call until a state satisfies done, or for at most ledger.PollHold. It returns the last state that it saw.

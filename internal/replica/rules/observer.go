@@ -236,7 +236,10 @@ func (o *Observer) measure(s State, m audit.Measurement, over bool) {
 		}
 	}
 	s.Sign(&m)
-	o.taken = append(o.taken, &m)
+	// A liar chooses the topics of its own exhibits. One measurement that does not verify would spoil every listing of this replica's.
+	if m.Verify(s.Accord) == nil {
+		o.taken = append(o.taken, &m)
+	}
 }
 
 // dateExhibits notes when this replica first held each exhibit.

@@ -100,7 +100,12 @@ func (s State) Lacks(f audit.Fact) bool {
 }
 
 // Wanted returns the fact that data encodes, if that is valid evidence which this replica lacks, and otherwise nil.
+//
+// A liar can pad its own facts. One that is larger than a page could make the pages that it is in too large to send, for ever.
 func (s State) Wanted(data []byte) audit.Fact {
+	if len(data) > maxPageBytes {
+		return nil
+	}
 	if f, err := audit.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
 		return f
 	}
