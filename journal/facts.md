@@ -60,6 +60,21 @@ The checks by which a replica noticed an erasure and fell silent are gone, since
 A replica still asks Raft for a barrier first, or a vote that one reader has just seen could be missing for the next. After 5 s without one, it answers if a majority of replicas is in the same state, and it has copied all that they have.
 This step makes the code no smaller. Its gain is that the explorer now requires all evidence to be readable after every run with a liar.
 
+### What a liar could leave behind
+
+Nothing leaves the saved evidence, and a reader refuses a listing if one fact in it is bad. So one bad fact in the honest replicas' stores hid every concealment for good, even once the liar was gone.
+The explorer's liar changes messages at random, and had found none of these. Each has a test in `internal/replica/poison_test.go` or `test/standing/rotation_test.go`.
+
+| The liar | What followed | The cure |
+|---|---|---|
+| Measures an epoch far ahead, and the parties then replace its key | The measurement no longer verified | A reader passes over a fact that verifies only under earlier terms |
+| Exhibits its own false seal of epoch 0 | Honest replicas dated it with a measurement that cannot verify | A replica verifies what it measures |
+| Pads a watch to almost 64 MiB | The page that held it was too large to send | No fact may be larger than a page |
+| Moves a true amendment to a higher key | Each replica thought that it lacked the others' amendments, and copied nothing | A reply counts only amendments that were verified |
+| Archives a bundle that only it holds, and shows it once | Replicas could not list that epoch until they restarted | A replica shows its saved votes until it has its own copy |
+
+An operator could also let its tap's calls through every other moment, so that one silence was the tap's and the inspection's by turns. Each part passed for a short gap, and the claim held. The parts are now joined before they are judged.
+
 ### What was not built
 
 The aim was 3,000 fewer lines in the replica, its client and the office's evidence code. The three steps removed about 1,100.
