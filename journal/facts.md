@@ -77,7 +77,7 @@ An operator could also let its tap's calls through every other moment, so that o
 
 ### What was not built
 
-The aim was 3,000 fewer lines in the replica, its client and the office's evidence code. The three steps removed about 1,100.
+The aim was 3,000 fewer lines in the replica, its client and the office's evidence code. The three steps removed about 1,300 there, and added about 300 elsewhere.
 
 | Step | Why not |
 |---|---|

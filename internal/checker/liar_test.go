@@ -179,8 +179,9 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	noReceipt, lanes := func(audit.Salt) string { return "" }, new(sync.Map)
-	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, &noReceipt}, openai.Options{})
+	noReceipt, lanes := new(atomic.Pointer[func(audit.Salt) string]), new(sync.Map)
+	noReceipt.Store(new(func(audit.Salt) string { return "" }))
+	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, noReceipt}, openai.Options{})
 	for _, name := range nodes.Accord.Names(audit.Replica)[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
 		if name == "replica-0" {

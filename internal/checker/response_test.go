@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,19 +24,19 @@ import (
 // A scriptedTap answers every request with "hello", and with the receipt that it is given.
 type scriptedTap struct {
 	models  []*audit.Model
-	receipt *func(audit.Salt) string
+	receipt *atomic.Pointer[func(audit.Salt) string]
 }
 
 func (s scriptedTap) Models() []*audit.Model { return s.models }
 
 func (s scriptedTap) Start(call *openai.Call) (func(audit.FinishReason), error) {
-	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte((*s.receipt)(call.Salt)))
+	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte((*s.receipt.Load())(call.Salt)))
 	return func(audit.FinishReason) {}, nil
 }
 
 // The responses come from the tap's own HTTP server. An honest tap may be killed after any byte of one (P7).
 func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
-	b, receipt := newBench(t), new(func(audit.Salt) string)
+	b, receipt := newBench(t), new(atomic.Pointer[func(audit.Salt) string])
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -44,12 +45,13 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 	for _, form := range []probeForm{{}, {stream: true}, {responses: true}, {stream: true, responses: true}} {
 		template := pickTemplate(nil, form, b.Accord, []string{b.Accord.Models[0].Name})
 		ask := func(tap, text string) probeResult {
-			*receipt = func(salt audit.Salt) string {
+			sign := func(salt audit.Salt) string {
 				if tap == "" {
 					return ""
 				}
 				return b.saltedReceipt(tap, salt, template.Body, text)
 			}
+			receipt.Store(&sign)
 			return send(t.Context(), http.DefaultClient, "http://"+listener.Addr().String(), template)
 		}
 		for _, bad := range [][2]string{{}, {"tap-0", "hullo"}, {"tap-1", "hullo"}} {
