@@ -149,10 +149,8 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 // startInTurn waits until the request may be parsed, and then starts it, unless its client has left by then.
 func (s *server) startInTurn(d dialect, body []byte, r *http.Request, wake func()) (*Call, *Error) {
 	if len(body) > largestStep {
-		select {
-		case s.large <- struct{}{}:
-			defer func() { <-s.large }()
-		case <-r.Context().Done():
+		if s.large.begin(r.Context().Done()) {
+			defer s.large.end()
 		}
 	} else if len(body) > smallStep {
 		s.turns.wait(costlyStep)

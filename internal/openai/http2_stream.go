@@ -192,11 +192,9 @@ func (st *stream) startInTurn() {
 		return
 	}
 	go func() {
-		select {
-		case s.large <- struct{}{}:
+		if s.large.begin(st.gone) {
+			defer s.large.end()
 			start()
-			<-s.large
-		case <-st.gone:
 		}
 	}()
 }

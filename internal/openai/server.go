@@ -32,7 +32,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -88,10 +87,7 @@ type server struct {
 	writers writers
 	turns   turns
 
-	// large is a semaphore for parsing and hashing a request of more than largestStep bytes, which can take a few tenths
-	// of a second. It has places for half of the threads. Such requests never take the short path, which would not
-	// notice if their clients left while they wait.
-	large chan struct{}
+	large largeTurns
 
 	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
@@ -113,8 +109,8 @@ func newServer(backend Backend, o Options) *server {
 		o.TLS.NextProtos = []string{"h2", "http/1.1"}
 		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
 	}
-	s := &server{Options: o, backend: backend, writers: writers{limit: maxWriters()}}
-	s.large = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	s := &server{Options: o, backend: backend}
+	s.large.first = make(chan struct{}, 1)
 
 	metrics := promauto.With(o.Metrics)
 	gauge := func(name, help string, value func() int64) {

@@ -3,6 +3,7 @@ package openai
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -23,7 +24,7 @@ const (
 	tolerableLag  = 50 * time.Millisecond
 
 	// A step that handles up to smallStep bytes takes about 0.1 ms at worst, and one of up to largestStep a few milliseconds.
-	// A larger request is not a step: see [server.large].
+	// A larger request is not a step: see [largeTurns].
 	smallStep   = 4 << 10
 	largestStep = 256 << 10
 )
@@ -113,3 +114,32 @@ func (t *turns) queued() int64 {
 	defer t.mu.Unlock()
 	return int64(t.waiting)
 }
+
+// largeTurns limits the parsing and hashing of requests of more than largestStep bytes, each of which can take a few tenths
+// of a second, to half of the threads that the process runs at the time. Such requests never take the short path, which would
+// not notice if their clients left while they wait.
+type largeTurns struct {
+	first   chan struct{} // has room for one value, which the request that has waited longest puts there
+	running atomic.Int32
+}
+
+// begin waits for a turn, after which the caller must call end. It returns false, with no turn, if gone is closed first.
+func (t *largeTurns) begin(gone <-chan struct{}) bool {
+	select {
+	case t.first <- struct{}{}:
+		defer func() { <-t.first }()
+	case <-gone:
+		return false
+	}
+	for 2*int(t.running.Load()) >= runtime.GOMAXPROCS(0) { // Nothing announces a change of threads, so this has to poll.
+		select {
+		case <-time.After(time.Millisecond):
+		case <-gone:
+			return false
+		}
+	}
+	t.running.Add(1)
+	return true
+}
+
+func (t *largeTurns) end() { t.running.Add(-1) }

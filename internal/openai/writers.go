@@ -17,8 +17,6 @@ const writerBatch = 16
 // A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
 // first token, whereas a client in mid-stream notices only how much the wait varies.
 type writers struct {
-	limit int // the most writers that may run at once
-
 	mu           sync.Mutex
 	first, later queue // queued replies that have not begun, and that have
 	running      int
@@ -44,7 +42,7 @@ func (ws *writers) add(r flusher, begun bool) {
 	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
 	// the tap's work on the next burst, which is already on its way.
 	n := ws.running
-	more := n < ws.limit && ws.first.len()+ws.later.len() > writerBatch*n*n*n*n
+	more := ws.first.len()+ws.later.len() > writerBatch*n*n*n*n && (n == 0 || n < maxWriters())
 	if more {
 		ws.running++
 	}

@@ -119,7 +119,7 @@ func (r *replica) addEvidence(encoded [][]byte) error {
 	}
 	state, valid := r.local(), make([]audit.Fact, len(encoded))
 	var verifying errgroup.Group
-	verifying.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	verifying.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
 	for i, data := range encoded {
 		verifying.Go(func() error {
 			valid[i] = state.Wanted(data)
