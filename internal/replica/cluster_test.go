@@ -40,6 +40,7 @@ type cluster struct {
 	stops    map[string]func()
 
 	options    Options     // of each replica, from its next start
+	hooks      rpc.Hooks   // likewise
 	deaf       string      // a replica that, from its next start, takes no appends
 	ledgerDown atomic.Bool // no Raft message arrives
 }
@@ -74,6 +75,7 @@ func (c *cluster) start(name string) {
 	if name == c.deaf {
 		delete(lanes, lanepb.Lanes_Append_FullMethodName)
 	}
+	self.RPC.Hooks = c.hooks
 	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes)
 	r.options = c.options
 	r.ledger.Register(blockable{srv, &c.ledgerDown})

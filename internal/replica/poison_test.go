@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -73,10 +77,33 @@ func TestNoExhibitGetsAReplicaToSignWhatDoesNotVerify(t *testing.T) {
 	})
 }
 
+// listNoBlobs makes a replica refuse to say which blobs it has, so that the others copy none.
+func listNoBlobs(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+	refusing := *service
+	refusing.Methods = slices.Clone(service.Methods)
+	for i, m := range service.Methods {
+		refusing.Methods[i].Handler = func(impl any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+			return m.Handler(impl, ctx, func(request any) error {
+				err := read(request)
+				if q, ok := request.(*lanepb.Question); ok && q.GetListBlobs() != nil {
+					return errors.New("the liar lists no blobs")
+				}
+				return err
+			}, next)
+		}
+	}
+	return &refusing
+}
+
 // The liar archives a true bundle that only it holds. It lets the others read that once, and then goes.
 func TestABundleThatOnlyALiarHoldsHidesNoVotes(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newErasedCluster(t)
+		c.pass(time.Second)
+		c.stops[eraser]()
+		c.hooks.Service = listNoBlobs
+		c.start(eraser)
+		c.awaitReading(eraser)
 		epoch, n := c.mismatchedEpoch()
 		bundle := c.reviewedBundle(epoch)
 		c.Sign(bundle, eraser)
