@@ -57,7 +57,7 @@ Just above it, the vaults' files grew by 0.68 of the text flat out, with four li
 | A token waits in its call's first cache line, and the writer encodes it | 0.90 to 0.72 µs to release | 32 cores. A stream also holds one buffer less |
 | A tight loop reads each exchange and call before the release | 1.07 to 0.74 µs to release | 14 cores |
 | A writer reads each of its 16 replies' objects before it writes any | 2.1 and 2.4 µs in user space, to 1.3 and 1.5 | 14 cores, two pairs of runs. The bare server gains this too. The cipher's state is out of reach |
-| The socket keeps its descriptor, and uses `sendmsg` | about 0.1 µs, within the noise | It pays for the encoding that the writers took over |
+| The socket keeps its descriptor, and uses `sendmsg` | about 0.1 µs, within the noise | It pays for the encoding that the writers took over. We went back to `write`, because the race detector does not see `sendmsg` as a hand-over, and reported false races |
 | The tap reuses its buffer for batches of requests | none: 4 µs a request by the profile before, but not seen in the totals | 14 cores |
 
 Together they save about one core at 3,000 requests a second, by adding up these rows. We could not measure a change in latency.

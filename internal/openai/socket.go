@@ -132,9 +132,7 @@ func (s *socket) Write(b []byte) (int, error) {
 		s.backlog = append(s.backlog, b...)
 		return len(b), nil
 	}
-	// This is cheaper than write(2), which first passes through the kernel's checks for files. If it fails, sendBacklog will meet
-	// the same error.
-	n, _ := syscall.SendmsgN(s.fd, b, nil, nil, 0)
+	n, _ := syscall.Write(s.fd, b) // if it fails, sendBacklog will meet the same error
 	if n < len(b) {
 		s.backlog, s.cleared = append(s.backlog, b[max(n, 0):]...), make(chan struct{})
 		go s.sendBacklog()
