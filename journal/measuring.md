@@ -9,9 +9,12 @@ which the benchmark did not show. So a gain could not be told from luck, and a c
 - **The floor.** No design can release an answer sooner than one message to every replica, a sync, and a majority's replies. [lab/floor](../lab/floor/floor.go) does only that,
   25 times a second, on the cluster's own disks and during the trial. What the audit adds at the median is then given in floors, which can be compared between machines.
   The cluster's own syncs raise the floor, which flatters that ratio. So the bare server's trial has a floor too, which shows by how much.
+  Do check it: [on 89 machines](runs-on-many-machines.md#eighty-nine-machines), a build that was slower looked better in floors, because it had raised the floor by half.
 - **The audit's own cores**, which are the cluster's less the bare server's. CPU for each request mixed those with the model and HTTPS, which the operator pays for anyway.
 
 A trial now lasts 20 s, with 200 samples every 10 s, so it always spans two draws. It used to last 9 s, with a draw every 5 s. It counts only once its last epoch has all its verdicts.
+
+Across hosts, [experiments/scale](../experiments/scale/README.md) does the same by a timetable, with the floor measured from four of the taps' hosts.
 
 ## Noise
 

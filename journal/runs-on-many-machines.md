@@ -230,3 +230,42 @@ The bare trial had the most stolen time of all, so subtracting it would flatter 
 
 We expected a shared role to run out. None did: the vaults stayed under 3 cores, and the replicas at 2 or less. All of the first refusals were one tap's own shedding, on a host that lost 3.2 of its 8 cores to the hypervisor.
 In that same trial a quiet host carried more, with 3.3 cores idle. So a fleet that refuses while four fifths of its cores are idle is showing its worst host, or its busiest link. A link cannot borrow another's cores.
+
+### Eighty-nine machines
+
+622 cores: 64 hosts of 8, each with a tap, its gateway and its generator; 18 vaults of 4; four replicas of 8; and three checkers of 2. The new build is `294964a`. The hosts were busy again.
+We planned three pairs of each comparison, and a trial with rounds of 8 ms. Starting the machines took so much of our time on them that only these were run.
+
+| 40,000 requests a second | Build | p50, p99 | The median link's p99, and the worst's | Longest gap, p99 | Floor | Stolen | The audit's cores | Frames a second | Mean retain, commit |
+|---|---|---|---|---|---|---|---|---|---|
+| Flat out; the busiest link has 7 times the mean | Bare | 1.0, 4.3 | 3.2, 16 | 1.4 | 4.1 | 16 | | | |
+| 50 tokens a second; the busiest has 1.9 times | Bare | 2.3, 19 | 7.0, 67 | 90 | 4.1 | 30 | | | |
+| | `ef129ae` | 37.2, 155 | 66, 641 | 164 | 5.8 | 41 | 77 | 5,259 | 11.4, 12.8 |
+| | New | 38.5, 129 | 66, 203 | 116 | 9.8 | 46 | 71 | 13,919 | 10.5, 16.4 |
+| | `ef129ae` | 34.3, 1,633 | 60, 1,762 | 100 | 6.0 | 31 | 72 | 5,394 | 9.4, 13.1 |
+| | New | 33.4, 103 | 61, 176 | 117 | 8.1 | 37 | 71 | 14,655 | 8.8, 14.2 |
+| Flat out, as in the first row | `ef129ae` | 17.7, 39 | 28, 127 | 10 | 3.9 | 31 | 45 | 7,735 | 5.7, 6.0 |
+| | New | 21.1, 41 | 34, 109 | 10 | 6.0 | 43 | 54 | 14,617 | 7.4, 10.1 |
+
+No request was refused or failed. The paced links are less uneven than the reference load's, whose busiest would need some 20 cores for its tap and generator alone.
+
+**Flat out, the new build was slower, and the target of three floors is missed.** It added 20.1 ms at the median, and the old one 16.7. By each trial's own floor that is 3.4 floors against 4.3, but the gain is false:
+the floor was higher in every trial of the new build, whose frames load the same hosts and disks. By the bare trial's floor, it is 5.0 against 4.1.
+Rounds of 4 ms had won with six links. With 64 they doubled the frames, and the longer waits for the vaults and the replicas took more than the shorter round gave. The hosts also stole more in each of the new build's trials,
+perhaps because every message wakes an idle core. So we suspect that a large fleet wants rounds of 8 ms, but that rests on one pair, and we have not tried it.
+
+**At 50 tokens a second, the target of 25 ms is missed by far.** The new build added 109 and 84 ms at p99, and the old one 136 and 1,614. The worst link is better, and the median link is the same.
+The busiest hosts had a tenth of their time left, and the generators took 123 cores, more than the new taps' 112. Even the bare server's streams had gaps of 90 ms.
+
+**The most that it carries is 320,000 requests a second**, where the target is 400,000. This ramp followed the last row above, on the same cluster, with the busiest link at 1.9 times the mean. The old build was not ramped.
+
+| Requests a second | p50, p99 | The median link's p99 | Refused | Floor | Stolen | Cores: gateways, taps, vaults, replicas |
+|---|---|---|---|---|---|---|
+| 40,000 | 22.3, 54 | 36 | 0 | 7.2 | 41 | 45, 22, 10, 9 |
+| 240,000 | 28.8, 79 | 52 | 0 | 6.7 | 44 | 99, 40, 14, 9 |
+| **320,000** | **31.9, 83** | 57 | **0 of 3,201,942** | 6.9 | 44 | 125, 46, 15, 10 |
+| 400,000 | 36.9, 756 | 68 | 0.4% | 6.4 | 38 | 146, 50, 15, 10 |
+
+The limit is twice the p99 at 40,000, and a poor p99 there makes that easy: by the other trial's 41 ms, 320,000 would just miss. Each step lasted only 10 s.
+At 400,000, every refusal was on the two busiest links, at 11,700 and 10,200 requests a second. Their hosts were not stolen from, and had about a tenth of their time left, with the gateway and its stand-in model taking 3.7 of the 8 cores.
+Gateways on hosts of their own, for those few links, are what we would try next. The nine epochs held 13.3 million exchanges, and all 1,800 challenges matched.

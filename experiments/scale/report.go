@@ -161,7 +161,8 @@ func (t *total) printAdded(bare *total) {
 		}
 	}
 	median := ms(a.FirstToken.At(50) - b.FirstToken.At(50))
-	fmt.Printf("  ADDED: p50 %.1f ms, %.1f floors; p99 first token %.1f, gap %.1f, total %.1f; %.1f cores\n", median, median/ms(t.floor.At(50)),
+	fmt.Printf("  ADDED: p50 %.1f ms, %.1f floors, or %.1f of the bare trial's; p99 first token %.1f, gap %.1f, total %.1f; %.1f cores\n",
+		median, median/ms(t.floor.At(50)), median/ms(bare.floor.At(50)),
 		ms(a.FirstToken.At(99)-b.FirstToken.At(99)), ms(a.Gap.At(99)-b.Gap.At(99)), ms(a.Total.At(99)-b.Total.At(99)), cores)
 }
 
