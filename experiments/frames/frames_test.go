@@ -22,15 +22,13 @@ const (
 )
 
 var designs = map[string][]change{
-	// Rounds by the clock, of one length however many links share the gateway.
+	// Rounds by the clock, of one length however many links there are.
 	"fixed-4ms":  {{rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
-	"fixed-8ms":  {{rounds, "shortRound = 4 *", "shortRound = 8 *"}, {rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
 	"fixed-12ms": {{rounds, "shortRound = 4 *", "shortRound = 12 *"}, {rounds, "longRound  = 2 * shortRound", "longRound = shortRound"}},
 
 	// No clock: a frame leaves as soon as the vaults have room for one, and at least a millisecond after the last.
 	"eager": {
-		{rounds, "length := r.length()", "const length = time.Millisecond"},
-		{rounds, "length - time.Duration(t.UnixNano())%length", "length"},
+		{rounds, "length - time.Duration(t.UnixNano())%length", "time.Millisecond"},
 		{"link/frame.go", "FrameRate  = 300", "FrameRate = 1200"},
 	},
 

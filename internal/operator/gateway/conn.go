@@ -241,9 +241,10 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 }
 
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
-// round, which is a few milliseconds (see [rounds]).
+// round, which is a few milliseconds (see rounds.go).
 func (c *conn) flushFrames(ctx context.Context) {
 	var spare []link.Piece
+	round := roundLength(c.self.Accord())
 	for number := uint64(0); ; {
 		select {
 		case <-c.frameDue:
@@ -266,7 +267,6 @@ func (c *conn) flushFrames(ctx context.Context) {
 			continue
 		}
 
-		c.rounds.busy.Add(1)
 		for len(pieces) > 0 {
 			n, size := nextFrame(c.self.Accord(), pieces)
 			number++
@@ -279,12 +279,10 @@ func (c *conn) flushFrames(ctx context.Context) {
 			case c.frames <- pendingFrame{data: data, flushed: start, due: due, confirmed: confirmed, endsRound: len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
-				c.rounds.busy.Add(-1)
 				return
 			}
 		}
-		sleep.Precisely(time.Until(c.rounds.after(start)))
-		c.rounds.busy.Add(-1)
+		sleep.Precisely(time.Until(nextRound(start, round)))
 	}
 }
 

@@ -44,7 +44,6 @@ type gateway struct {
 	engines   Engines
 	capacity  uint32
 	retention *retention.Client
-	rounds    rounds
 	started   time.Time
 	told      sync.Map // the names of the taps that have been told that the gateway is serving
 
@@ -69,7 +68,6 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client, started: time.Now()}
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
-	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.readyForTaps)
 	self.SetDetails(node.Details{Answer: func(question string) bool { return retention.AnswerAsGateway(self.Secrets, question) }})
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -13,14 +15,14 @@ func TestAnHonestGatewayStaysUnderTheTapsFrameRate(t *testing.T) {
 	}
 }
 
-func TestBusyConnectionsFlushTogetherAndLessOftenWhenTheyAreMany(t *testing.T) {
-	var r rounds
+func TestConnectionsFlushTogetherAndLessOftenWhenTheLinksAreMany(t *testing.T) {
 	start := time.Unix(1e9, 0) // of a round of either length
-	for busy, want := range []time.Duration{4, 4, 4, 8, 8} {
-		r.busy.Store(int32(busy))
+	for links, want := range map[int]time.Duration{1: 4, 4: 4, 5: 8, 64: 8} {
+		a := new(audit.Accord)
+		a.Nodes = append(slices.Repeat([]audit.Node{{Role: audit.Tap}}, links), audit.Node{Role: audit.Vault})
 		for _, flushed := range []time.Duration{0, time.Microsecond, 3 * time.Millisecond} {
-			if next := r.after(start.Add(flushed)).Sub(start); next != want*time.Millisecond {
-				t.Errorf("with %d busy, a connection that flushed at %v flushes again at %v", busy, flushed, next)
+			if next := nextRound(start.Add(flushed), roundLength(a)).Sub(start); next != want*time.Millisecond {
+				t.Errorf("with %d links, a connection that flushed at %v flushes again at %v", links, flushed, next)
 			}
 		}
 	}
