@@ -27,7 +27,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
 | [pipes](pipes.md) | Can a frame cost less? | Yes, without gRPC, growing files or late timers; the saving bought shorter rounds |
 | [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one |
-| [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock, every 4 or 8 ms, with several links to a gateway on one machine |
+| [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock: every 8 ms, or 4 if the links are few |
 | [overlap](overlap.md) | Can a frame be retained and committed at the same time? | No. After a power cut, an honest operator and a cheat would look the same |
 | [threads](threads.md) | Why did one trial collapse, and the next not? | A backlog cut answers into more pieces, and idle threads woke for nothing |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |

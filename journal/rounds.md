@@ -27,14 +27,14 @@ A star marks a trial in which the host stole a core or more, and in the others i
 
 - **Frames that leave as soon as they can lose.** They take seven more cores, fill the disk's queue, and have the worst p99. They stop sharing messages and syncs, and each that is saved from waiting for a round waits for another frame's sync.
   On [twenty machines](runs-on-many-machines.md#twenty-machines) they had the best median of the safe designs, 3.5 floors against 4.3, with no better p99. They would also need four times the rate of frames that a tap allows, which is there to limit signalling.
-- **Rounds of 4 ms save 3 ms for 2.7 cores.** That is a bad bargain on a machine whose cores decide its highest rate, and a good one where each link has a host.
+- **Rounds of 4 ms save 3 ms for 2.7 cores.** That is a bad bargain on a machine whose cores decide its highest rate.
 - **Sharing a gateway saves 2.3 cores by itself**, since its links' shards travel in the same messages. It also pools the model's threads. Across machines it was slower, because one bad host then delays four links.
 - **Whole copies gain nothing here.** The vaults save half a core, the gateways spend some of it, and 60% more bytes reach the disk. That also settles a design that we had drawn up: copies on the request's path, and 6+3 written lazily behind them.
   This row is the most that it could gain, and it would add a second way to lose data. Across machines the copies saved about a millisecond.
 
 ## What we chose
 
-Rounds go by the clock. They last 4 ms, or 8 on a gateway that more than two busy links share. The vaults' speed no longer counts, which removes a moving average and three constants.
+Rounds go by the clock. They last 8 ms, or 4 in an accord with at most four links. The vaults' speed no longer counts, which removes a moving average and three constants.
 `tapseal up` starts a gateway for every four taps, and at least two. A deployment across hosts should keep one for each link.
 
 | Smaller changes | By itself |
@@ -48,4 +48,6 @@ Rounds go by the clock. They last 4 ms, or 8 on a gateway that more than two bus
 
 - We expected the vaults' fan-out to be the thing to design away. Whole copies remove two thirds of it, and nothing moved.
 - We took compression for a cost of each request. Much of it was [a cost of each frame](pieces.md#compression-waits-for-its-table).
+- **Our first rule gave short rounds to any gateway with a link or two to itself.** With six links on their own hosts it won, with a median of 11 ms against 15. [With 64 links](runs-on-many-machines.md) it lost to the old build, 21 against 18,
+  because each replica then had 14,600 batches a second, and commits took 10 ms and not 6. A link's own host has cores to spare, but most of a frame's price is paid by the nodes that all links share. Between 5 and a dozen links on separate hosts, the present rule gives up those few milliseconds.
 - We expected shorter rounds to lower the p99 across machines. They lowered the median. On busy hosts the builds with more frames also had more time stolen, and we could not tell cause from chance.
