@@ -101,8 +101,10 @@ func explore(t *testing.T, seed uint64) {
 	r.healthy, r.fail = context.WithCancel(t.Context())
 	r.deadline = oneOf(rng, 10*time.Second, 10*time.Second, 3*time.Second, 2*time.Second) // the first is the default
 	replicas := oneOf(rng, 4, 4, 4, 3, 5, 6)
+	vaults, taps := oneOf(rng, 9, 9, 5, 10), oneOf(rng, 1, 2, 2, 3)
 	r.flags = []string{
-		fmt.Sprint("--replicas=", replicas), fmt.Sprint("--vaults=", oneOf(rng, 9, 9, 5, 10)), fmt.Sprint("--taps=", oneOf(rng, 1, 2, 2, 3)),
+		fmt.Sprint("--replicas=", replicas), fmt.Sprint("--vaults=", vaults), fmt.Sprint("--taps=", taps),
+		fmt.Sprint("--gateways=", max(2, taps)), // With three, each link has a different pair.
 		fmt.Sprint("--deadline=", r.deadline), "--epoch=" + oneOf(rng, "2s", "4s"), "--samples=6", "--pace=50",
 		"--policy=max_age=20s", "--models=" + oneOf(rng, "nano", "nano,small"),
 	}

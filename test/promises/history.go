@@ -10,6 +10,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -107,15 +108,24 @@ type seenFinding struct {
 	first, changed time.Time
 }
 
-// keeps reports whether a row says all that an earlier version of its finding did. More facts can lengthen a finding and make its
-// date earlier, and can change nothing else but the numbers in its detail.
+// keeps reports whether a row says all that an earlier version of its finding did. More facts can lengthen a finding, raise its
+// counts and make its date earlier. They can also show that a gap was probed, or that a checker went wrong on an earlier challenge.
 func (f findingRow) keeps(earlier findingRow) bool {
-	words := func(f findingRow) string { return figures.ReplaceAllString(f.Detail, "") }
-	sameWords := words(f) == words(earlier) || f.Cause == "tap-returned" // That one's words depend on its count of probes.
-	return f.Kind == earlier.Kind && sameWords && f.Seconds >= earlier.Seconds && f.Epoch <= earlier.Epoch && !f.Time.After(earlier.Time)
+	counts := func(f findingRow) []string { return number.FindAllString(uncounted.ReplaceAllString(f.Detail, ""), -1) }
+	words := func(f findingRow) string {
+		return number.ReplaceAllString(uncounted.ReplaceAllString(f.Detail, ""), "")
+	}
+	atLeast := func(x, y string) bool { return len(x) > len(y) || len(x) == len(y) && x >= y }
+	const unprobed = "no probe tested the link"
+	detail := words(f) == words(earlier) && slices.EqualFunc(counts(f), counts(earlier), atLeast) ||
+		strings.Contains(earlier.Detail, unprobed) && !strings.Contains(f.Detail, unprobed)
+	return f.Kind == earlier.Kind && detail && f.Seconds >= earlier.Seconds && f.Epoch <= earlier.Epoch && !f.Time.After(earlier.Time)
 }
 
-var figures = regexp.MustCompile(`[0-9][0-9.hms]*`)
+var (
+	number    = regexp.MustCompile(`[0-9]+`)
+	uncounted = regexp.MustCompile(`[0-9][0-9.hm]*s\b|challenge [0-9]+`)
+)
 
 func newHistory(r *recorder, accord verify.Hash) *history {
 	return &history{

@@ -247,3 +247,15 @@ func TestAnOpeningEndsAsTheReceiptSays(t *testing.T) {
 		}
 	}
 }
+
+func TestAFindingsDetailMayOnlyGrow(t *testing.T) {
+	for _, c := range [][2]string{
+		{"9 challenges of epoch 3 waited 900ms", "10 challenges of epoch 3 waited 1m0.5s"},
+		{"lane 1 ended; no probe tested the link", "lane 1 ended; 2 probes found it dark"},
+	} {
+		less, more := findingRow{Cause: "tap-returned", Detail: c[0]}, findingRow{Cause: "tap-returned", Detail: c[1]}
+		if !more.keeps(less) || less.keeps(more) {
+			t.Errorf("%q must be able to become %q, and not to come back", c[0], c[1])
+		}
+	}
+}
