@@ -53,6 +53,11 @@ func (b *Bundle) verify(a *Accord, needVerdicts bool) error {
 	if err != nil {
 		return err
 	}
+	for i := 1; i < len(b.Amendments); i++ { // Replicas keep the archived bundle, and repeats could make it too large to fetch.
+		if b.Amendments[i].Number <= b.Amendments[i-1].Number {
+			return errors.New("the amendments are repeated or out of order")
+		}
+	}
 	seal := &b.Published.Seal
 	if err := b.Published.Verify(a); err != nil {
 		return fmt.Errorf("the root: %w", err)

@@ -107,12 +107,19 @@ func (s *Seal) Entry(lane LaneID) *Entry {
 	return &s.Cut[i]
 }
 
+// MaxSeal is the most bytes that a signed seal may have. The root covers neither the reports nor the signer, so without
+// a limit one replica could pass off a padded copy of a true seal, too large for anybody to fetch.
+const MaxSeal = 1 << 20
+
 // Verify checks that a has the terms that the seal names, that the cut is well formed, that each tap signed its head,
 // that a majority's reports call for this very seal, and that a replica signed it.
 // See [Seal.Follows] for the checks against the previous epoch.
 func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
+	}
+	if size := len(canon.Encode(func(c *canon.Coder) { codeSigned(s, c) })); size > MaxSeal {
+		return fmt.Errorf("the seal has %d bytes, and may have %d", size, MaxSeal)
 	}
 	if err := a.CheckVersion(s); err != nil {
 		return err
@@ -219,6 +226,9 @@ func (p *Published) code(c *canon.Coder) {
 
 // Verify checks the seal, and that a majority of replicas cosigned its root.
 func (p *Published) Verify(a *Accord) error {
+	if len(p.Cosignatures) > len(a.Names(Replica)) { // Every summary and proof of the epoch would repeat the padding.
+		return fmt.Errorf("epoch %d has more cosignatures than there are replicas", p.Seal.Epoch)
+	}
 	if err := p.Seal.Verify(a); err != nil {
 		return err
 	}

@@ -41,6 +41,9 @@ type Fact interface {
 	Key() string
 }
 
+// MaxPageBytes ends a page of a replica's facts early, so that it fits in one message. A single exhibit can hold two whole seals.
+const MaxPageBytes = 4 * MaxSeal
+
 // factConstructors has a function for each kind of fact, which returns an empty one to decode into.
 var factConstructors = []func() Fact{
 	func() Fact { return new(Vote) },

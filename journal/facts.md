@@ -72,6 +72,9 @@ The explorer's liar changes messages at random, and had found none of these. Eac
 | Pads a watch to almost 64 MiB | The page that held it was too large to send | No fact may be larger than a page |
 | Moves a true amendment to a higher key | Each replica thought that it lacked the others' amendments, and copied nothing | A reply counts only amendments that were verified |
 | Archives a bundle that only it holds, and shows it once | Replicas could not list that epoch until they restarted | A replica shows its saved votes until it has its own copy |
+| Has a new version of one measurement ready for every call | No page was ever empty, so no listing ended | A listing ends at the first page that is not full |
+| Pads its own report in a true seal, signs that anew, and passes it on first | The saved seal was too large for anybody to fetch | A seal over 1 MiB is invalid |
+| Archives a bundle that repeats a cosignature or an amendment | Honest replicas kept the padding, and put the cosignatures in their summaries | Neither list may be longer than it can honestly be |
 
 An operator could also let its tap's calls through every other moment, so that one silence was the tap's and the inspection's by turns. Each part passed for a short gap, and the claim held. The parts are now joined before they are judged.
 
@@ -89,4 +92,5 @@ The aim was 3,000 fewer lines in the replica, its client and the office's eviden
 Whoever goes on should begin with the freeze certificate, and move votes and reveals in the same change. That would take most of the ledger's writes with it.
 
 Three weaknesses remain. A liar can make the ledger pass for an old copy, by erasing the last seal or by writing the unsigned key that says so. Readers are then told, and get only the files of failed epochs. The cure is for that key to hold a cosigned seal, which the saved evidence could refute.
-Nothing limits how many measurements or watches it saves. And measurements pass no barrier, so for a moment one reader can see a shorter finding than another just did.
+Nothing limits how many measurements, watches or exhibits it saves, and it can have each honest replica sign one measurement for every false seal that it exhibits against itself. So a quota for each signer would stop
+honest replicas too, and one that ten years of faults cannot reach is tens of millions. A cure must limit the measurements that no second replica has made, and the exhibits against one replica. And measurements pass no barrier, so for a moment one reader can see a shorter finding than another just did.

@@ -99,8 +99,8 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 	return c.parseSeal(ctx, r, epoch, reply)
 }
 
-// maxSealReply is twice the largest seal that the ledger can hold.
-const maxSealReply = 2 << 20
+// maxSealReply leaves ample room for the largest seal, with its cosignatures and draw.
+const maxSealReply = 2 * audit.MaxSeal
 
 // parseSeal is the part of [Client.seal] that follows the reply.
 func (c *Client) parseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64, reply *replicapb.Facts) (p *audit.Published, d *audit.Draw, err error) {

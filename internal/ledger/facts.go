@@ -23,6 +23,16 @@ import (
 // The client splits larger batches itself.
 const MaxBatch = 1024
 
+// IsLastPage reports whether a page of saved evidence had room for more, and so has all that the replica held. A listing must end
+// there, and not wait for an empty page: a liar can have a new version of its own facts ready for every call.
+func IsLastPage(facts [][]byte) bool {
+	size := 0
+	for _, data := range facts {
+		size += len(data)
+	}
+	return len(facts) < MaxBatch && size < audit.MaxPageBytes
+}
+
 // maxBatchBytes limits the size of the openings in one call. An opening that is larger is sent by
 // itself.
 const maxBatchBytes = 8 << 20
@@ -235,7 +245,7 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 			p.facts = append(p.facts, f)
 		}
 	}
-	p.cursor, p.last, p.time = reply.Cursor, len(reply.Facts) == 0, time.Duration(reply.Time)
+	p.cursor, p.last, p.time = reply.Cursor, IsLastPage(reply.Facts), time.Duration(reply.Time)
 	return p, nil
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -114,21 +113,11 @@ func (s service) Save(ctx context.Context, req *pb.Submission) (*pb.Results, err
 
 func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		epochs := ledger.EpochRange{Skip: req.Skip, Through: req.Through}
-		unwanted := func(data []byte) bool {
-			f, err := audit.ParseFact(data)
-			return err != nil || !epochs.HasObservation(f)
-		}
-		// An empty page ends the listing, so go past those that have nothing of these epochs.
-		for after := req.After; ; {
-			page := s.evidence.page(state, after, rules.State.ObservationsPage)
-			page.Time = int64(state.Now())
-			last := len(page.Facts) == 0
-			page.Facts, after = slices.DeleteFunc(page.Facts, unwanted), page.Cursor
-			if last || len(page.Facts) > 0 {
-				return page, nil
-			}
-		}
+		page := s.evidence.page(state, req.After, func(state rules.State, after uint64, limit int) ([][]byte, uint64) {
+			return state.ObservationsPage(ledger.EpochRange{Skip: req.Skip, Through: req.Through}.HasObservation, after, limit)
+		})
+		page.Time = int64(state.Now())
+		return page, nil
 	})
 }
 

@@ -200,6 +200,9 @@ func (r *replica) copyPeer(ctx context.Context, name string, stranded bool) erro
 		}
 		cursor = reply.Cursor
 		r.evidence.cursors.Store(name, cursor)
+		if ledger.IsLastPage(reply.Facts) {
+			return nil
+		}
 	}
 }
 

@@ -226,6 +226,9 @@ func (h *history) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, er
 			reply.Facts = append(reply.Facts, h.observe(open, time.Since(h.began)-time.Duration(h.last())*time.Hour)...)
 		}
 	}
+	if ledger.IsLastPage(reply.Facts) {
+		reply.Cursor = min(reply.Cursor, open-1)
+	}
 	return reply, nil
 }
 

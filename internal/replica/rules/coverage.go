@@ -44,7 +44,13 @@ func (s State) probesFail(tap string) bool {
 
 func isObservation(key string) bool { return watches.contains(key) || probeReports.contains(key) }
 
-// ObservationsPage is like [State.SavedPage], for the watches and probe reports.
-func (s State) ObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, isObservation)
+// ObservationsPage is like [State.SavedPage], for the watches and probe reports that are wanted.
+func (s State) ObservationsPage(wanted func(audit.Fact) bool, after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.saved().page(after, limit, func(e kv.Entry) bool {
+		if !isObservation(e.Key) {
+			return false
+		}
+		f, err := audit.ParseFact(e.Value)
+		return err == nil && wanted(f)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Replicas make no findings. Each saves its own measurements, and any exhibit that it comes by, and the others copy
@@ -23,7 +24,7 @@ func isIncident(key string) bool { return measurements.contains(key) || exhibits
 
 // IncidentsPage is like [State.SavedPage], for the measurements and exhibits.
 func (s State) IncidentsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, isIncident)
+	return s.saved().page(after, limit, func(e kv.Entry) bool { return isIncident(e.Key) })
 }
 
 func laneTopic(cause audit.Cause, id audit.LaneID) audit.Topic {

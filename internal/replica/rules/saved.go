@@ -103,7 +103,7 @@ func (s State) Lacks(f audit.Fact) bool {
 //
 // A liar can pad its own facts. One that is larger than a page could make the pages that it is in too large to send, for ever.
 func (s State) Wanted(data []byte) audit.Fact {
-	if len(data) > maxPageBytes {
+	if len(data) > audit.MaxPageBytes {
 		return nil
 	}
 	if f, err := audit.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
@@ -124,12 +124,12 @@ func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: au
 // SavedPage returns up to limit encoded facts that were saved after a revision, oldest first, and the revision from which
 // to ask for the next page.
 func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, IsEvidence)
+	return s.saved().page(after, limit, func(e kv.Entry) bool { return IsEvidence(e.Key) })
 }
 
 // NotesPage is like [State.SavedPage], for the inspectors' notes.
 func (s State) NotesPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, notes.contains)
+	return s.saved().page(after, limit, func(e kv.Entry) bool { return notes.contains(e.Key) })
 }
 
 // HasSaved reports whether the saved evidence has a key.

@@ -122,20 +122,17 @@ func (s State) openedAt(id audit.LaneID) (time.Duration, bool) {
 	return lane.openedAt, closed
 }
 
-// maxPageBytes ends a page early, so that it fits in one message. A single exhibit can hold a whole seal.
-const maxPageBytes = 4 << 20
-
-// page returns the values of the wanted keys that were written after a revision, oldest first. It stops at limit
-// values or at maxPageBytes. cursor is the revision up to which it has looked, from which the next page starts.
-func (s State) page(after uint64, limit int, wanted func(key string) bool) (page [][]byte, cursor uint64) {
+// page returns the values of the wanted entries that were written after a revision, oldest first. It stops at limit
+// values or at [audit.MaxPageBytes]. cursor is the revision up to which it has looked, from which the next page starts.
+func (s State) page(after uint64, limit int, wanted func(kv.Entry) bool) (page [][]byte, cursor uint64) {
 	size := 0
 	for e := range s.View.Since(after) {
-		if !wanted(e.Key) {
+		if !wanted(e) {
 			continue
 		}
 		page = append(page, e.Value)
 		size += len(e.Value)
-		if len(page) == limit || size >= maxPageBytes {
+		if len(page) == limit || size >= audit.MaxPageBytes {
 			return page, e.Revision
 		}
 	}

@@ -119,14 +119,15 @@ func ParseAccord(text []byte) (*Accord, error) {
 
 func (a *Accord) domain(x string) []byte { return append(tag(x), a.ID[:]...) }
 
-func (a *Accord) isMajority(signers map[string]bool) bool {
-	replicas := 0
+func (a *Accord) isMajority(signers map[string]bool) bool { return len(signers) > a.replicas()/2 }
+
+func (a *Accord) replicas() (count int) {
 	for n := range a.at(0).keys {
 		if n.role == "replica" {
-			replicas++
+			count++
 		}
 	}
-	return len(signers) > replicas/2
+	return count
 }
 
 // anyEpoch stands for the epoch of a statement that is about none, and so is good under any key.

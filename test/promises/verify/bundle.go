@@ -104,7 +104,13 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	body := r.at
 	version := r.u8()
 	r.require(version == 3, fmt.Sprint("a bundle of format version ", version))
-	r.each(func() { a.amendment(r) })
+	var last uint64
+	r.each(func() {
+		number := (&reader{data: r.data, at: r.at}).u64()
+		r.require(number > last, "the amendments are repeated or out of order")
+		last = number
+		a.amendment(r)
+	})
 	previous := Seal{Root: a.ID}
 	if r.bool() {
 		previous = a.published(r)
@@ -157,10 +163,13 @@ func (a *Accord) published(r *reader) (s Seal) {
 	})
 	a.reasons(r, s)
 	a.signed(r, body, s.Epoch, "seal", "replica")
+	r.require(r.at-body <= 1<<20, "a seal is too large")
 	s.Root = treeRoot(leaves)
 	s.LogRoot = fold(sum([]byte{0}, s.Root[:]), s.Earlier)
-	signers := map[string]bool{}
+	signers, cosignatures := map[string]bool{}, 0
 	r.each(func() {
+		cosignatures++
+		r.require(cosignatures <= a.replicas(), "there are more cosignatures than replicas")
 		r.require(r.u64() == s.Epoch && r.hash() == s.LogRoot, "a cosignature is for another root")
 		signer := r.name()
 		r.require(a.signs(s.Epoch, "replica", signer, []byte(a.checkpointText(s.Epoch, s.LogRoot)), r.take(64)), "a cosignature is wrong")
