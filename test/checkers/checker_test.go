@@ -57,7 +57,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				const epochs = 7
-				c := start(t, "--samples=200", "--taps=4")
+				c := start(t, "--samples=200", "--taps=4", "--gateways=4")
 				stopLoad, stopWatching := c.load("nano", 300), c.watchVerdicts()
 				healthy := c.verdictDelays(epochs)
 				heal := fault(c)

@@ -56,7 +56,7 @@ func (c *realCluster) peakMemory(name string) int {
 // The checkers must keep up with the reference deployment's 3,000 samples an epoch. This test measures time, so it
 // needs a machine with cores to spare.
 func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
-	c := startReal(t, "--samples=3000", "--epoch=10s", "--taps=4")
+	c := startReal(t, "--samples=3000", "--epoch=10s", "--taps=4", "--gateways=4")
 	stopLoad := c.StartLoad("--rate=300")
 	delays := c.verdictDelays(3)
 	stopLoad()

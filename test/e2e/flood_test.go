@@ -20,7 +20,7 @@ import (
 // and costly queries. Service and verdicts must go on, in bounded memory.
 func TestTheAuditGoesOnThroughAFloodFromStolenKeys(t *testing.T) {
 	longtest.Only(t)
-	c := harness.Start(t, "--taps=3")
+	c := harness.Start(t, "--taps=3", "--gateways=3")
 	c.Links = c.Links[:1]
 	answers := c.Chat(20)
 	c.WantClean()

@@ -14,7 +14,7 @@ import (
 //
 //	go test ./test/retention -run '^$' -bench DuringRepair -benchtime 1x
 func BenchmarkServingDuringRepair(b *testing.B) {
-	c := harness.Start(b, "--taps=4", "--epoch=1h")
+	c := harness.Start(b, "--taps=4", "--gateways=4", "--epoch=1h")
 	c.Load("--rate=4000", "--duration=30s", "--long=0.005", "--seed=8") // about 60 MB a vault
 	stop := c.StartLoad("--rate=2000", "--seed=9")
 	time.Sleep(2 * time.Second)

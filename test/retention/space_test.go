@@ -43,7 +43,7 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 	longtest.Only(t)
 	for pace, most := range map[string]float64{"--pace=0": 0.75, "--pace=20": 1} {
 		t.Run(pace, func(t *testing.T) {
-			c := startProcesses(t, "--taps=4", "--epoch=10s", pace)
+			c := startProcesses(t, "--taps=4", "--gateways=4", "--epoch=10s", pace)
 			c.Stop("office-0")
 			wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
 			wantRatio(t, c, c.disk(), most)
@@ -80,7 +80,7 @@ func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
 
 func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 	longtest.Only(t)
-	c := startProcesses(t, "--taps=4", "--pace=20", "--epoch=10s")
+	c := startProcesses(t, "--taps=4", "--gateways=4", "--pace=20", "--epoch=10s")
 	c.Stop("office-0")
 	wantAllAnswered(t, c.Load("--rate=800", "--duration=20s", "--pace=20", "--timeout=2m", "--seed=6"))
 	wantRatio(t, c, c.disk(), 1)
@@ -93,7 +93,7 @@ func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	longtest.Only(t)
 	bubble.Test(t, func(t *testing.T) {
-		c := bubble.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
+		c := bubble.Start(t, "--taps=4", "--gateways=4", "--epoch=5s", "--samples=50")
 		stop := c.StartReferenceLoad(reference(2000, 7))
 		awaitEpochs(t, c, 1)
 		wantFlatDiskUse(t, c, func() float64 { return disk(c) }, stop)
@@ -103,7 +103,7 @@ func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 // Only real processes show that revealing and pruning keep up with the load. This test needs idle cores.
 func TestRealVaultsPruneAsFastAsTheyFill(t *testing.T) {
 	longtest.Only(t)
-	c := startProcesses(t, "--taps=4", "--epoch=5s", "--samples=50")
+	c := startProcesses(t, "--taps=4", "--gateways=4", "--epoch=5s", "--samples=50")
 	stop := c.StartLoad("--rate=2000", "--seed=7")
 	before := len(c.Epochs())
 	harness.Eventually(t, "an epoch", func() bool { return len(c.Epochs()) > before })
