@@ -45,8 +45,8 @@ func (m *Measurement) Verify(a *Accord) error {
 	return a.checkSigned(m, m.Epoch, Replica)
 }
 
-// Replaces reports whether m is fuller than other, a version of the same measurement. A replica can so add to what it
-// has said, but cannot take it back.
+// Replaces reports whether m is fuller than other, a version of the same measurement. The order is total, so that every
+// reader keeps the same version. A replica cannot shorten what it has said, though a longer version may have any count and date.
 func (m *Measurement) Replaces(other *Measurement) bool {
 	return cmp.Or(cmp.Compare(m.Length, other.Length), cmp.Compare(m.Count, other.Count), cmp.Compare(other.Epoch, m.Epoch), other.Time.Compare(m.Time)) > 0
 }
