@@ -130,6 +130,12 @@ func TestATapKeepsItsLaneAndRelaysUnderEveryFloodAtOnce(t *testing.T) {
 	wantUnharmed(t, 1, slices.Collect(maps.Values(floods())))
 }
 
+// A tap changes its number of threads only if it may have more than two. This one has given most of its eight up when the floods begin.
+func TestFloodsDoNotHarmATapThatHasToRaiseItsThreads(t *testing.T) {
+	longtest.Only(t)
+	wantUnharmed(t, 8, slices.Collect(maps.Values(floods())))
+}
+
 func TestFloodsUnderAReleaseScheduleCountAgainstNobody(t *testing.T) {
 	longtest.Only(t)
 	wantUnharmed(t, 2, slices.Collect(maps.Values(floods())), "--release-tick=100ms")
