@@ -42,7 +42,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
 | [upkeep](upkeep.md) | What do openings, pruning and repair cost the requests? | Little, once a vault reads each segment once, from six peers, and spreads the work |
-| [runs-on-one-machine](runs-on-one-machine.md) | What did each version measure on 32 cores? | From 752 requests a second within 25 ms to 23,000, in cleartext |
+| [runs-on-one-machine](runs-on-one-machine.md) | What did each version measure on 32 cores? | From 752 requests a second within 25 ms, in cleartext, to about 24,000 over HTTPS |
 | [runs-on-many-machines](runs-on-many-machines.md) | And on up to 97 machines? | An hour at full load, three times that load, 400,000 streams, power loss and three sites; over HTTPS, 320,000 requests a second, but no gain in latency at 64 links |
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |

@@ -1,7 +1,80 @@
 # The runs on one machine
 
-This is the record of our own measurements on one machine, each with its commit. **All of them are over cleartext HTTP**, and the model is unpaced unless a pace is given.
-[docs/performance.md](../docs/performance.md) has the current figures. Those are later and include HTTPS, and they supersede these where the two overlap.
+This is the record of our own measurements on one machine, each with its commit. [docs/performance.md](../docs/performance.md) sums up the first section, which is the latest.
+
+## Over HTTPS, against `ef129ae`
+
+The machine was a VM with 32 AMD EPYC cores and one ext4 disk, which also ran the generator. There were 8 links, four replicas, and 200 samples every 10 s. Each row had new clusters:
+
+    tapseal bench --duration 10s --rate 20000
+    tapseal bench --duration 10s --rate 3000 --pace 50 --interrupt
+
+We had time only for trials of 10 s, which hold one draw, and for a few fixed rates in place of searches. Every run is here. In all of them the audit kept up, and every verdict was a match.
+Times are in ms. Three of them together are the p99 of the first token, of the longest gap and of the whole answer. The floor is the audited trial's p50 and p99.
+Stolen cores are the audited trial's and then the bare one's, and are bold if over 2. No request was refused or failed unless the row says so.
+
+### In turn
+
+The newer `tapseal bench` drove both builds, with `--binary`. Each build sent its own load, through a `--generator` script that set `GOMAXPROCS=14`, since `ef129ae` would give its generator too few threads.
+
+| Load | Build | Median | Audited | Bare | Added | Cores: audited, bare, own | Floor | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| 20,000/s | `ef129ae`: 26,135 refused, 8,365 failed | 2,286 | 5,497, 345, 5,730 | 4.0, 2.6, 5.2 | 5,493, 342, 5,725 | 16.5, 10.2, 6.3 | 4.2, 29.5 | **7.79**, 1.58 |
+| | `f074358` | 13.9 | 26.1, 11.0, 27.4 | 3.6, 2.5, 4.8 | 22.5, 8.5, 22.6 | 16.1, 10.0, 6.0 | 1.3, 5.7 | 0.95, 0.07 |
+| | `ef129ae` | 13.3 | 29.4, 11.1, 31.9 | 3.2, 2.2, 4.3 | 26.2, 8.9, 27.6 | 18.6, 9.3, 9.2 | 1.2, 2.7 | 0.07, 0.03 |
+| | `f074358` | 13.1 | 29.1, 11.1, 30.7 | 3.2, 2.3, 4.4 | 25.9, 8.8, 26.2 | 15.7, 10.1, 5.6 | 1.1, 3.9 | 0.47, 0.30 |
+| | `ef129ae` | 18.8 | 65.9, 23.4, 81.7 | 3.3, 2.4, 4.6 | 62.5, 21.0, 77.1 | 19.1, 9.9, 9.2 | 1.7, 4.8 | **2.39**, 0.35 |
+| | `f074358` | 12.9 | 23.6, 10.9, 24.9 | 3.3, 2.3, 4.5 | 20.4, 8.6, 20.4 | 15.6, 9.9, 5.6 | 1.1, 3.8 | 0.26, 0.19 |
+| 3,000/s, paced | `ef129ae` | 44.8 | 208, 159, 271 | 8.7, 56.1, 9.9 | 199, 103, 261 | 17.8, 10.0, 7.8 | 1.4, 6.4 | 0.64, 0.25 |
+| | `f074358` | 24.3 | 104, 163, 123 | 33.5, 72.4, 58.3 | 70, 90, 64 | 15.8, 10.0, 5.8 | 1.3, 4.5 | 0.14, **4.44** |
+| | `ef129ae` | 43.2 | 188, 187, 264 | 8.1, 34.0, 8.9 | 180, 153, 255 | 17.6, 9.9, 7.6 | 1.3, 3.9 | 0.49, 0.13 |
+| | `f074358` | 29.8 | 101, 130, 133 | 8.7, 62.2, 23.9 | 92, 68, 109 | 15.7, 9.7, 6.0 | 1.3, 6.9 | 0.40, 0.72 |
+| | `ef129ae` | 44.0 | 242, 143, 330 | 8.7, 48.3, 9.1 | 233, 94, 320 | 17.7, 10.1, 7.6 | 1.3, 8.1 | 0.21, 0.08 |
+| | `f074358` | 21.5 | 55.9, 97.5, 69.5 | 7.3, 53.5, 7.8 | 49, 44, 62 | 15.6, 9.8, 5.8 | 1.2, 3.9 | 0.07, 0.68 |
+
+**The audit's own CPU fell**, from 9.2 cores to 5.6 flat out, and from 7.6 to 5.8 paced. The bare server's did not fall, and flat out it may have risen: the audited cluster as a whole saved about 3 cores.
+
+**Paced, the p99 to the first token fell by half or more.** But the newer generator took 10.0 cores where the older took 8.5, and the newer bare server's gaps were longer, which flatters the added gap. So does the stolen time in its first bare trial.
+
+**Flat out, a gain in latency is not shown.** The host spoiled two of the older build's three runs. Its quiet run added 27.6 ms, against 20 to 26, at the same median.
+
+### Other loads
+
+"Noise" is `--noise 0.1`, "unruly" is `--load=--prompt-scale=2 --load=--unruly=0.1`, and HTTP/2 is `--load=--http2`.
+
+| Load | Build | Median | Audited | Bare | Added | Cores: audited, bare, own | Floor | Stolen |
+|---|---|---|---|---|---|---|---|---|
+| 20,000/s | `df9853e` | 12.6 | 21.2, 10.6, 22.5 | 3.4, 2.2, 4.6 | 17.9, 8.4, 17.8 | 15.4, 10.0, 5.3 | 1.0, 2.6 | 0.07, 0.18 |
+| 24,000/s | `f074358` | 13.2 | 23.6, 10.7, 25.1 | 3.4, 2.4, 4.5 | 20.2, 8.3, 20.6 | 17.3, 11.4, 5.9 | 1.3, 3.5 | 0.07, 0.09 |
+| 30,000/s | `df9853e`: 37,655 refused | 458 | 4,289, 143, 4,305 | 26.9, 11.5, 33.5 | 4,262, 131, 4,271 | 20.4, 14.1, 6.3 | 1.6, 7.1 | 1.23, **5.87** |
+| 40,000/s | `df9853e`: 72,424 refused | 1,972 | 5,075, 216, 5,100 | 10.9, 6.0, 14.3 | 5,064, 210, 5,085 | 20.5, 17.0, 3.5 | 1.7, 8.3 | 0.99, 0.10 |
+| 2,250/s, paced | `f074358` | 13.9 | 23.5, 65.3, 24.8 | 5.7, 57.9, 7.8 | 17.8, 7.4, 17.0 | 12.9, 6.7, 6.2 | 1.3, 4.0 | 0.04, 0.01 |
+| 2,600/s, paced | `df9853e` | 15.6 | 32.2, 83.9, 38.5 | 7.7, 65.4, 7.7 | 24.5, 18.5, 30.9 | 14.6, 8.7, 5.9 | 1.1, 5.4 | 0.04, 0.70 |
+| 20,000/s, noise | `df9853e` | 17.0 | 75.8, 22.1, 88.7 | 6.6, 4.6, 8.0 | 69.3, 17.5, 80.7 | 16.0, 9.5, 6.5 | 1.4, 7.4 | 0.73, 0.07 |
+| | `df9853e` | 15.1 | 32.9, 13.7, 35.5 | 7.4, 5.1, 9.1 | 25.5, 8.6, 26.4 | 15.7, 10.3, 5.4 | 1.2, 6.3 | 0.07, **2.35** |
+| | `df9853e` | 20.0 | 93.2, 23.1, 103 | 7.2, 4.9, 8.7 | 86.0, 18.2, 94.2 | 16.1, 10.4, 5.7 | 1.9, 9.8 | **2.01**, 1.54 |
+| 18,000/s, unruly | `df9853e` | 14.6 | 43.2, 13.6, 48.3 | 3.6, 2.2, 4.6 | 39.6, 11.5, 43.7 | 18.0, 9.9, 8.2 | 1.1, 4.2 | 0.17, 0.02 |
+| 30,000/s, HTTP/2 | `df9853e` | 24.9 | 219, 42.8, 239 | 5.2, 2.7, 6.3 | 214, 40.1, 232 | 20.3, 13.3, 7.0 | 1.6, 5.0 | 0.66, 0.09 |
+| 2,625/s, paced, HTTP/2 | `df9853e` | 13.8 | 21.7, 40.7, 21.5 | 4.6, 24.8, 4.4 | 17.1, 15.9, 17.1 | 9.5, 4.6, 5.0 | 1.1, 2.3 | 0.01, 0.03 |
+
+- **Past its limit, the cluster answers seconds late** as well as refusing.
+- **With noise**, only the run from which the hypervisor took nothing more stayed within twice the quiet p99.
+- **Paced over HTTP/1.1, the bare server's own gaps are long**, about 60 ms where the pace accounts for 20. So a small added gap does not mean a smooth stream.
+
+### A surge
+
+`unshare -rn lab/bench/slowest.sh ./tapseal surge` sends 20,000 requests a second, and then ten even shares to the first link. It has no floor, and its trials last 2 or 3 s. The figures are the p50 and p99 of whole answers.
+
+| Build | `MAX_RATE` | The others, calm | The others, in the surge | The surging link's answers | Its refusals | A gateway paused for 0.2 s | 50,000/s offered, with a timeout of 2 s | Stolen, over the script |
+|---|---|---|---|---|---|---|---|---|
+| `df9853e` | 8,000 | 14, 22 | 16, 78 | 17, 106 | 1, 19 | 17, 276 | 29,507/s in 2,107, 2,718; none refused, 41,562 failed | 0.17 |
+| `df9853e` | none | 14, 25 | 98, 285 | 1,114, 1,386 | 614, 1,062 | 18, 438 | 29,889/s in 2,206, 2,945; 1,012 refused, 48,596 failed | 0.14 |
+
+The other links lost no request in any surge.
+
+## Earlier runs, in cleartext
+
+**All the runs from here on are over cleartext HTTP**, and the model is unpaced unless a pace is given.
 
 The target is 40,000 audited requests a second on one 32-core machine, with at most 25 ms added at p99. That is [the reference load](load.md) of [a whole fleet](main-job.md).
 **It is missed.** Three searches at `9647810` found that 25 ms holds up to **23,000 a second** at the median, and from 22,300 to 23,900. Overloaded, the machine completes about 35,000.
@@ -12,14 +85,14 @@ Losing a node, a flooded link and unruly clients cost little or nothing. [speed.
 
 Figures are from commit `9ef9749` unless they name another.
 
-## The machine
+### The machine
 
 A VM with 32 virtual AMD EPYC cores at 2.45 GHz, 128 GB, Linux 6.18, and one virtual disk with ext4. 16 GB were touched
 beforehand, since a VM's first use of a page is slow. Its host had other tenants. It ran everything: the load generator, 4 taps, 4 gateways, 9 vaults,
 3 replicas, the office, and 3 checkers with their replayers. Syncs are real, nodes use mutual TLS, and an epoch is 5 s with 200 samples.
 The load is open-loop and bursty, and every answer is checked. The peers are nginx 1.22.1 and Tessera v1.0.4.
 
-## The targets
+### The targets
 
 The first three rows are [the three searches](#the-latest-searches) at `9647810`. The others were not measured again. Each is one run of `table -rate 20762`, and that rate is their "peak".
 
@@ -59,7 +132,7 @@ The plots' trials were on a quiet host. Those against load last 4.5 s, and a sea
 
 ![Latency through a failure](latency-failure.svg)
 
-## The latest searches
+### The latest searches
 
 `tapseal bench` on `c4df02b`, which has the product code of `9ef9749`, and on `9647810`, in turn, three times. The latter was searched no other time, and every search ran to its end.
 Beside each rate is how many cores the host withheld on average.
@@ -75,7 +148,7 @@ Above 26,000 it climbs steeply: short trials at 29,400 had a p99 of 93 to 354 ms
 
 Full trials that failed added 29 ms at 25,248 and 25.5 at 24,000 on `9647810`, and 33 at 20,182 on `c4df02b`. The newer `bench` is the stricter, since it also waits for the verdicts that cover its last trial.
 
-## Against v0.1.0
+### Against v0.1.0
 
 `tapseal bench` on [the baseline](baseline.md) and on `9ef9749`, in turn, three times. Then the same with `8869897`, from before [pipes](pipes.md).
 Every search ran to its end. Beside each rate is how many cores the host withheld on average.
@@ -98,13 +171,13 @@ We repeated that with `9647810`, as `tapseal bench --rate 20000`, and met a very
 | `v0.1.0` | 5,314, 4,403, 5,652 | 100%, 91.0%, 96.3% | 1,040, 1,081, 1,029 |
 | `9647810` | 242, 1,586, 207 | 99.7%, 94.8%, 100% | 943, 957, 927 |
 
-## Worse runs
+### Worse runs
 
 The host's other tenants matter more than most of our changes did. The table's own trial at its peak of 20,762 a second, with a third of a core withheld, **added 40 ms** and so failed. Two minutes later
 the same rate added 17. In the searches at `9ef9749`, full trials that failed added 27 ms at 22,982, 30 at 22,008 and 41 at 25,248. While tuning, with two to six cores withheld, 25,000 a second had a p99 of 140 to 900 ms.
 Since the curve runs close to the limit for so long, a few ms of noise move the highest rate by a third. The 10,347 a second that we once reported, from one search at `8ea43b4`, was such a run: see `8869897` above.
 
-## Where the CPU goes
+### Where the CPU goes
 
 | µs a request | at 16,100/s, on a busy host | at 24,700/s | at 23,900/s, `9647810` | |
 |---|---|---|---|---|
@@ -119,7 +192,7 @@ Since the curve runs close to the limit for so long, a few ms of noise move the 
 40,000 a second leave 800 µs each if they come evenly. They come in bursts of 1.7 times the mean, and those make the p99, with the reveals that share the disk.
 Below saturation a median answer takes 9 to 12 ms, against 1 on the bare server. Most of that is in four nearly equal parts: the wait for a round, compressing the frame, seven vaults' syncs, and two replicas'.
 
-## On separate machines
+### On separate machines
 
 [The runs on many machines](runs-on-many-machines.md) include an hour at the Accord's full load, three times that load, 400,000 open streams, power loss and three sites, with a sizing guide and the audit's share of the fleet.
 
@@ -131,7 +204,7 @@ Below saturation a median answer takes 9 to 12 ms, against 1 on the bare server.
 | 406,000 paced streams for five minutes, on the same | `7e3495b` | 97, 704 | **34 ms** to first token | 4.0 cores |
 | 414,000 for 20 s, on busy hosts | `0ec58d5` | 83, 600 | **86 ms** to first token, **49** to gaps | 4.8 cores |
 
-## What the fixes for lost data and the honest standing cost
+### What the fixes for lost data and the honest standing cost
 
 Recorded placements, second copies of long answers, joint openings, watches and probe reports all add work. So the version before them, `81159ce`, was timed alternately with
 the version after, on an otherwise idle VM with 32 AMD EPYC cores. Both runs are cleartext and unpaced, and the figures are total latency, not added latency.
