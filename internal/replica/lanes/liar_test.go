@@ -22,15 +22,22 @@ import (
 // the others crash, pause and are partitioned. The usual checks count the liar as holding nothing. So the honest replicas
 // alone must keep every committed record, and every cut must cover them. A liar may stop progress, so none is required.
 func TestSimulationWithALiar(t *testing.T) {
-	runSchedules(t, evenKeys(t), 12, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
-		s := startSchedule(t, keys, seed, logf, true)
-		defer s.stop()
-		s.run(200 * time.Millisecond)
-		s.liar = s.replicas[0]
-		s.after = func() { s.check(); s.checkNothingIsGivenUp() }
-		s.injectFaults(12 * time.Second)
-		return s.trace
-	})
+	runSchedules(t, evenKeys(t), 12, simulateALiar)
+}
+
+// In this schedule the liar gives a replica a false end for a lane that has expired, and that replica then reads the lane.
+func TestALiarCannotMakeAnExpiredRecordSeemBeyondItsLanesEnd(t *testing.T) {
+	simulateALiar(t, evenKeys(t), 192, nil)
+}
+
+func simulateALiar(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+	s := startSchedule(t, keys, seed, logf, true)
+	defer s.stop()
+	s.run(200 * time.Millisecond)
+	s.liar = s.replicas[0]
+	s.after = func() { s.check(); s.checkNothingIsGivenUp() }
+	s.injectFaults(12 * time.Second)
+	return s.trace
 }
 
 // TestSimulationWithALiarInEveryMessage has no other fault, and a liar that changes every question, answer and acknowledgement

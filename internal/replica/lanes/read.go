@@ -101,6 +101,8 @@ func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	switch {
 	case q.head.Size <= state.Pruned:
 		return p, ErrPruned
+	case state.End != nil && inc.Proved != nil && q.head.Size <= inc.Proved().Expired(q.head.Lane):
+		return p, ErrPruned // the end of a lane that has wholly expired is taken on any peer's word, so it may be false
 	case state.End != nil && q.head.Size > state.End.Size:
 		return p, ErrFenced
 	case q.head.Size > tree.Size():
