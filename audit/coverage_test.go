@@ -318,3 +318,26 @@ func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
 		}
 	}
 }
+
+// A liar can give the second word that a tap was away. That must not let the tap be charged for the time that others measured.
+func TestATapIsChargedForNoMoreThanAnHonestReplicaMeasuredAgainstIt(t *testing.T) {
+	for honest, want := range map[time.Duration]time.Duration{2 * time.Second: 0, 3 * time.Second: 3 * time.Second} {
+		in := newInspection(t, 4)
+		in.run(10)
+		in.run(3, "tap-1")
+		watches := in.Watches[len(in.Watches)-4:] // the liar's, the honest one's, and those of two that heard the tap
+		watches[1].Length = honest
+		watches[2].Heard, watches[3].Heard = []string{"tap-1"}, []string{"tap-1"}
+		in.run(10)
+		var charged, unrecorded time.Duration
+		for _, g := range audit.AssessCoverage(in.accord, in.CoverageEvidence).Links[1].Gaps {
+			unrecorded += g.To.Sub(g.From)
+			if g.Cause == audit.LinkSilent {
+				charged += g.To.Sub(g.From)
+			}
+		}
+		if charged != want || unrecorded != 3*time.Second {
+			t.Errorf("an honest replica measured %v, and the tap is charged %v of %v", honest, charged, unrecorded)
+		}
+	}
+}

@@ -39,7 +39,7 @@ type span struct {
 	terms   *Accord       // the terms in force, which say which taps had to be recording
 	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
 	silent  []string      // if watched, the taps that no majority saw recording
-	heldUp  []string      // those of them that no two replicas say were away
+	heldUp  []string      // those of them that no two replicas say were away for the whole length
 
 	first, last uint64        // the epochs that may have been open; they differ only near a seal, or if nobody watched
 	doubtful    time.Duration // the part of length that only one replica's clock shows
@@ -195,18 +195,18 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
-	majority := a.Majority()
+	majority, gap := a.Majority(), upperMedian(lengths)
 	for _, tap := range s.terms.Names(Tap) {
 		saw, away := 0, 0
 		for _, w := range watches {
 			if n, _ := a.At(w.Epoch).Node(tap); n.Role == Tap && !slices.Contains(w.Silent, tap) {
 				saw++
-			} else if !slices.Contains(w.Heard, tap) {
+			} else if !slices.Contains(w.Heard, tap) && w.realLength(ledger) >= gap { // nobody is charged for more than was measured against it
 				away++
 			}
 		}
 		if saw < majority {
-			s.silent, s.length = append(s.silent, tap), upperMedian(lengths)
+			s.silent, s.length = append(s.silent, tap), gap
 		}
 		if saw < majority && away < 2 {
 			s.heldUp = append(s.heldUp, tap)
