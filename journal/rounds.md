@@ -50,4 +50,5 @@ Rounds go by the clock. They last 8 ms, or 4 in an accord with at most four link
 - We took compression for a cost of each request. Much of it was [a cost of each frame](pieces.md#compression-waits-for-its-table).
 - **Our first rule gave short rounds to any gateway with a link or two to itself.** With six links on their own hosts it won, with a median of 11 ms against 15. [With 64 links](runs-on-many-machines.md) it lost to the old build, 21 against 18,
   because each replica then had 14,600 batches a second, and commits took 10 ms and not 6. A link's own host has cores to spare, but most of a frame's price is paid by the nodes that all links share. Between 5 and a dozen links on separate hosts, the present rule gives up those few milliseconds.
+  With rounds of 8 ms, 64 links are [level with the old build](runs-on-many-machines.md#fifty-one-machines).
 - We expected shorter rounds to lower the p99 across machines. They lowered the median. On busy hosts the builds with more frames also had more time stolen, and we could not tell cause from chance.

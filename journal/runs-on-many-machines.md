@@ -252,7 +252,7 @@ No request was refused or failed. The paced links are less uneven than the refer
 **Flat out, the new build was slower, and the target of three floors is missed.** It added 20.1 ms at the median, and the old one 16.7. By each trial's own floor that is 3.4 floors against 4.3, but the gain is false:
 the floor was higher in every trial of the new build, whose frames load the same hosts and disks. By the bare trial's floor, it is 5.0 against 4.1.
 Rounds of 4 ms had won with six links. With 64 they doubled the frames, and the longer waits for the vaults and the replicas took more than the shorter round gave. The hosts also stole more in each of the new build's trials,
-perhaps because every message wakes an idle core. So we suspect that a large fleet wants rounds of 8 ms, but that rests on one pair, and we have not tried it.
+perhaps because every message wakes an idle core. So we suspected that a large fleet wants rounds of 8 ms, though that rested on one pair. [The next run](#fifty-one-machines) tried them.
 
 **At 50 tokens a second, the target of 25 ms is missed by far.** The new build added 109 and 84 ms at p99, and the old one 136 and 1,614. The worst link is better, and the median link is the same.
 The busiest hosts had a tenth of their time left, and the generators took 123 cores, more than the new taps' 112. Even the bare server's streams had gaps of 90 ms.
@@ -269,3 +269,54 @@ The busiest hosts had a tenth of their time left, and the generators took 123 co
 The limit is twice the p99 at 40,000, and a poor p99 there makes that easy: by the other trial's 41 ms, 320,000 would just miss. Each step lasted only 10 s.
 At 400,000, every refusal was on the two busiest links, at 11,700 and 10,200 requests a second. Their hosts were not stolen from, and had about a tenth of their time left, with the gateway and its stand-in model taking 3.7 of the 8 cores.
 Gateways on hosts of their own, for those few links, are what we would try next. The nine epochs held 13.3 million exchanges, and all 1,800 challenges matched.
+
+### Fifty-one machines
+
+This run asked whether rounds of 8 ms undo that loss. **They do, but the new build is only level with the old one: neither load shows a gain.** The new build is `7b94202`.
+
+318 cores, on fresh machines: vaults, replicas and checkers as above, and 26 hosts of 8 for the 64 links. Each of those had one to three taps, with their gateways and generators. The median one was 47% to 67% idle.
+The hosts stole 7% to 14% of all cores from the audited trials, and each of those had a machine with less than a third of its time left. No request was refused or failed.
+
+**Flat out, 40,000 requests a second**, with the busiest link at 7 times the mean. "With the wait" puts back a vault's wait of 1 ms for other gateways' shards, which `3d7080a` removed.
+The first three pairs disagreed, so we added the last three, in the opposite order. They ran after the paced trials.
+
+| Build | p50, p99 | The median link's p99 | Longest gap, p99 | Floor | Stolen | The audit's cores | Frames a second | Mean retain, commit |
+|---|---|---|---|---|---|---|---|---|
+| Bare | 0.9, 6.0 | 2.7 | 1.5 | 4.4 | 20 | | | |
+| `ef129ae` | 21.4, 44 | 40 | 12 | 6.4 | 39 | 34 | 6,404 | 7.4, 7.5 |
+| New | 14.5, 49 | 25 | 9.5 | 2.9 | 27 | 34 | 7,894 | 5.4, 4.4 |
+| New, with the wait | 17.6, 64 | 35 | 11 | 3.7 | 46 | 35 | 7,830 | 7.5, 5.5 |
+| `ef129ae` | 15.6, 68 | 28 | 9.8 | 3.8 | 36 | 36 | 7,416 | 5.9, 5.0 |
+| New | 16.8, 53 | 33 | 10 | 3.9 | 37 | 35 | 7,889 | 6.1, 6.2 |
+| New, with the wait | 15.9, 45 | 26 | 9.8 | 3.9 | 27 | 33 | 7,917 | 5.5, 5.1 |
+| `ef129ae` | 27.4, 67 | 53 | 13 | 6.9 | 40 | 33 | 7,020 | 6.8, 14.2 |
+| New | 16.5, 52 | 34 | 10 | 5.1 | 35 | 35 | 7,906 | 5.9, 6.2 |
+| New, with the wait | 18.0, 50 | 32 | 11 | 2.7 | 35 | 34 | 7,898 | 8.0, 4.6 |
+| New | 27.3, 74 | 46 | 13 | 9.9 | 39 | 34 | 7,857 | 7.9, 14.7 |
+| `ef129ae` | 21.0, 64 | 37 | 12 | 4.8 | 40 | 34 | 7,023 | 6.6, 8.2 |
+| New | 14.7, 43 | 28 | 9.5 | 3.0 | 32 | 35 | 7,913 | 5.5, 4.3 |
+| `ef129ae` | 14.8, 63 | 23 | 9.7 | 2.6 | 29 | 35 | 7,530 | 5.5, 4.4 |
+| New | 15.7, 47 | 31 | 10 | 3.5 | 35 | 36 | 7,898 | 5.6, 5.1 |
+| `ef129ae` | 15.3, 48 | 26 | 9.6 | 2.8 | 26 | 35 | 7,571 | 5.5, 4.6 |
+
+Over six trials each, the medians are 16.1 and 51 ms for the new build, and 18.3 and 63 for the old. That looks like a gain, but the new build had the lower p50 in only three of the six pairs, and the lower p99 in four.
+Every p50 over 20 ms came with a high floor. Where the floor was under 4 ms, the old build took 14.8 to 15.6 ms, and the new one 14.5 to 16.8. They use the same cores, and commits take as long.
+The new build adds 15 ms at the median. That is 4.2 of its own floors, or 3.5 of the bare trial's, so **the target of three is still missed**. We did not repeat rounds of 4 ms on these machines.
+
+The wait saves the vaults about half a core in all. It was slower at the median in two trials of three, and retaining took 7.0 ms on average against 5.8, so it stays out.
+
+**At 50 tokens a second, 9,000 requests a second**, with the busiest link at 1.9 times the mean. The first row was to check the rate, which left the median link's host half idle.
+
+| Build | p50, p99 | The median link's p99 | Longest gap, p99 | Floor | Stolen | The audit's cores | Frames a second | Mean retain, commit |
+|---|---|---|---|---|---|---|---|---|
+| New | 17.5, 95 | 32 | 120 | 3.6 | 28 | 30 | 7,903 | 6.2, 5.0 |
+| Bare | 2.5, 9.3 | 5.4 | 40 | 3.5 | 17 | | | |
+| `ef129ae` | 27.2, 108 | 48 | 128 | 5.7 | 44 | 31 | 5,536 | 8.6, 9.7 |
+| New | 18.6, 64 | 36 | 71 | 3.2 | 29 | 31 | 7,955 | 6.0, 5.6 |
+| `ef129ae` | 23.2, 70 | 47 | 118 | 3.0 | 37 | 31 | 5,668 | 7.8, 5.6 |
+| New | 18.9, 74 | 38 | 78 | 3.6 | 33 | 31 | 7,953 | 5.8, 5.9 |
+| `ef129ae` | 18.5, 61 | 37 | 114 | 2.6 | 23 | 32 | 6,654 | 5.5, 4.6 |
+| New | 21.1, 97 | 43 | 133 | 5.4 | 35 | 31 | 7,900 | 6.1, 8.2 |
+
+The build with less stolen time had the lower p50 in each pair, so these trials do not tell the two apart. The new one added 55 to 88 ms at p99, and the old one 52 to 99. **The target of 25 ms is missed at this rate too.**
+The new taps took 27 cores against 28.5, and the gateways and replicas took the difference back.
