@@ -9,13 +9,14 @@ The machine was a VM with 32 AMD EPYC cores and one ext4 disk, which also ran th
     tapseal bench --duration 10s --rate 20000
     tapseal bench --duration 10s --rate 3000 --pace 50 --interrupt
 
-We had time only for trials of 10 s, which hold one draw, and for a few fixed rates in place of searches. Every run is here. In all of them the audit kept up, and every verdict was a match.
+We had time only for trials of 10 s, which hold one draw, and for a few fixed rates in place of searches. Every run is here. In every run of `tapseal bench` the audit kept up, and every verdict was a match.
 Times are in ms. Three of them together are the p99 of the first token, of the longest gap and of the whole answer. The floor is the audited trial's p50 and p99.
 Stolen cores are the audited trial's and then the bare one's, and are bold if over 2. No request was refused or failed unless the row says so.
 
 ### In turn
 
-The newer `tapseal bench` drove both builds, with `--binary`. Each build sent its own load, through a `--generator` script that set `GOMAXPROCS=14`, since `ef129ae` would give its generator too few threads.
+The newer `tapseal bench` drove both builds, with `--binary`. Each build sent its own load, at 20,000/s and 3,000/s through a `--generator` script that set `GOMAXPROCS=14`, since `ef129ae` would give its generator too few threads.
+At 27,000/s only `ef129ae` had that script, and the newer generator took its default of 18.
 
 | Load | Build | Median | Audited | Bare | Added | Cores: audited, bare, own | Floor | Stolen |
 |---|---|---|---|---|---|---|---|---|
@@ -25,6 +26,8 @@ The newer `tapseal bench` drove both builds, with `--binary`. Each build sent it
 | | `f074358` | 13.1 | 29.1, 11.1, 30.7 | 3.2, 2.3, 4.4 | 25.9, 8.8, 26.2 | 15.7, 10.1, 5.6 | 1.1, 3.9 | 0.47, 0.30 |
 | | `ef129ae` | 18.8 | 65.9, 23.4, 81.7 | 3.3, 2.4, 4.6 | 62.5, 21.0, 77.1 | 19.1, 9.9, 9.2 | 1.7, 4.8 | **2.39**, 0.35 |
 | | `f074358` | 12.9 | 23.6, 10.9, 24.9 | 3.3, 2.3, 4.5 | 20.4, 8.6, 20.4 | 15.6, 9.9, 5.6 | 1.1, 3.8 | 0.26, 0.19 |
+| 27,000/s | `7773a8a` | 16.1 | 69.8, 22.7, 80.4 | 6.2, 3.6, 7.6 | 63.6, 19.1, 72.8 | 19.9, 13.7, 6.2 | 1.3, 4.5 | 0.07, 1.43 |
+| | `ef129ae`: 46,039 refused | 41.5 | 1,013, 102, 1,076 | 4.3, 2.9, 5.5 | 1,009, 99, 1,071 | 20.5, 13.3, 7.2 | 2.0, 7.2 | 1.82, 0.51 |
 | 3,000/s, paced | `ef129ae` | 44.8 | 208, 159, 271 | 8.7, 56.1, 9.9 | 199, 103, 261 | 17.8, 10.0, 7.8 | 1.4, 6.4 | 0.64, 0.25 |
 | | `f074358` | 24.3 | 104, 163, 123 | 33.5, 72.4, 58.3 | 70, 90, 64 | 15.8, 10.0, 5.8 | 1.3, 4.5 | 0.14, **4.44** |
 | | `ef129ae` | 43.2 | 188, 187, 264 | 8.1, 34.0, 8.9 | 180, 153, 255 | 17.6, 9.9, 7.6 | 1.3, 3.9 | 0.49, 0.13 |
@@ -36,7 +39,7 @@ The newer `tapseal bench` drove both builds, with `--binary`. Each build sent it
 
 **Paced, the p99 to the first token fell by half or more.** But the newer generator took 10.0 cores where the older took 8.5, and the newer bare server's gaps were longer, which flatters the added gap. So does the stolen time in its first bare trial.
 
-**Flat out, a gain in latency is not shown.** The host spoiled two of the older build's three runs. Its quiet run added 27.6 ms, against 20 to 26, at the same median.
+**Flat out, a gain in latency is not shown.** The host spoiled two of the older build's three runs. Its quiet run added 27.6 ms, against 20 to 26, at the same median. At 27,000/s it again had the busier host. We did not look for its highest rate.
 
 ### Other loads
 
@@ -53,13 +56,29 @@ The newer `tapseal bench` drove both builds, with `--binary`. Each build sent it
 | 20,000/s, noise | `df9853e` | 17.0 | 75.8, 22.1, 88.7 | 6.6, 4.6, 8.0 | 69.3, 17.5, 80.7 | 16.0, 9.5, 6.5 | 1.4, 7.4 | 0.73, 0.07 |
 | | `df9853e` | 15.1 | 32.9, 13.7, 35.5 | 7.4, 5.1, 9.1 | 25.5, 8.6, 26.4 | 15.7, 10.3, 5.4 | 1.2, 6.3 | 0.07, **2.35** |
 | | `df9853e` | 20.0 | 93.2, 23.1, 103 | 7.2, 4.9, 8.7 | 86.0, 18.2, 94.2 | 16.1, 10.4, 5.7 | 1.9, 9.8 | **2.01**, 1.54 |
+| 14,000/s, unruly | `7773a8a` | 12.9 | 22.2, 10.5, 23.4 | 3.4, 2.1, 4.5 | 18.8, 8.4, 18.9 | 14.9, 8.7, 6.2 | 1.4, 4.3 | 0.06, 0.11 |
 | 18,000/s, unruly | `df9853e` | 14.6 | 43.2, 13.6, 48.3 | 3.6, 2.2, 4.6 | 39.6, 11.5, 43.7 | 18.0, 9.9, 8.2 | 1.1, 4.2 | 0.17, 0.02 |
+| 18,000/s, HTTP/2 | `7773a8a` | 13.1 | 21.4, 10.6, 22.7 | 3.9, 2.3, 5.1 | 17.5, 8.3, 17.7 | 15.2, 9.4, 5.8 | 1.1, 3.4 | 0.09, 0.37 |
 | 30,000/s, HTTP/2 | `df9853e` | 24.9 | 219, 42.8, 239 | 5.2, 2.7, 6.3 | 214, 40.1, 232 | 20.3, 13.3, 7.0 | 1.6, 5.0 | 0.66, 0.09 |
 | 2,625/s, paced, HTTP/2 | `df9853e` | 13.8 | 21.7, 40.7, 21.5 | 4.6, 24.8, 4.4 | 17.1, 15.9, 17.1 | 9.5, 4.6, 5.0 | 1.1, 2.3 | 0.01, 0.03 |
+| 3,500/s, paced, HTTP/2 | `7773a8a` | 16.1 | 26.0, 43.3, 26.3 | 5.2, 29.0, 5.1 | 20.8, 14.3, 21.2 | 12.8, 6.1, 6.7 | 1.3, 4.3 | 1.24, 0.67 |
 
 - **Past its limit, the cluster answers seconds late** as well as refusing.
 - **With noise**, only the run from which the hypervisor took nothing more stayed within twice the quiet p99.
 - **Paced over HTTP/1.1, the bare server's own gaps are long**, about 60 ms where the pace accounts for 20. So a small added gap does not mean a smooth stream.
+- **Paced, HTTP/2 is far cheaper**, for the generator and the bare server too, because its streams share connections. Clients that each had their own connection would not gain that.
+
+### Openings, pruning and repair
+
+`TRIAL=10 lab/bench/upkeep.sh ./tapseal 20000`, and the same with `2000 50`. It has no floor and no bare server, and does not wait for verdicts. Compare repair and pruning with calm, and openings with pruning.
+Each cell has the three p99s, and then the stolen cores. No request was lost, and the wiped vault refilled to 99% or more.
+
+| Load | Build | Calm | Repair | Pruning | Openings |
+|---|---|---|---|---|---|
+| 2,000/s, paced | `7773a8a` | 23.3, 70.0, 23.7 (0.1) | 22.8, 64.7, 23.0 (0) | 22.9, 72.2, 23.9 (0) | 24.8, 68.1, 23.3 (0) |
+| 20,000/s | `7773a8a` | 48.1, 13.0, 53.7 (1.4) | 47.6, 14.6, 51.6 (**3.4**) | 29.2, 11.3, 30.9 (0.9) | 26.0, 10.9, 27.1 (0.3) |
+
+In the first run at 20,000/s, stolen time made the calm trial the slowest, so that run shows nothing.
 
 ### A surge
 
@@ -69,8 +88,9 @@ The newer `tapseal bench` drove both builds, with `--binary`. Each build sent it
 |---|---|---|---|---|---|---|---|---|
 | `df9853e` | 8,000 | 14, 22 | 16, 78 | 17, 106 | 1, 19 | 17, 276 | 29,507/s in 2,107, 2,718; none refused, 41,562 failed | 0.17 |
 | `df9853e` | none | 14, 25 | 98, 285 | 1,114, 1,386 | 614, 1,062 | 18, 438 | 29,889/s in 2,206, 2,945; 1,012 refused, 48,596 failed | 0.14 |
+| `7773a8a` | 8,000 | 14, 28 | 27, 189 | 37, 489 | 3, 359 | 17, 296 | 18,506/s in 2,263, 3,512; none refused, 70,787 failed | 0.77 |
 
-The other links lost no request in any surge.
+The other links lost no request in any surge. But with 50,000/s offered, the excess timed out, and hardly any of it was refused.
 
 ## Earlier runs, in cleartext
 
