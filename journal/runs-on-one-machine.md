@@ -77,8 +77,9 @@ Each cell has the three p99s, and then the stolen cores. No request was lost, an
 |---|---|---|---|---|---|
 | 2,000/s, paced | `7773a8a` | 23.3, 70.0, 23.7 (0.1) | 22.8, 64.7, 23.0 (0) | 22.9, 72.2, 23.9 (0) | 24.8, 68.1, 23.3 (0) |
 | 20,000/s | `7773a8a` | 48.1, 13.0, 53.7 (1.4) | 47.6, 14.6, 51.6 (**3.4**) | 29.2, 11.3, 30.9 (0.9) | 26.0, 10.9, 27.1 (0.3) |
+| 20,000/s | `ff64f91` | 22.6, 11.0, 23.8 (0.1) | 21.8, 10.5, 23.1 (0.1) | 19.8, 10.3, 21.0 (0) | 22.6, 10.7, 23.8 (0.1) |
 
-In the first run at 20,000/s, stolen time made the calm trial the slowest, so that run shows nothing.
+In the first run at 20,000/s, stolen time made the calm trial the slowest, so that run shows nothing, and we repeated it. The other two runs' differences are no larger than those between two trials of one load.
 
 ### A surge
 
@@ -89,8 +90,10 @@ In the first run at 20,000/s, stolen time made the calm trial the slowest, so th
 | `df9853e` | 8,000 | 14, 22 | 16, 78 | 17, 106 | 1, 19 | 17, 276 | 29,507/s in 2,107, 2,718; none refused, 41,562 failed | 0.17 |
 | `df9853e` | none | 14, 25 | 98, 285 | 1,114, 1,386 | 614, 1,062 | 18, 438 | 29,889/s in 2,206, 2,945; 1,012 refused, 48,596 failed | 0.14 |
 | `7773a8a` | 8,000 | 14, 28 | 27, 189 | 37, 489 | 3, 359 | 17, 296 | 18,506/s in 2,263, 3,512; none refused, 70,787 failed | 0.77 |
+| `ff64f91` | 8,000 | 15, 37 | 118, 489 | 1,715, 2,617 | 1,460, 1,956 | 56, 382 | 22,367/s in 2,179, 2,879; none refused, 62,006 failed | 0.27 |
 
-The other links lost no request in any surge. But with 50,000/s offered, the excess timed out, and hardly any of it was refused.
+The other links lost no request in any surge. But **a limit on the rate does not reliably isolate one**: the last run was worse than the run with no limit, on a fairly quiet host, and we do not know why.
+With 50,000/s offered, the excess timed out, and hardly any of it was refused.
 
 ## Earlier runs, in cleartext
 
