@@ -341,3 +341,23 @@ func TestATapIsChargedForNoMoreThanAnHonestReplicaMeasuredAgainstIt(t *testing.T
 		}
 	}
 }
+
+// When ledger time stalls, replicas whose watches end at different moments put the stall in different places. If each stretch
+// were given the least that they say of it, the timeline would shrink, and a past period would slide off its start.
+func TestStallsOfLedgerTimeDoNotShortenTheTimeline(t *testing.T) {
+	in := newInspection(t, 4)
+	began := in.Now
+	for range 20 {
+		before := len(in.Watches)
+		in.run(10)
+		for i, w := range in.Watches[before:] {
+			first, rest := *w, time.Duration(1+8*(i%2))*time.Second
+			first.To, first.Length, first.End = (w.From+w.To)/2, w.Length-rest, w.End.Add(-rest)
+			w.From, w.Length, w.Start = first.To, rest, first.End
+			in.Watches = append(in.Watches, &first)
+		}
+	}
+	if c := audit.AssessCoverage(in.accord, in.CoverageEvidence); !c.From.Equal(began) || c.UnrecordedSeconds != 0 {
+		t.Errorf("200 s of watches reach back %v, with %v s unrecorded", in.Now.Sub(c.From), c.UnrecordedSeconds)
+	}
+}

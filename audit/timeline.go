@@ -180,17 +180,33 @@ func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.
 	return length, doubtful
 }
 
+// surplus has, for each replica, how much more time it has measured than the timeline has, since it began to watch without a break.
+//
+// Replicas agree on how long a stall of ledger time lasted, but not on exactly where it fell. A median of each short stretch
+// would lose part of every stall, and so shrink the timeline. With the surplus, the median is of their running totals.
+type surplus map[string]time.Duration
+
+// after returns the surplus once the timeline has given a length to a stretch of ledger time that the watches cover.
+func (before surplus) after(length, ledger time.Duration, watches []*Watch) surplus {
+	now := surplus{}
+	for _, w := range watches {
+		now[w.Signer] = min(max(before[w.Signer]+w.realLength(ledger)-length, -longestSpan), longestSpan)
+	}
+	return now
+}
+
 // watchedSpan returns the span for a length of ledger time that a majority's watches all cover.
-func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
-	var lengths []time.Duration
+func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch, owed surplus) span {
+	var lengths, totals []time.Duration
 	var epochs []uint64
 	for _, w := range watches {
 		lengths, epochs = append(lengths, w.realLength(ledger)), append(epochs, w.Epoch)
+		totals = append(totals, w.realLength(ledger)+owed[w.Signer])
 	}
 	// Take the lower median for recorded time. Overstating it would raise every link's recorded share,
 	// and would push earlier outages out of the period. If some link was silent, the span is a gap, and
 	// the loop below takes the upper median instead.
-	s := span{length: max(lowerMedian(lengths), 0), first: lowerMedian(epochs), last: upperMedian(epochs), watched: true}
+	s := span{length: max(lowerMedian(totals), 0), first: lowerMedian(epochs), last: upperMedian(epochs), watched: true}
 	s.terms = a.At(s.last)
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
@@ -219,14 +235,17 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 // whole life, it starts at ledger time 0. Otherwise it starts where they do.
 func (all replicaWatches) spans(a *Accord, wholeLife bool) (spans []span) {
 	var previous, watchedTo time.Duration
+	var owed surplus
 	majority := a.Majority()
 	for _, edge := range all.edges() {
 		from, watches := previous, all.covering(edge)
 		previous = edge
 		if len(watches) < majority {
+			owed = nil
 			continue
 		}
-		s := watchedSpan(a, edge-from, watches)
+		s := watchedSpan(a, edge-from, watches, owed)
+		owed = owed.after(s.length, edge-from, watches)
 		if len(spans) == 0 && from > 0 && wholeLife {
 			spans = append(spans, span{length: from, terms: a.At(1), first: 1, last: s.last})
 		} else if len(spans) > 0 && from > watchedTo {

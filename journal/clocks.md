@@ -48,3 +48,9 @@ It failed on its first story before the change. Each of five rules, taken out ag
 - A true finding that two slow clocks dated also counts in the earlier period that has its date.
 - Until a majority's watches of it have arrived, about a second after an outage, the account of compute lacks that outage.
 - `tapseal verify` has no watches, and still takes an epoch's capacity from two dates. The dates that the console shows are still the seals' own.
+
+## A timeline that shrank
+
+On a host that stole half of the processor time, a test's past period turned from `not-compliant` into "the inspection had not begun". Replicas see a stall of ledger time in slightly different places, and each stretch
+took the lower median of their lengths, so part of every stall was lost. The timeline is counted back from the present, so old periods slid off its start. We inferred that from the test's output, and then built watches
+in which 200 s came out as 40. The median is now of each replica's running total (`surplus`, in `audit/timeline.go`).

@@ -91,3 +91,7 @@ A third reader found that our rewrite of the test of a large request no longer c
 - On a kernel whose outgoing ports start at 16384, `tapseal up` chose ports that connections then took. It now asks the kernel.
 - In the soak of failing engines, restarts took so long that the checkers rightly withdrew the model, which the test did not expect. Our first correction timed single restarts, and a reviewer showed that it would have failed the same run:
   short outages had run into each other. The test now reads from the replayers' logs for how long they had no engine.
+
+**Ten gates.** `58f615e` then passed ten gates of ten, each on a VM of its own with 8 cores, three of them beside a loop of compilations. They took 1,161 to 1,570 s, with an empty build cache.
+After the work on speed, two gates failed on a 32-core VM. One ran beside several soaks, and five tests lost their replicas in the same minute, for a reason that we did not find. The other, with half of the
+processor time stolen, found [a real fault](clocks.md#a-timeline-that-shrank).
