@@ -361,3 +361,20 @@ func TestStallsOfLedgerTimeDoNotShortenTheTimeline(t *testing.T) {
 		t.Errorf("200 s of watches reach back %v, with %v s unrecorded", in.Now.Sub(c.From), c.UnrecordedSeconds)
 	}
 }
+
+// Two replicas each mismeasure once. When a third then leaves, their old errors must not be added to the present.
+func TestOldErrorsOfClocksMoveTheTimelineByAtMostTenSecondsEach(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -270 * time.Second} {
+		in := newInspection(t, 4)
+		began := in.Now
+		for replica := range 2 {
+			in.run(300)
+			in.Watches[len(in.Watches)-4+replica].Length += wrong
+		}
+		in.away["replica-3"] = true
+		in.run(1000)
+		if c := audit.AssessCoverage(in.accord, in.CoverageEvidence); c.From.Sub(began).Abs() > 20*time.Second {
+			t.Errorf("after errors of %v, the timeline's start is out by %v", wrong, c.From.Sub(began))
+		}
+	}
+}

@@ -186,11 +186,14 @@ func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.
 // would lose part of every stall, and so shrink the timeline. With the surplus, the median is of their running totals.
 type surplus map[string]time.Duration
 
+// maxSurplus bounds a surplus either way. A clock's error over weeks could otherwise be added to one short stretch.
+const maxSurplus = 10 * time.Second
+
 // after returns the surplus once the timeline has given a length to a stretch of ledger time that the watches cover.
 func (before surplus) after(length, ledger time.Duration, watches []*Watch) surplus {
 	now := surplus{}
 	for _, w := range watches {
-		now[w.Signer] = min(max(before[w.Signer]+w.realLength(ledger)-length, -longestSpan), longestSpan)
+		now[w.Signer] = min(max(before[w.Signer]+w.realLength(ledger)-length, -maxSurplus), maxSurplus)
 	}
 	return now
 }
@@ -211,7 +214,7 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch, owed surplus
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
-	majority, gap := a.Majority(), upperMedian(lengths)
+	majority, gap := a.Majority(), max(upperMedian(lengths), s.length)
 	for _, tap := range s.terms.Names(Tap) {
 		saw, away := 0, 0
 		for _, w := range watches {
