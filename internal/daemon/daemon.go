@@ -51,7 +51,7 @@ type Role func(ctx context.Context, self *node.Self) error
 func (f Flags) Run(ctx context.Context, role Role) error {
 	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
 		if kind := self.Node().Role; kind == audit.Tap || kind == audit.Vault || kind == audit.Replica {
-			go adjustThreads(ctx) // The other roles run models, whose threads do not sleep between messages.
+			go adjustThreads(ctx) // These pass a request's messages. A gateway does too, but its model needs a fixed number of threads.
 		}
 		return Following(role)(ctx, self)
 	})

@@ -52,7 +52,7 @@ func newThreadCount(most int) *threadCount {
 }
 
 // next takes how many cores the node has used since the last poll, and returns how many threads it should run. That is
-// twice as many and at least one more, so the number also grows if the threads spend half their time waiting for a core.
+// twice the cores, plus one, so the number also grows if the threads spend half their time waiting for a core.
 func (c *threadCount) next(cores float64) int {
 	c.wanted = append(c.wanted[1:], 1+int(math.Round(2*cores)))
 	return min(max(slices.Max(c.wanted), leastThreads), c.most)

@@ -6,7 +6,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Time is divided into rounds, and each connection flushes at most one frame in a round. A connection that has not yet done
+// Time is divided into rounds, and each connection flushes at most once in a round. A connection that has not yet done
 // so flushes at once. So busy connections all flush as a round begins, and their shards share messages and fsyncs at the vaults.
 //
 // Whatever its size, a frame costs the cluster about as much as three requests do. Most of that falls on the vaults and the
