@@ -21,7 +21,7 @@ builds:
     hooks:
       post: cmp {{ .Path }} bin/linux_{{ .Arch }}/{{ .Name }}
   - {<<: *program, id: tapseald, binary: tapseald, main: ./cmd/tapseald}
-  - {<<: *program, id: tapseal-tap, binary: tapseal-tap, main: ./cmd/tapseal-tap}
+  - {<<: *program, id: tapseal-tap, binary: tapseal-tap, main: ./core/cmd/tapseal-tap}
 
 archives:
   - builds_info: &fixed {owner: root, group: root, mtime: "{{ .CommitDate }}"}

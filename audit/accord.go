@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines the accord, which is the agreement between the operator of the audited cluster and

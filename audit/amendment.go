@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // An Amendment replaces the accord's terms, starting at a given epoch. It needs two signatures: the

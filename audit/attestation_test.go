@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestAModelNeedsThreeAttestationsAndIsStoppedByTwo(t *testing.T) {

@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // A Breakdown divides one epoch's traffic and verdicts among the links, and its verdicts among the models. Records do not

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestOneCheckerCannotNameAChallengesModel(t *testing.T) {

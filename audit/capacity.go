@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines the accord's term on compute, and what work earns under it. A tap cannot see a job that sends

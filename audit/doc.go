@@ -28,6 +28,6 @@
 // To check an epoch, decode its bundle with [Unmarshal] and call [Bundle.Verify]. Decoding never checks
 // a signature: every [Statement] has a Verify method for that.
 //
-// Start reading the source at statement.go and bundle.go. In the repository, docs/formats.md specifies
+// Start reading the source at statement.go and bundle.go. In the repository, docs/spec/formats.md specifies
 // every byte, and docs/glossary.md defines the terms.
 package audit

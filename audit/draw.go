@@ -12,7 +12,7 @@ import (
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // A Draw fixes an epoch's samples. It holds two proofs of a verifiable random function (VRF) of the epoch's root: one

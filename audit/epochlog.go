@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines the epoch log: the RFC 6962 tree whose leaf n-1 is the root of epoch n. What replicas

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // A Cause is why there is a [Finding]. It fixes the finding's kind, and which of the finding's fields are

@@ -3,7 +3,7 @@ package audit
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // An IdleShape is the size of one unit of idle work, which is what an accelerator computes when it has nothing to

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file has the facts that replicas sign when something goes wrong, and [Findings], by which each reader works out

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines what a tap writes. An exchange is one request with its answer. The operator's gateway

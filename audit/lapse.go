@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file has the statements behind a missed deadline. The operator can hand in an opening only through a tap, so

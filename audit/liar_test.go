@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The last moment of a timeline is usually covered by a bare majority, even if every replica is running.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // A Loss is the statement, signed by both the office and the operator, that an accord's history is lost

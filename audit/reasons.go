@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines a seal's reasons: the signed evidence from which its contents follow, so that the

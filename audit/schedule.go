@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines the release schedule. Answers that all match can still spell out a secret, by where their pieces

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // Verdicts counts challenges by how they ended. Missed counts those whose outcome is [RevealMissed].

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 func TestACountHasOneEncoding(t *testing.T) {

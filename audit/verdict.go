@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The

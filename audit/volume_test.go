@@ -9,7 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // volumeAccord has three links, and declares 200 samples for 10,000 requests and 10 MB an hour, with a ceiling of 2,000.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // This file defines the two statements from which coverage.go works out whether the links were recorded:

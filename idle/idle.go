@@ -32,7 +32,7 @@ import (
 	"golang.org/x/crypto/chacha20"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // A Worker computes units of idle work. It is all that an engine must supply for its compute to be accounted for.

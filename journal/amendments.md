@@ -84,7 +84,7 @@ and with no quorum nobody could tell it why. All three ran and nothing was serve
 | Attach a quorum's signatures to each amendment | A new signed format, and the cosignatures cannot be collected if the amendment itself ends the quorum, as it does here |
 | **Take them from a peer that is a replica once they are applied** | Chosen |
 
-Two nodes compare amendments on a TLS connection of its own, which accepts any key and carries nothing else (`internal/node/gossip.go`).
+Two nodes compare amendments on a TLS connection of its own, which accepts any key and carries nothing else (`core/node/gossip.go`).
 A node asks once the ledger has been silent for 2 s. Replicas also call on each other every second, since one whose peers have all moved has
 nobody to ask. What a gateway, a vault or a checker sends is used only to find the replicas, which must then confirm it.
 

@@ -2,7 +2,7 @@
 
 **The problem.** A request's messages, tools and schemas are committed as bytes, which an engine reads and which a client must rebuild to check its receipt.
 So the form has to hold everything that a chat template can read, be simple enough to write again in JavaScript, and cost the tap no more than the
-binary form of version 1 did. [formats.md](../docs/formats.md#the-prompt) has the result.
+binary form of version 1 did. [formats.md](../docs/spec/formats.md#the-prompt) has the result.
 
 | Option | Why not, or why |
 |---|---|
@@ -18,7 +18,7 @@ In a stream, each event gets a chunk of its own. One chunk could hold both reaso
 ## What it costs
 
 The machine, with 32 cores of an AMD EPYC, was so busy that timings of one binary differed by half. So these are instructions for each operation: the difference between
-runs of 2,000 and 12,000 iterations of the test binary of `internal/openai`, under `valgrind --tool=cachegrind`, with `GOMAXPROCS=1 GODEBUG=asyncpreemptoff=1`.
+runs of 2,000 and 12,000 iterations of the test binary of `core/openai`, under `valgrind --tool=cachegrind`, with `GOMAXPROCS=1 GODEBUG=asyncpreemptoff=1`.
 Version 1 had no `BenchmarkRelease`, so the same loop was written for it.
 
 | Benchmark | Version 1 | Version 2 |

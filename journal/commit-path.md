@@ -83,7 +83,7 @@ head were bad, released records could never be drawn, and that has to come out b
 one false total under a stolen key would stop every later seal or draw.
 
 One surprise in the profile: gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears all of each buffer. That was 9% of a replica running flat out, and
-is 1% with the sizes in between (`internal/node/buffers.go`).
+is 1% with the sizes in between (`core/node/buffers.go`).
 
 ## When a replica is gone
 

@@ -50,6 +50,6 @@ write, a race between the second and third votes, and a way for it to disagree w
 
 ## One description for each encoding
 
-Each type lists its fields once, in a function that both writes and reads (`internal/canon`). An encoder and a decoder cannot
+Each type lists its fields once, in a function that both writes and reads (`core/canon`). An encoder and a decoder cannot
 drift apart, and the fuzzers check the one remaining property: whatever decodes, encodes to the same bytes. Protobuf was not an option for
 signed bytes, since it allows many encodings of one value.

@@ -2,7 +2,7 @@
 
 **The problem.** A reviewer's operator trained a model in the background, served only honest answers, and stayed green. A tap cannot see a job that sends nothing out.
 But it can see that the accelerators had no time for one, if all their time is filled with work that can be checked. This entry is about the protocol: what earns credit, and how credit is
-recorded, drawn and verified. [formats.md](../docs/formats.md#credit-and-idle-work) has the bytes.
+recorded, drawn and verified. [formats.md](../docs/spec/formats.md#credit-and-idle-work) has the bytes.
 
 ## How idle work is committed
 
@@ -112,7 +112,7 @@ The two have one cause: the operator chooses the requests that earn, and will fi
 | A token earns only if it has metadata, and a prompt only if such a token follows | The adapter could have lowered its count, but clients are shown that count, and each new adapter would have to get it right. The tap already knows the metadata's size |
 | Answers explain at most `served_cap` of each epoch, and the claim also states what no idle work proves | Crediting no answers is the soundest, and is `served_cap = 0`. But an honest operator's budget must then hold its whole load, and so a quiet one could train with that without even needing a shortcut |
 
-`BenchmarkToken/nano` in `internal/model` took 665 to 754 ns before and 651 to 780 after, in five runs each, in turn, on one core of a busy AMD EPYC VM.
+`BenchmarkToken/nano` in `lab/model` took 665 to 754 ns before and 651 to 780 after, in five runs each, in turn, on one core of a busy AMD EPYC VM.
 
 Attacking the fix found three smaller shortcuts, by reading. A prompt earned even if no token was committed. The stand-in's first block multiplied a state of zeros, which is 5% of a tiny answer. And only the state after a prompt's last block was committed,
 though `nano` sometimes forgets early blocks, whatever we wrote above. Now the state starts from the nonce, and every block's result is hashed. Cut and unended answers earn nothing, and the stand-in counts no stop string as prompt.

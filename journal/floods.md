@@ -7,7 +7,7 @@ That was two faults. The parser was quadratic, and clients could starve the lane
 
 ## Finding quadratic time
 
-The parser had fuzzers, but their inputs were far too short to be slow. `internal/lineartest` makes two parts of an input grow, and keeps its syntax: it repeats elements, members, strings, nesting, lines and spaces.
+The parser had fuzzers, but their inputs were far too short to be slow. `test/support/lineartest` makes two parts of an input grow, and keeps its syntax: it repeats elements, members, strings, nesting, lines and spaces.
 It takes two, because the bug needed two. A ratio of timings is too noisy to fail a test on, so it only decides whether to try a larger size. The verdict is the best of three runs against 1 µs a byte, in processor time.
 
 | Code | Result |

@@ -14,7 +14,7 @@ Each role's storage moved under the role, and everything that exists only to tes
 `rpc` for connections, and `sleep`. The replica's rules became [a package with no I/O](rules.md), and all the stores got [one file layer](file-layer.md).
 [CONTRIBUTING.md](../CONTRIBUTING.md) has the map, and [the journal's index](README.md#words-that-have-changed) a key to the old words.
 
-No signed format changed in these steps: `docs/vectors.json` and the example bundle were left alone, and still verify.
+No signed format changed in these steps: `docs/spec/vectors.json` and the example bundle were left alone, and still verify.
 
 ## The tap's binary
 
@@ -31,7 +31,7 @@ share only `merkle`. The simulation still runs both sides together, which is why
 | With credit, idle work's seeds, the release schedule and the counts of what a tap turns away | 20,100 | 15,000 |
 
 ```sh
-go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
+go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./core/cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
 ```
 
 The last row is rounded. The tap itself, its writer, its schedule and its relay are 3,200 of those lines. The largest other parts are `audit` (6,400), the HTTP server (4,400, twice what it was), the replicas' client (1,700) and `rpc` (1,500).

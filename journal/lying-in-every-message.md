@@ -6,7 +6,7 @@
 |---|---|
 | More cheats in the replica | Each is one idea, and must be rewritten whenever the replica is |
 | A proxy with the liar's key | No hook in the product, but it must speak gRPC, framed streams and gossip, and doubles the cost of TLS |
-| **Three hooks in `internal/rpc`, and lies by reflection** | Chosen. `test/liar` drops, delays, repeats, refuses, replays and corrupts any protobuf. It also changes the statements inside, even within Raft's entries, and signs them again, alike for all or differently for each peer |
+| **Three hooks in `core/rpc`, and lies by reflection** | Chosen. `test/liar` drops, delays, repeats, refuses, replays and corrupts any protobuf. It also changes the statements inside, even within Raft's entries, and signs them again, alike for all or differently for each peer |
 
 A liar that lies in every message has stopped the audit within a second or two, and then P9 holds for want of anything to attack. So each run has it follow plans, each of a few tactics on some methods and peers, and lie in everything only at the end.
 Three times in four it starts as Raft's leader. Half of the runs have six replicas, and half have a cheating operator, so that there are mismatches to hide.

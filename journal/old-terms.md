@@ -22,7 +22,7 @@ These were weighed on paper. Only the last was built.
 | A tap waits to exit until the vaults have its amendment | It can crash instead, and it does nothing for a stale gateway |
 | **The framed stream carries amendments ahead of its next packet** | Chosen |
 
-All three connections on a request's path are framed streams, so this is one file, `internal/rpc/current.go`, and no protocol above it changed. TCP's order is the fence: a message cannot be read before the amendments that its sender had.
+All three connections on a request's path are framed streams, so this is one file, `core/rpc/current.go`, and no protocol above it changed. TCP's order is the fence: a message cannot be read before the amendments that its sender had.
 Nothing is refused, so an amendment fails no request. A packet costs one more comparison of pointers, and a connection one more round trip. An idle stream passes an amendment on with its next heartbeat, within 2.5 s.
 
 **Amendments never flow outward.** A signed amendment need not be one that the ledger took, so a tap takes none from a gateway, nor a replica from a tap. That also keeps P8: a gateway's version decides only what the tap sends inward, or that it hangs up.

@@ -14,7 +14,7 @@ Each figure is one run unless it is a range. Two runs of one build differ by abo
 | The kernel sends one packet over loopback | | 8.0 | The bare server pays this too |
 | A writer encrypts it and makes the call | 0.3 | 2.2 | And this |
 | The tap releases it | 0.1 | 0.9 | And most of this |
-| The tap checks and hashes it | 0.7 | 1.4 | The floor is `go test ./link -bench HashingAPiece`: seven blocks of SHA-256 in six calls |
+| The tap checks and hashes it | 0.7 | 1.4 | The floor is `go test ./core/link -bench HashingAPiece`: seven blocks of SHA-256 in six calls |
 | The gateway gathers it, puts it in columns and hashes it | 0.1 | 1.1 | |
 | The generator reads and checks it | | 13.5 | |
 

@@ -43,7 +43,7 @@ These are from a VM with 32 AMD EPYC cores, one virtual disk and nothing else to
 | The floor | 1.01 / 1.7, 0.90 / 1.4 | 2.0, 1.9 | 1.8 / 3.8, 1.6 / 3.1 | 7.0, 6.9 |
 
 Changes 1 and 3 made the gain. With 64 writers it is all taken as latency, since the old code saved CPU by making records wait. Change 2 is harmful by itself, and here it shortens only the tail of 8 writers. It is for slow or distant replicas:
-40 ms away, a record waits 41 ms where it waited 45 (`go test -v ./internal/tap/lanewriter`, in simulated time). Change 4 does not show in this benchmark, which has no admissions or receipts.
+40 ms away, a record waits 41 ms where it waited 45 (`go test -v ./core/tap/lanewriter`, in simulated time). Change 4 does not show in this benchmark, which has no admissions or receipts.
 At 125 appends a second from 8 writers, p50 went from 1.53 and 1.36 to 1.30 and 1.13, over a floor of 0.85 and 0.80.
 
 In a whole cluster on that machine (`tapseal up --https --taps 8`, and `tapseal load` at 15,000 a second for 4 s), the replicas took 1.69 and 1.67 cores where they had taken 2.24 and 1.97. A frame's mean time from its arrival to its commit fell from 2.8 and 2.6 ms to 2.4 and 2.2.

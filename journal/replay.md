@@ -29,7 +29,7 @@ Replaying 200 tokens with the wrong sizes changed 95 to 100 texts in 100, for bo
 A transformer would be more familiar, but its cost grows with the prompt, and load tests would then measure the model.
 Here each KiB of prompt is embedded by a chained hash and passed through the cell, so every byte counts and 8 MiB take 10 ms.
 
-| `go test -bench . ./internal/model`, 32-core Xeon VM at 2.3 GHz, lightly loaded | `nano` | `small` |
+| `go test -bench . ./lab/model`, 32-core Xeon VM at 2.3 GHz, lightly loaded | `nano` | `small` |
 |---|---|---|
 | A token, one core busy | 0.76 µs | 6.6 µs |
 | A token, for each core with all 32 busy | 1.0 to 1.3 µs | 9.1 µs |

@@ -84,9 +84,9 @@ a fuzzer that cannot sign never gets past the first check.
 | `internal/ledger` | `FuzzParseProofs` 691,087 |
 | `internal/replica/raftkv` | `FuzzState` 422,345; `FuzzMessage` 784,184; `FuzzView` 251,363 |
 | `lab/load` | `FuzzReadResponse` 540,865 |
-| `internal/model` | `FuzzReplay` 2,290,171 |
+| `lab/model` | `FuzzReplay` 2,290,171 |
 | `internal/office/console` | **`FuzzAddresses`** 403,717; `FuzzComplaint` 499,814 |
-| `internal/openai` | `FuzzAppendString` 264,012; **`FuzzConnection`** 59,955; `FuzzParseRequest` 332,623; `FuzzSimpleHead` 287,846; `FuzzReadAnswer` 333,548 |
+| `core/openai` | `FuzzAppendString` 264,012; **`FuzzConnection`** 59,955; `FuzzParseRequest` 332,623; `FuzzSimpleHead` 287,846; `FuzzReadAnswer` 333,548 |
 | `internal/operator/retention` | `FuzzSegment` 413,557 |
 | `internal/operator/shard` | `FuzzParse` 2,716,859 |
 | `internal/operator/vault/store` | `FuzzFiles` 926,642 |

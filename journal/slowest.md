@@ -59,7 +59,7 @@ Its tap ran out of processor first, so requests queued for seconds in front of i
 | Let the gateway say that it is overloaded | The operator could then close a link at will, and no budget would count it |
 | **Each tap limits how many requests may wait for their first piece, once a queue has stood** | Chosen. Taps need not talk to each other |
 
-The signal is CoDel's, the shortest wait in an interval, taken against the shortest ever seen. The limit is steered as TCP Vegas steers a window. `internal/tap/overload.go` has no clock, and its tests
+The signal is CoDel's, the shortest wait in an interval, taken against the shortest ever seen. The limit is steered as TCP Vegas steers a window. `core/tap/overload.go` has no clock, and its tests
 run it against a simulated queue. Those tests, and a trace of a real tap, showed four of our first ideas to be wrong.
 
 - **We aimed at a delay.** All links on a shared queue see the same delay, so a light link that had begun to shed never stopped: it lost 21,000 requests in a simulated minute.

@@ -21,7 +21,7 @@ We did not walk the schema token by token, because a client would then decide ho
 The price is that the value's shape comes from the prompt and the seed, and only its contents from the tokens.
 
 A schema that exhausts the budget is rejected. The alternative was to answer `{}`, which a client would take for a valid answer. The worst schemas that we wrote (a loop with 5,000 branches, one that doubles 25 times,
-one 4,000 deep) are rejected in 13 to 14 ms, and one of 3 MB in 62 ms (`go test -bench Hostile ./internal/model`, on a busy AMD EPYC VM).
+one 4,000 deep) are rejected in 13 to 14 ms, and one of 3 MB in 62 ms (`go test -bench Hostile ./lab/model`, on a busy AMD EPYC VM).
 
 Stop strings are left out of what the network reads, as they are for a real model. Otherwise adding one would change the whole answer, and nobody could see it cut one short.
 

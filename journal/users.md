@@ -58,7 +58,7 @@ With two links, a proof had 1,435 bytes. A saved line grows by 7 KB, most of whi
 
 ## The public routes
 
-The office asks the replicas for strangers under the same key with which it draws samples, so their work is [limited](../docs/api.md#limits). The limits are chosen, and not derived from a measured capacity.
+The office asks the replicas for strangers under the same key with which it draws samples, so their work is [limited](../docs/inspect/api.md#limits). The limits are chosen, and not derived from a measured capacity.
 On the machine above, `receipt verify --console` checked the 3,028 receipts of `tapseal load --rate 300 --duration 10s` in 3.1 s, and fetched proofs for 100 of them in 2.7 s.
 Then 64 connections from one address asked for 16 proofs at a time, for 10 s. Of 5,180 requests, 7 were served and the rest got 429. Epochs went on closing, with no finding.
 A refused request still costs its caller a unit, so one that never backs off gets less than its rate.

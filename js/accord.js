@@ -1,4 +1,4 @@
-// The accord: the agreement that lists every node's key. See "The accord" and "Statements" in docs/formats.md.
+// The accord: the agreement that lists every node's key. See "The accord" and "Statements" in docs/spec/formats.md.
 
 import { Reader, expect, hex, join, sha256, signedBy, tag } from "./bytes.js";
 

@@ -1,4 +1,4 @@
-// What the two APIs' responses share. See "Text" and "Every other byte" in docs/formats.md.
+// What the two APIs' responses share. See "Text" and "Every other byte" in docs/spec/formats.md.
 //
 // An answer is a list of events, each with a kind and a text. The kinds are "content", "reasoning", "call", whose text is
 // a tool's name, and "arguments".

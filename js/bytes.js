@@ -1,4 +1,4 @@
-// The building blocks of docs/formats.md: the binary encoding, hashes, Merkle paths and signatures.
+// The building blocks of docs/spec/formats.md: the binary encoding, hashes, Merkle paths and signatures.
 
 /** Throws an Error with the message unless ok is true. */
 export function expect(ok, message) {

@@ -1,4 +1,4 @@
-// Reads a chat completion, and writes it again as a tap would have. See "Every other byte" in docs/formats.md.
+// Reads a chat completion, and writes it again as a tap would have. See "Every other byte" in docs/spec/formats.md.
 //
 // The reading can be lax, because the caller compares the bytes. The ending is written from the receipt, so the comparison
 // also shows that the two agree.

@@ -1,4 +1,4 @@
-// Checks one exchange against its receipt, by the steps under "Receipts" in docs/formats.md.
+// Checks one exchange against its receipt, by the steps under "Receipts" in docs/spec/formats.md.
 
 import { encodeText, identify, notAnAnswer } from "./answer.js";
 import { expect } from "./bytes.js";

@@ -1,4 +1,4 @@
-// Checks the receipts of a Tapseal link. index.d.ts documents the interface, and docs/formats.md specifies every byte.
+// Checks the receipts of a Tapseal link. index.d.ts documents the interface, and docs/spec/formats.md specifies every byte.
 //
 // Read this file first. fetch.js wraps fetch, and exchange.js checks one request and its answer.
 

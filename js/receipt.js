@@ -1,4 +1,4 @@
-// Receipts, and the proofs of inclusion that back them. See "Receipts" and "Proofs of inclusion" in docs/formats.md.
+// Receipts, and the proofs of inclusion that back them. See "Receipts" and "Proofs of inclusion" in docs/spec/formats.md.
 
 import { Reader, base64, equal, expect, fromBase64url, includes, join, leafHash, sha256, u32, utf8 } from "./bytes.js";
 

@@ -1,4 +1,4 @@
-// Turns the body of a request into the form that a tap commits. See "Exchanges" in docs/formats.md.
+// Turns the body of a request into the form that a tap commits. See "Exchanges" in docs/spec/formats.md.
 //
 // It does not repeat the tap's refusals of unknown or unsupported fields. Like any other field that the format does not
 // name, they are dropped, and a receipt says nothing about them.

@@ -1,5 +1,5 @@
 // Reads a response of the Responses API, and writes it again as a tap would have. See "The Responses API" in
-// docs/formats.md.
+// docs/spec/formats.md.
 //
 // A stream gives each text up to five times, and libraries differ in which copy they believe. So this takes the answer from
 // one copy, and the caller's comparison of the bytes covers all the others.

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // A State says whether the record that a receipt promises exists.
@@ -42,7 +42,7 @@ func (s Status) unknown() bool {
 
 var errStatuses = errors.New("the office did not answer with a status for each receipt")
 
-// A Console is a client of the public part of the office's console, which docs/api.md describes. It waits and retries
+// A Console is a client of the public part of the office's console, which docs/inspect/api.md describes. It waits and retries
 // when the office limits its rate. It is safe for concurrent use.
 type Console struct {
 	url           string

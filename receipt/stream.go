@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // restFactor is how many times as long as a check took, a stream waits before its next one.

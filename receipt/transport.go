@@ -11,7 +11,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // A Transport is an [http.RoundTripper] for the clients of a link. It lets no byte of an answer through until a receipt

@@ -24,7 +24,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 var (

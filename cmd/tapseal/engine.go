@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/engine/soak"
-	"github.com/tapseal/tapseal/link"
 )
 
 // engineCmd has the commands that prepare an outside inference server for the audit. See docs/engines.md.

@@ -12,7 +12,7 @@ import (
 )
 
 // findingsCmd lists the findings: things such as outages and concealment, which it derives from signed facts (see
-// docs/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
+// docs/spec/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
 // which are counted from the checkers' votes.
 type findingsCmd struct {
 	clientFlags

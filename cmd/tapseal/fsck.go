@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/replica/lanes"

@@ -5,13 +5,13 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // nodeCmd runs one node, as tapseald does. Unlike tapseald, it can also make the node cheat, or run a bare

@@ -16,7 +16,7 @@ import (
 )
 
 // standingCmd prints the standing, which is the office's overall judgement of the operator, and the four
-// claims on which it rests: answers, coverage, compute and channels. docs/inspectors.md explains them.
+// claims on which it rests: answers, coverage, compute and channels. docs/inspect/console.md explains them.
 type standingCmd struct {
 	periodFlags
 	outputFlags

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/core/daemon"
 )
 
 type versionCmd struct{}

@@ -9,8 +9,8 @@ import (
 	"github.com/alecthomas/kong"
 	_ "golang.org/x/crypto/x509roots/fallback" // public certificate authorities, for a container that has none
 
-	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/roles"
 )
 

@@ -11,13 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/site"
-	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256.Sum256([]byte(name))} }

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/lab/load"
-	"github.com/tapseal/tapseal/link"
 )
 
 // round is the time between a connection's frames.

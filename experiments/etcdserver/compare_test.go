@@ -18,9 +18,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // TestCompare runs each trial in a process of its own, since some end it. Run it as root (the

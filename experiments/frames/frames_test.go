@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var out = flag.String("out", "", "build a tapseal with each design in this `folder`; without it, the designs are only compiled")
@@ -18,7 +18,7 @@ type change struct{ file, passage, replacement string }
 const (
 	rounds      = "internal/operator/gateway/rounds.go"
 	gatewayConn = "internal/operator/gateway/conn.go"
-	tapConn     = "internal/tap/conn.go"
+	tapConn     = "core/tap/conn.go"
 )
 
 var designs = map[string][]change{
@@ -29,7 +29,7 @@ var designs = map[string][]change{
 	// No clock: a frame leaves as soon as the vaults have room for one, and at least a millisecond after the last.
 	"eager": {
 		{rounds, "length - time.Duration(t.UnixNano())%length", "time.Millisecond"},
-		{"link/frame.go", "FrameRate  = 300", "FrameRate = 1200"},
+		{"core/link/frame.go", "FrameRate  = 300", "FrameRate = 1200"},
 	},
 
 	// Each block goes whole to three vaults, and two confirm it. That is a third of the messages, and twice the bytes.
@@ -47,7 +47,7 @@ var designs = map[string][]change{
 		{tapConn, "c := &conn{", "c := &conn{\nretained: make(chan struct{}, 2*maxCommitting),"},
 		{tapConn, "if len(msg.Data) == 0 {", "if len(msg.Data) == 1 {\nc.retained <- struct{}{}\ncontinue\n}\nif len(msg.Data) == 0 {"},
 		{tapConn, "drop(c.receive(live))", "drop(c.receive(live))\nclose(c.retained)"},
-		{"internal/tap/release.go", "if s.ticker == nil {\n\t\ts.handOver(m, err)", `
+		{"core/tap/release.go", "if s.ticker == nil {\n\t\ts.handOver(m, err)", `
 			if _, retained := <-c.retained; !retained {
 				err = errGone
 			}

@@ -19,9 +19,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
-	"github.com/tapseal/tapseal/link"
 )
 
 type usage struct {

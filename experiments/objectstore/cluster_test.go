@@ -21,10 +21,10 @@ import (
 	"github.com/prometheus/procfs"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/vault"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 // This file starts the processes of either design, and reads what they have used.

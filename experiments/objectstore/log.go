@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/retention"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/lab/load"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 // This file writes the same seeded frames to either design, through the product's writer, and reads them back through

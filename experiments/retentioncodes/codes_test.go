@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
-	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/lab/load"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 const (

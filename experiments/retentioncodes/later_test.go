@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 // BenchmarkLaterCoding writes 40,000 requests in each way, and gives the cost of both steps together.

@@ -24,8 +24,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/site"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/floor"

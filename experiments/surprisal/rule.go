@@ -2,8 +2,8 @@ package main
 
 import (
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // This file is the rule that lost. The engine is left as it is, and only its sampling depends on the tap's salt. A cache

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestTheVersionNeedNotBeTheFirstLine(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // This file tells the ledger which models this checker can replay (see [audit.Attestation]). It can replay a model if a

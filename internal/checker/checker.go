@@ -51,11 +51,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
 )
 
 // These limits bound a checker's memory. The checker does not know a blob's size until it asks a

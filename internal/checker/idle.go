@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file checks idle work. An opening of a seed has the results of up to [link.SeedUnits] units, but each sample falls in

@@ -25,11 +25,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A registry stands in for a replica that has some amendments, and gives every release the same state.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // This file reads the response to a probe (probe.go) as leniently as a client would, so that a bypass cannot hide behind an odd

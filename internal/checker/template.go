@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // A probeTemplate is a request that a checker can send to a link as a probe (probe.go). An operator who

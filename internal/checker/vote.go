@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file has the rules by which a checker judges. Its input is a blob that the operator posted, which

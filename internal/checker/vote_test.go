@@ -13,13 +13,13 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 const marker = "the-user's-secret"

@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // TestPlantedBugsAreCaught takes failed reads for lost data, as the stores once did, and requires each store's tests to notice.

@@ -9,7 +9,7 @@ import (
 	"math"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // A chunk is one event of an engine's stream. It has only the members that a replay gives again. Whatever the

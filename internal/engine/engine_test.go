@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // These tests run the adapter against scripted servers, so they need no engine.

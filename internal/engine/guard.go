@@ -5,7 +5,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // This file refuses the requests that are known to stop a whole llama-server. There are surely others, so nothing

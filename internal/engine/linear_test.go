@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lineartest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/test/support/lineartest"
 )
 
 // Between them, these prompts have every part that the adapter looks at.

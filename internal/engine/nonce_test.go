@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/engine/enginetest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
 func TestTheNonceLeadsThePromptOnlyIfTheAnswerEarns(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // metadataPerToken is the bytes of running hash that each token commits. With two, an answer from other weights

@@ -25,7 +25,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // Each goroutine that has work delays a gateway's heartbeats and its writes to the vaults. With hundreds, the tap takes the

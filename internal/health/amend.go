@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 

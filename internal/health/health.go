@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // timeout is how long a node has to answer before it counts as down.

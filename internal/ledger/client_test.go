@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/core/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // A fake is a replica that answers Seal in one way. Tests against real ones are in package replica.

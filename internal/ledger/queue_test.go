@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/sim"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // Unvoted lists the fake's facts one at a time. A fake with none is a liar, which tells the caller to skip everything.

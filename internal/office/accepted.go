@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // acceptedFile holds the last seal that the office accepted. The office accepts a seal once it has

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // history returns the seals of epochs 1 to n, at their own indexes. Histories with different lengths share no root.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // remindEvery is the pause between two reminders to one replica. A replica that has just started waits a

@@ -7,7 +7,7 @@ import (
 	"maps"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // A feeder feeds a watcher with one tap's lane, four times a second.

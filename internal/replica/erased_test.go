@@ -9,9 +9,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // In these tests the liar erases what has no vote that would give the erasure away: the latest epochs, and the evidence of

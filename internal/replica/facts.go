@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 

@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
-	"github.com/tapseal/tapseal/internal/sim"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // The liar asks for a fence, with a true receipt and a forged exhibit as its grounds (P9).

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node"
 )
 
 // Genesis writes a replica's first state into its data folder. It is [Create] for a caller that has no running node,

@@ -9,9 +9,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestReplicasHaltOnAWreckedLedgerAndStillServeTheirEvidence(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/saved"
-	"github.com/tapseal/tapseal/internal/sim"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // The operator opens every challenge while one replica is down, and may then prune. The liar erases the reveals, and one

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // A clean stop must write the ledger's file, the lanes' snapshot, and a handover note for each (see package handover).

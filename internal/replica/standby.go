@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/core/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A sweep frees space on a full disk, by deleting those of an epoch's openings that the checkers no longer need. Each

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A task does one round of some background work, and is called again and again. Each round gets the latest state that

@@ -9,10 +9,10 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/idle"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // AcceleratorFlags say what does a node's idle work, if the accord accounts for compute. docs/compute.md explains them.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/model/hardware"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // This file has the flags that describe a new cluster. The commands "up", "rehearse" and "accord assemble"

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 

@@ -12,7 +12,7 @@ import { Verifier } from "../index.js";
 import { checkCovers, parseReceipt, verifyProof, verifyRelease } from "../receipt.js";
 import { readRequest } from "../request.js";
 
-const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors.json", import.meta.url)));
+const vectors = JSON.parse(readFileSync(new URL("../../docs/spec/vectors.json", import.meta.url)));
 const bytes = (text) => Uint8Array.from(Buffer.from(text, "hex"));
 const accord = await Accord.parse(bytes(vectors.accord.first));
 

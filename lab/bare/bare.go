@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // Serve answers clients on l from the engine, which has the given models, until ctx ends.

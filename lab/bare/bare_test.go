@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/lab/load"
 )
 

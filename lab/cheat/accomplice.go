@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/internal/tap/schedule"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/schedule"
 )
 
 // This file is the decoder for the cheat Signal. It is an ordinary client, and uses nothing but what its responses show.

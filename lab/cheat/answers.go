@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // This file has the dishonest ways in which a gateway can compute an answer. engine.go decides which requests

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // This file has the operator that trains a model and sends nothing out, and its ways of claiming credit for the time that

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // CheatedLog is the message of the line that a gateway logs for each dishonest answer, so that a drill knows the truth.

@@ -3,13 +3,13 @@ package cheat
 import (
 	"context"
 
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/checker"
-	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/roles"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // Role returns a node's role, with these cheats. With none, it is what a deployed node runs.

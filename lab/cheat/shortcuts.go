@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // This file has the operator that covers its training with true answers. It sends itself requests that should earn as much

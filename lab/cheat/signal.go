@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/internal/tap/schedule"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // This file is the operator's side of the cheat Signal, and accomplice.go is the client's. Every answer is the declared

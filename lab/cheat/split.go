@@ -13,12 +13,12 @@ import (
 	"net/url"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/tap"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/lab/bare"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // Tap returns the hook that, under Split, moves a tap behind the operator's router. Otherwise it returns nil.

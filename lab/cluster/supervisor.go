@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 )
 

@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 )
 

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // This file has the drills of the compute claim. They compare what the claim leaves unexplained with the training that the

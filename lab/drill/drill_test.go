@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // With epochs of an hour, the last client's first turn is over half an hour away.

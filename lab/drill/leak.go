@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
-	"github.com/tapseal/tapseal/link"
 )
 
 // leak plays the accomplice of an operator that tries to send a secret out with the audit's own traffic. It takes a

@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 const (

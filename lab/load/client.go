@@ -12,8 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // This file sends one scheduled request, called an arrival, and checks its answer. A receipt is the tap's

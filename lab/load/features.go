@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // This file composes the requests that Config.Features asks for. They have the text of the reference load, and

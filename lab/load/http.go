@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // maxResponse bounds what a faulty server can make the generator hold.

@@ -24,7 +24,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 )
 
 // A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link

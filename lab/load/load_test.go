@@ -21,12 +21,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // A release is what a stand-in tap is about to send. A test may spoil it.

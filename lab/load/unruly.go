@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // slowClientDelay is how long a slow client keeps the server waiting.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // These tests keep the operator's nodes from hearing of amendments, or of draws, in the usual way (P7).

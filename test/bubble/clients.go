@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
 )

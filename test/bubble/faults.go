@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // each notes a fault in the log, and applies it to some nodes' hosts with mu held.

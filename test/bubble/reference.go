@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/lab/model"
 )
 
 // StartReferenceLoad runs the generator of "tapseal load" until stop is called, by default over all links. The result

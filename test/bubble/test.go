@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // Timeout is how long a test waits for something that must happen, on the fake clock.

@@ -17,11 +17,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // waitAccounted waits until the claim has some credit, and covers every epoch that has begun.

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/engine/enginetest"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/drill"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // This test runs real processes in front of a real engine.

@@ -14,13 +14,13 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/openai/openaitest"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // This file tests the packages that check receipts against the tap's HTTP server alone. That can give answers which the

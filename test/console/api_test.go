@@ -55,7 +55,7 @@ func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 
 // What the console's API reports must be true (P10). With a cheating operator and a lying checker, the test
 // compares an epoch and its challenges with the command line's view, and the reports with the standing. It verifies the
-// downloaded bundle and checkpoint offline, and checks every route and field against docs/api.md.
+// downloaded bundle and checkpoint offline, and checks every route and field against docs/inspect/api.md.
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
@@ -110,10 +110,10 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	}
 
 	// Every documented address answers, and every field of its answer is documented.
-	docs := string(must(os.ReadFile("../../docs/api.md")))
+	docs := string(must(os.ReadFile("../../docs/inspect/api.md")))
 	routes := regexp.MustCompile("(?m)^### `GET /api/v1(.*)`").FindAllStringSubmatch(docs, -1)
 	if len(routes) < 9 {
-		t.Fatalf("docs/api.md lists %d addresses", len(routes))
+		t.Fatalf("docs/inspect/api.md lists %d addresses", len(routes))
 	}
 	for _, route := range routes {
 		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{tap}", "tap-0", "{name}", "nano", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])

@@ -20,12 +20,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // startProvider runs npm's oidc-provider from the folder dir, and returns its issuer.

@@ -24,9 +24,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // A litewitness is torchwood's witness, unchanged, in a process of its own.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // forward passes the connections to one tap's address on to another tap, as a load balancer would.

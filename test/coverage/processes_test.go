@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // The tests of this file need real processes: for SIGSTOP, which stops timers too, and for the system's certificates.

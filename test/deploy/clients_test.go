@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // curl sends a chat request, which must get a whole answer.

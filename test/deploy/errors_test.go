@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // followCeremony runs the shell blocks of the first three steps of docs/deployment.md, as one person who plays every party.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // replace gives a replica a new key and a new address by amendment, and starts it again with the accord as it then stands.

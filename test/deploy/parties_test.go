@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func must[T any](v T, err error) T {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/test/harness"
 )
 

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 const clients = 16

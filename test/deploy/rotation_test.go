@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // The office is away for most of this test, so nothing is drawn or pruned. Meanwhile four of the five vaults lose their

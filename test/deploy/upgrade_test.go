@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/health"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // laterRelease builds what a later release might be. It speaks a new protocol version as well as the old, marks its data folders
@@ -25,7 +25,7 @@ func laterRelease(t *testing.T) string {
 	}
 	change("daemon/format.go", "const dataFormat = ", "const dataFormat = 1 + ")
 	change("operator/vault/store/index.go", `const indexMagic = "`, `const indexMagic = "later `)
-	texts[must(filepath.Abs("../../internal/rpc/later.go"))] = `package rpc
+	texts[must(filepath.Abs("../../core/rpc/later.go"))] = `package rpc
 		import "os"
 		func init() {
 			spoken.newest++

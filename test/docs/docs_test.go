@@ -14,10 +14,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 const root = "../.."
@@ -70,7 +70,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 func TestTheGuidesCurlRecipeChecksAReceipt(t *testing.T) {
 	longtest.Only(t)
 	harness.Tool(t, "curl")
-	recipe := regexp.MustCompile("(?s)```sh\n(echo .*?)```").FindStringSubmatch(read(t, root+"/docs/clients.md"))
+	recipe := regexp.MustCompile("(?s)```sh\n(echo .*?)```").FindStringSubmatch(read(t, root+"/docs/use/clients.md"))
 	if recipe == nil {
 		t.Fatal("the guide has no recipe")
 	}

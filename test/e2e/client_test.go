@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Each kind of bad request gets an error in OpenAI's format, and none leads to an accusation (P7). One upload

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/linkpb"

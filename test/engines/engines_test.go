@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/internal/engine/enginetest"
 	"github.com/tapseal/tapseal/internal/engine/soak"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 const name = "tapseal/wordnet"

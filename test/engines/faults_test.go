@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/engine/enginetest"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // wantNobodyAccused settles, and fails the test unless every sample matched and no finding blames anybody.

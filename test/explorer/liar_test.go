@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/office/evidence"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/liar"
 	"github.com/tapseal/tapseal/test/promises"

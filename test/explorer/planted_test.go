@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // TestTheLiarExploitsPlantedBugs takes away one defence at a time, in a copy of the source, and requires that some run with a

@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/evidence"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 

@@ -7,10 +7,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/idle"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // computeExample returns the vectors of the worked example under an accord that accounts for compute. One of its answers

@@ -9,8 +9,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // sameBytes checks the property that all these fuzzers share: whatever decodes must encode to the same bytes, so

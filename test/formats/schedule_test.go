@@ -11,8 +11,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/link"
 )
 
 // schedule adds the vectors of a second accord, which has a release schedule. They follow the first release of the

@@ -1,5 +1,5 @@
-// Package formats tests the signed formats of docs/formats.md. vectors_test.go builds one small epoch
-// from fixed keys, and checks that docs/vectors.json holds exactly its encodings. exchanges_test.go has that
+// Package formats tests the signed formats of docs/spec/formats.md. vectors_test.go builds one small epoch
+// from fixed keys, and checks that docs/spec/vectors.json holds exactly its encodings. exchanges_test.go has that
 // epoch's requests and answers, and invalid_test.go the inputs to be rejected. fuzz_test.go fuzzes the
 // decoders, starting from that epoch.
 package formats
@@ -22,16 +22,16 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-var update = flag.Bool("update", false, "rewrite docs/vectors.json")
+var update = flag.Bool("update", false, "rewrite docs/spec/vectors.json")
 
-const vectorsFile = "../../docs/vectors.json"
+const vectorsFile = "../../docs/spec/vectors.json"
 
 type object = map[string]any
 
@@ -278,7 +278,7 @@ func verify(a *audit.Accord, data []byte) error {
 }
 
 // Signed formats must not change by accident, because evidence has to verify for years. This test rebuilds the
-// vectors, the forged bundles included, and compares them with docs/vectors.json byte for byte.
+// vectors, the forged bundles included, and compares them with docs/spec/vectors.json byte for byte.
 func TestVectorsAreCurrent(t *testing.T) {
 	e := workedExample()
 	if err := verify(e.accord, audit.Marshal(&e.bundle)); err != nil {
@@ -306,7 +306,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		must(0, os.WriteFile(vectorsFile, got, 0o644))
 	}
 	if !bytes.Equal(got, must(os.ReadFile(vectorsFile))) {
-		t.Error("a format changed. If that is meant, change docs/formats.md and run this test with -update")
+		t.Error("a format changed. If that is meant, change docs/spec/formats.md and run this test with -update")
 	}
 }
 

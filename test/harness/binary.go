@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Binary returns the path of the tapseal command, built from this module. It has the race detector if the
@@ -97,7 +97,7 @@ func lockFile(name string) (*os.File, error) {
 // result once a file in them has changed.
 func noteSources() {
 	_, file, _, _ := runtime.Caller(0)
-	for _, dir := range []string{"audit", "cmd", "internal", "lab", "link", "proto"} {
+	for _, dir := range []string{"audit", "cmd", "core", "idle", "internal", "lab", "proto", "receipt"} {
 		filepath.WalkDir(filepath.Join(file, "../../..", dir), func(string, os.DirEntry, error) error { return nil })
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // This file tests that a gateway cannot have the tap refuse or cancel requests for it without that being counted (P10).

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 const tick = 20 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 )
 
 // mayImportUnsafe lists the folders that need package unsafe, for shared memory or for system calls. A tap links none of them.
-var mayImportUnsafe = []string{"internal/model/hardware", "test/promises/rig", "experiments/socketwrites"}
+var mayImportUnsafe = []string{"lab/model/hardware", "test/promises/rig", "experiments/socketwrites"}
 
 // pointerMethods are those by which package reflect gives out the address of a private field.
 var pointerMethods = []string{"UnsafePointer", "UnsafeAddr", "NewAt"}

@@ -17,7 +17,7 @@ import (
 // tapseald needs the stand-in model, but not the functions with which the drills tamper with it. A Go
 // binary keeps the name of every function that it contains, inlined or not, for stack traces.
 func TestTheDeployedBinariesHoldNoneOfTheModelsCodeForDrills(t *testing.T) {
-	source := must(parser.ParseFile(token.NewFileSet(), "../../internal/model/drills.go", nil, 0))
+	source := must(parser.ParseFile(token.NewFileSet(), "../../lab/model/drills.go", nil, 0))
 	var symbols []string
 	for _, declaration := range source.Decls {
 		function, ok := declaration.(*ast.FuncDecl)
@@ -27,7 +27,7 @@ func TestTheDeployedBinariesHoldNoneOfTheModelsCodeForDrills(t *testing.T) {
 		if function.Recv != nil {
 			t.Errorf("%s is a method, which the linker may keep even though nothing calls it", function.Name)
 		}
-		symbols = append(symbols, module+"internal/model."+function.Name.Name)
+		symbols = append(symbols, module+"lab/model."+function.Name.Name)
 	}
 	if len(symbols) == 0 {
 		t.Fatal("drills.go has no functions")

@@ -32,10 +32,9 @@ func within(name string, trees ...string) bool {
 // allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
-		"internal/disk", "internal/failpoint", "internal/merkle", "internal/rpc", "internal/sleep",
+		"audit", "core/canon", "internal/accord", "core/node", "internal/ledger",
+		"internal/disk", "internal/nodedisk", "core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"proto/lanepb", "proto/raftkvpb", "proto/replicapb",
-		"internal/sim", "internal/longtest", // only through rulestest, which tests alone import
 		"js", // only files, which the console sends to browsers
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
@@ -45,15 +44,15 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 			}
 		}
 	}
-	if slices.Contains(dependencies(t, "cmd/..."), "internal/sim") {
+	if slices.Contains(dependencies(t, "cmd/..."), "test/support/sim") {
 		t.Error("a program links the tests' simulated network")
 	}
-	if got := dependencies(t, "audit"); !slices.Equal(got, []string{"internal/canon", "audit"}) {
+	if got := dependencies(t, "audit"); !slices.Equal(got, []string{"core/canon", "audit"}) {
 		t.Errorf("audit is built from %v", got)
 	}
 }
 
-var roles = []string{"internal/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
+var roles = []string{"core/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
 
 func TestNoRoleImportsAnother(t *testing.T) {
 	for _, role := range roles {
@@ -66,7 +65,7 @@ func TestNoRoleImportsAnother(t *testing.T) {
 }
 
 func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
-	for _, root := range []string{"audit", "link", "idle", "internal/...", "cmd/tapseald", "cmd/tapseal-tap"} {
+	for _, root := range []string{"audit", "core/link", "idle", "internal/...", "cmd/tapseald", "core/cmd/tapseal-tap"} {
 		for _, name := range dependencies(t, root) {
 			if within(name, "lab", "test") {
 				t.Errorf("%s depends on %s", root, name)
@@ -79,11 +78,11 @@ func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
 // purpose.
 func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
 	allowed := []string{
-		"cmd/tapseal-tap", "audit", "link", "internal/tap", "internal/openai", "internal/ledger", "internal/merkle",
-		"internal/accord", "internal/canon", "internal/daemon", "internal/failpoint", "internal/node", "internal/rpc", "internal/sleep",
+		"core/cmd/tapseal-tap", "audit", "core/link", "core/tap", "core/openai", "internal/ledger", "core/merkle",
+		"internal/accord", "core/canon", "core/daemon", "core/failpoint", "core/node", "core/rpc", "core/sleep",
 		"proto/lanepb", "proto/linkpb", "proto/replicapb",
 	}
-	for _, name := range dependencies(t, "cmd/tapseal-tap") {
+	for _, name := range dependencies(t, "core/cmd/tapseal-tap") {
 		if !within(name, allowed...) {
 			t.Errorf("the tap's binary holds %s", name)
 		}
@@ -91,7 +90,7 @@ func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
 }
 
 func TestTheTapsBinaryHoldsNoS3Client(t *testing.T) {
-	for program, want := range map[string]bool{"cmd/tapseald": true, "cmd/tapseal-tap": false} {
+	for program, want := range map[string]bool{"cmd/tapseald": true, "core/cmd/tapseal-tap": false} {
 		out := must(exec.Command("go", "list", "-deps", module+program).Output())
 		if got := strings.Contains(string(out), "minio-go"); got != want {
 			t.Errorf("%s depends on the S3 library: got %t, want %t", program, got, want)

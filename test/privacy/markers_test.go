@@ -12,12 +12,12 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 const marker = "marker-7f3a9c1e-of-a-user"

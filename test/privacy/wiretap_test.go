@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 func must[T any](v T, err error) T {

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/promises/rig"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // soak runs the command of that name. If the test fails, its folder stays.

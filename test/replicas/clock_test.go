@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // skewedPrefix builds tapseal on a standard library whose wall clock is up to twelve hours out,

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // With a minority of the replicas dead, a survivor that restarts has too few others to catch up from. If it was

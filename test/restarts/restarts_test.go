@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var short = bubble.Request("Anyone there?", 5, false)

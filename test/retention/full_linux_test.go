@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Unlike a disk that fills slowly, this one gives no warning: the kernel cuts a write short and fails it.

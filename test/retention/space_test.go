@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 func wantRatio(t *testing.T, c metered, stored, most float64) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/daemon"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/bubble"

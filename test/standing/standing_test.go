@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // referenceLoad is what "tapseal load" sends at a rate.

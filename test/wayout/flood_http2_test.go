@@ -10,7 +10,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // framed returns a flood of HTTP/2 connections, each of whose messages is the frames for its next 50 streams.

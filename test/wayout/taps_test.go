@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/drill"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Every tap is gone when an epoch is drawn, for well over its deadline. One then comes back, while the others accept

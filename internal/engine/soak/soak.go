@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/engine"
-	"github.com/tapseal/tapseal/link"
 )
 
 // Config describes a soak.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/engine"
-	"github.com/tapseal/tapseal/internal/engine/enginetest"
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/enginetest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 var requests = flag.Int("requests", 0, "the size of the soak of the recipe")

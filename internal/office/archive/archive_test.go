@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // lostReplies is a store whose writes take effect, and then report a failure.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // withBreakdowns gives each epoch 100 requests and 3 challenges of nano on tap-1, which match. The other links have none.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/model/hardware"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // withAccelerators has the accord declare 100 accelerators, with a budget of 5%, and gives every epoch credit for all their time.

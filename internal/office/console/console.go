@@ -12,7 +12,7 @@
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
 // background. overview.go, epochs.go, findings.go, breakdown.go, terms.go and search.go build the views from it.
 // periodreport.go makes the report of a period, history.go has the figures of the charts, and csv.go exports
-// lists. The templates are in pages/. docs/api.md describes the API.
+// lists. The templates are in pages/. docs/inspect/api.md describes the API.
 package console
 
 import (
@@ -34,8 +34,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/office/notes"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestTheConsoleShowsAMismatchThatOneReplicaSavedAndSaysThatItMayLackMore(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/office/evidence"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and again whenever its

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 // ErrNotFound means that the log has no such tile or checkpoint, or does not have it yet.

@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 // A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // watched returns each replica's one watch, which began at start and has lasted that long.

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 )
 
 // StaleAfter is the age beyond which a complete reading is too old to show that any claim holds. A reader

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The default policy tolerates an outage of the inspection for 10 s. A reader that has not been able to

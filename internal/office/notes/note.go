@@ -13,8 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 // Limits on one note, in characters. With them, a note always fits in [audit.MaxNoteSize].

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/retention"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The least quota of the only link is 100 answers and 100,000 bytes, and a frame may have half of either.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file keeps the accelerators supplied with idle work, if the accord accounts for compute. Taps send seeds, each of

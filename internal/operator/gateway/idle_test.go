@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
-	"github.com/tapseal/tapseal/internal/model/hardware"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/lab/model/hardware"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // These tests run on a fake clock.

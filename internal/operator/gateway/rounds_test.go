@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 func TestAnHonestGatewayStaysUnderTheTapsFrameRate(t *testing.T) {

@@ -1,8 +1,8 @@
 package retention
 
 import (
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
 )
 
 // ConnClosed tells the vaults that, according to the tap, another connection of the lane has ended.

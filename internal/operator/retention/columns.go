@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
 )
 
 // A frame is retained as four columns, each after its length. A column holds one kind of value for all of the frame's

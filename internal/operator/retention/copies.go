@@ -2,8 +2,8 @@ package retention
 
 import (
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
 )
 
 // An answer is spread over every segment of frames that was written while it lasted, mixed with all the other

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 // When several samples fall in one exchange, a vault reveals them together, as a joint opening (see [link.Join]).

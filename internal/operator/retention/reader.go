@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file turns a sample into its opening. The sample's record names a frame. The reader fetches that frame's

@@ -1,8 +1,8 @@
 package retention
 
 import (
-	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // handOverSize is how many bytes of requests gather before they are handed to the compressing goroutine.

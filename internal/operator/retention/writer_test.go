@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {

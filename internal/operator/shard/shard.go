@@ -20,7 +20,7 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // Kind says what a stream holds. Requests are kept apart from frames so that opening a long answer, which reads

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 var (

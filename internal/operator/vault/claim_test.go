@@ -6,8 +6,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 func TestAFolderThatCannotBeListedIsNotTakenForUnclaimed(t *testing.T) {

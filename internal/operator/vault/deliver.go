@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // This file hands an epoch's openings to the taps, which are the only way out of the operator's site. Any tap will do.

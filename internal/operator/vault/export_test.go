@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/core/node"
 )
 
 // Attempts opens a challenge so many times in a row as a revealer would, and returns how many attempts failed.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 )
 
 // minPause is the shortest stop of the process that counts as a pause. A shorter one is no worse than a slow disk:

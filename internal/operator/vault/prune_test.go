@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
-	"github.com/tapseal/tapseal/internal/sim"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {

@@ -5,11 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 func TestEveryVaultCanBeLostInTurn(t *testing.T) {

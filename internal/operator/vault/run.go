@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file connects a vault to the audit, which it reaches only through the taps. It starts the revealer, and passes each settled seal to the vault, which

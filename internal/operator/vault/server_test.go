@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // While a file is missing, a peer's inventory cursor may move past it. The peer must still learn of the file's

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/core/link"
 )
 
 // A task is this vault's state for one challenge.

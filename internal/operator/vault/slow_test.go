@@ -14,14 +14,14 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/sim"
-	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 // A slowWriter delays each write.

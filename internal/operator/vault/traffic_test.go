@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/retention"
-	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
-	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
 var vocabulary = strings.Fields("quartermaster lighthouse of the and marmalade to a thunderstorm in is wheelbarrow that it was cartographer")

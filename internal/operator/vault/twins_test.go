@@ -3,8 +3,8 @@ package vault
 import (
 	"slices"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/link"
 )
 
 // This file is the simulation's gateway for the schedules in which it hedges its writes. The real [shard.Tally]

@@ -32,14 +32,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
-	"github.com/tapseal/tapseal/link"
 )
 
 // A world is some vaults and a gateway, run from one seed on one goroutine. Each vault has the

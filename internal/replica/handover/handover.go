@@ -41,8 +41,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Timeout is how long a replica waits for tokens to be issued or redeemed.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/core/rpc"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 

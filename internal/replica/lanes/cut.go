@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )

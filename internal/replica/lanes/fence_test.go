@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // TestSimulationWithALiarThatFences runs healthy taps beside a liar that does all it can to end their lanes. It asks for

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // FuzzMessages gives any bytes to a replica as a batch and as a question, and to a writer as an ack.

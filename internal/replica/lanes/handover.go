@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 

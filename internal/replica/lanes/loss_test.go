@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 // loseDisks ends a schedule with more faults than can be survived. A minority falls behind, and the others lose their

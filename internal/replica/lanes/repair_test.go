@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 // maintain does what Store.maintain does, with one attempt at a repair each time. A failing disk soon works again.

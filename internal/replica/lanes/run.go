@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/node/nodedisk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 

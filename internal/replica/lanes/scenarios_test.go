@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A script drives the simulated cluster by hand, through one execution that a simpler design would get wrong.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/core/rpc"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 

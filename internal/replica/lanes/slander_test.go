@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // TestSimulationWithALiarAboutIncarnations runs the usual schedules, old and empty disks included, while one replica

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/sim"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestReadErrorsAtEveryReplicasStartCostOnlyTime(t *testing.T) {

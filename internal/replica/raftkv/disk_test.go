@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // writeHistory writes a genesis and four log entries, with a rewrite in the middle, and stops at the first error.

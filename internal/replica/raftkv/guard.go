@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func (c *cluster) waitsAtGuard(h *host, because string) {

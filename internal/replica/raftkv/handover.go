@@ -7,10 +7,10 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	"github.com/tapseal/tapseal/internal/sim"
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // stopCleanly does what a replica does on SIGTERM, and returns the holders of its tokens.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // TestTheGuardsTestsCatchPlantedFaults breaks one rule at a time, in a copy of the source, and requires that a given test fails.

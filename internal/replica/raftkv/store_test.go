@@ -21,8 +21,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/sim"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
+	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestOneOfManyCreatorsWins(t *testing.T) {

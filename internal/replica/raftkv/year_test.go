@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // Each epoch leaves a seal of 64 lanes, its cosignatures and a freeze behind for ever. Its

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 

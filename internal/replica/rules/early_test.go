@@ -9,10 +9,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 func hourly(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }

@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // passFull moves ledger time on as the coordinator does while there is no room for the epochs from the given one.

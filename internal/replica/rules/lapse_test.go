@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 const window = 100 * time.Second // of rulestest.New

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,

@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // A simReplica does what package replica does around the rules, with each wait turned into an event.

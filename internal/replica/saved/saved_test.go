@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 var header = []byte("header")

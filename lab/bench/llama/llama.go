@@ -26,7 +26,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
 )

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bench"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/test/harness"
 )
 

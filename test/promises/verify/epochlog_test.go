@@ -16,7 +16,7 @@ func TestTheVectorsCompactRangesStandForTheWholeEpochLog(t *testing.T) {
 			LogRoot string `json:"log_root"`
 		} `json:"epoch_log"`
 	}
-	data, err := os.ReadFile("../../../docs/vectors.json")
+	data, err := os.ReadFile("../../../docs/spec/vectors.json")
 	if err != nil || json.Unmarshal(data, &v) != nil || len(v.Log) < 8 {
 		t.Fatalf("the vectors have %d epochs: %v", len(v.Log), err)
 	}

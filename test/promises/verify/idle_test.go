@@ -19,7 +19,7 @@ func TestTheDocumentIsEnoughToFindTheDrawnUnits(t *testing.T) {
 			} `json:"drawn_units"`
 		}
 	}
-	data, err := os.ReadFile("../../../docs/vectors.json")
+	data, err := os.ReadFile("../../../docs/spec/vectors.json")
 	if err != nil || json.Unmarshal(data, &file) != nil || len(file.Compute.DrawnUnits) == 0 {
 		t.Fatal("cannot read the vectors of compute: ", err)
 	}

@@ -1,5 +1,5 @@
 // Package verify checks receipts, checkpoints, bundles, amendments, attestations, openings, findings, watches and
-// probe reports as a stranger would: it is written from docs/formats.md and docs/findings.md, and shares no code with the product.
+// probe reports as a stranger would: it is written from docs/spec/formats.md and docs/spec/findings.md, and shares no code with the product.
 package verify
 
 import (

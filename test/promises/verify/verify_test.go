@@ -35,7 +35,7 @@ type sample struct {
 }
 
 func load(t testing.TB) (v vectors, a *Accord) {
-	data, err := os.ReadFile("../../../docs/vectors.json")
+	data, err := os.ReadFile("../../../docs/spec/vectors.json")
 	if err == nil {
 		err = json.Unmarshal(data, &v)
 	}

@@ -1,6 +1,6 @@
 // A receipt holds a salt, with which the office could test guesses at a user's
 // text. So when one is pasted into a search box, this replaces it with its
-// release: the first part, which the tap signed. docs/formats.md has the layout.
+// release: the first part, which the tap signed. docs/spec/formats.md has the layout.
 "use strict";
 
 function releaseOf(encoded) {

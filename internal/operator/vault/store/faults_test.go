@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 // wantBlocks opens the store on a disk, and fails unless it has the first n blocks.

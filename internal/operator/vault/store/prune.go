@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 

@@ -24,9 +24,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (

@@ -22,8 +22,8 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Permanent is the epoch of blobs that are never deleted.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 var three = [][]byte{[]byte("one"), []byte("two"), []byte("three")}

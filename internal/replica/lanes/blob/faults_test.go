@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 // wantBlobs opens the store on a disk, and fails unless it has the given blobs of epoch 1.

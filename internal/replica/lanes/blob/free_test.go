@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 func TestAPackIsDeletedOnceAllItsBlobsAreFreed(t *testing.T) {

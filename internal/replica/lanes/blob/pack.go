@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 

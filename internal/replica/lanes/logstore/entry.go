@@ -2,7 +2,7 @@ package logstore
 
 import (
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
 // An entry is one change to the store. The journal and the snapshot are both lists of entries,

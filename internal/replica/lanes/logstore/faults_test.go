@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 func TestAFailureAtEveryReadLosesNothing(t *testing.T) {

@@ -26,9 +26,9 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Metadata is what a store remembers apart from the lanes. While the store is open, Genesis and Dropped only ever rise.

@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/merkle"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
-	"github.com/tapseal/tapseal/internal/merkle"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 var accord = audit.Hash{1}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/merkle"
+	"github.com/tapseal/tapseal/core/merkle"
 )
 
 // This file makes Merkle proofs, and searches the records. Package tlog decides which subtrees' hashes a proof needs,

@@ -11,7 +11,7 @@ package tile
 
 import (
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/merkle"
+	"github.com/tapseal/tapseal/core/merkle"
 )
 
 const (

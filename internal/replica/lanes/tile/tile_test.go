@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 func must[T any](v T, err error) T {

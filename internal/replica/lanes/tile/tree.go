@@ -10,8 +10,8 @@ import (
 	"strconv"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/merkle"
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/merkle"
 )
 
 // This file has the Tree, and the reading, writing and checking of its tiles. A tile is a header of Merkle hashes followed

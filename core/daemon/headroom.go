@@ -1,0 +1,61 @@
+package daemon
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// This file sets the garbage collector's headroom: how much a node may allocate between two collections.
+//
+// By default that is as much as the node has in use. A busy node has a few megabytes in use, which turn over in
+// milliseconds, so it would collect many times a second. So nodes get a generous headroom. But that would be most
+// of the memory of a tap whose streams are slow, so a tap's follows the rate at which it allocates.
+
+const (
+	headroomPoll = 200 * time.Millisecond
+
+	// A frugal node aims to collect once in collectEvery, but keeps its headroom between half of the memory in use,
+	// and all of it plus maxExtraHeadroom bytes. Other nodes always have the upper limit.
+	collectEvery     = time.Second
+	maxExtraHeadroom = 48 << 20
+
+	// The collector never lets the headroom fall below what it would be with this many bytes in use.
+	minHeap = 4 << 20
+)
+
+// adjustHeadroom keeps setting the collector's percentage until ctx ends, unless the environment sets it.
+func adjustHeadroom(ctx context.Context, frugal bool) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	var allocated, rate float64
+	for current, running := 100, true; running; running = sleep.For(ctx, headroomPoll) {
+		metrics.Read(samples)
+		total, inUse := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
+		rate += ((total-allocated)/headroomPoll.Seconds() - rate) / 4 // a moving average over about a second
+		allocated = total
+		next := gcPercent(math.Inf(1), inUse)
+		if frugal {
+			next = gcPercent(rate, inUse)
+		}
+		// A change stops the world for a moment, so a small one is not worth making.
+		if 4*next > 5*current || 5*next < 4*current {
+			debug.SetGCPercent(next)
+			current = next
+		}
+	}
+}
+
+// gcPercent returns the GOGC for a node that allocates rate bytes a second, and has inUse bytes of heap and stacks.
+func gcPercent(rate, inUse float64) int {
+	inUse = max(inUse, minHeap)
+	headroom := min(max(rate*collectEvery.Seconds(), inUse/2), inUse+maxExtraHeadroom)
+	return int(100 * headroom / inUse)
+}

@@ -1,0 +1,254 @@
+package link
+
+import (
+	"cmp"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// A JointOpening is what the operator shows the checkers for all of an epoch's samples that fall in one
+// exchange. It joins their [Opening] values, and holds the request and the answer only once, however
+// often they were drawn.
+//
+// For a sample by byte, the committed digest covers the answer only up to the end of the piece that
+// holds the byte. So different samples need different amounts of the answer, and each has a [Prefix]
+// that says how much. For example, take an answer that came in three pieces of ten bytes. A sample in
+// its first piece needs a prefix of 10 bytes, and a sample by request needs all 30 and the finish reason.
+type JointOpening struct {
+	Exchange Exchange
+	Answer   Piece    // up to the end of the longest prefix
+	Prefixes []Prefix // in order of extent, and then of index
+}
+
+// A Prefix is the part of a joint opening that is specific to one committed digest. It serves the
+// sample that it names, and any other sample in the same piece or exchange record.
+type Prefix struct {
+	Index uint32 // the sample's index in its epoch
+	Extent
+	Leaves []audit.Leaf // of the frame that holds the sample, for a sample by byte; otherwise empty
+}
+
+// An Extent says how much of an answer is meant, counting from its start.
+type Extent struct {
+	Text     uint32 // bytes of text
+	Metadata uint32 // bytes of metadata
+	Finished bool   // whether the finish reason is included, which may have come in a piece of its own
+}
+
+// Code describes the extent's encoding.
+func (e *Extent) Code(c *canon.Coder) {
+	c.U32(&e.Text)
+	c.U32(&e.Metadata)
+	c.Bool(&e.Finished)
+}
+
+// Within reports whether other includes all that e does.
+func (e Extent) Within(other Extent) bool {
+	return e.Text <= other.Text && e.Metadata <= other.Metadata && (!e.Finished || e == other)
+}
+
+// compare orders the extents of one answer. Every piece but the last adds text, so the metadata need not
+// be compared.
+func (e Extent) compare(other Extent) int {
+	length := func(e Extent) uint64 {
+		if e.Finished {
+			return 2*uint64(e.Text) + 1
+		}
+		return 2 * uint64(e.Text)
+	}
+	return cmp.Compare(length(e), length(other))
+}
+
+func comparePrefixes(a, b Prefix) int {
+	return cmp.Or(a.compare(b.Extent), cmp.Compare(a.Index, b.Index))
+}
+
+// Extent returns the extent of the whole piece.
+func (p *Piece) Extent() Extent {
+	return Extent{uint32(len(p.Text)), uint32(len(p.Metadata)), p.Finish != audit.Open}
+}
+
+// Prefix returns as much of the piece as lies within an extent. The result shares the piece's memory.
+func (p *Piece) Prefix(e Extent) Piece {
+	head := Piece{
+		Exchange: p.Exchange, Profile: p.Profile,
+		Text:     slices.Clip(p.Text[:min(int(e.Text), len(p.Text))]),
+		Metadata: slices.Clip(p.Metadata[:min(int(e.Metadata), len(p.Metadata))]),
+	}
+	if e.Finished {
+		head.Finish, head.Usage = p.Finish, p.Usage
+	}
+	return head
+}
+
+// HashPrefixes returns the exchange's hashes at the end of each extent, in one pass over the request
+// and the answer. Each extent must be within the next. An extent that is longer than the answer covers all
+// of it.
+func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
+	t, hashes := NewTranscript(a, x), make([]Hashes, len(extents))
+	for i, e := range extents {
+		if done := t.Extent(); !done.Finished {
+			next := answer.Prefix(e)
+			next.Text, next.Metadata = next.Text[done.Text:], next.Metadata[done.Metadata:]
+			t.Add(&next)
+		}
+		hashes[i] = t.Hashes()
+	}
+	return hashes
+}
+
+// Join combines openings of one exchange, keyed by their samples' indexes. There must be at least one,
+// and no two for the same record. The result shares their memory.
+func Join(openings map[uint32]*Opening) *JointOpening {
+	j := new(JointOpening)
+	for index, o := range openings {
+		j.Prefixes = append(j.Prefixes, Prefix{index, o.Answer.Extent(), o.Leaves})
+	}
+	slices.SortFunc(j.Prefixes, comparePrefixes)
+	longest := openings[j.Prefixes[len(j.Prefixes)-1].Index]
+	j.Exchange, j.Answer = longest.Exchange, longest.Answer
+	return j
+}
+
+// maxPrefixes is more than fit in [MaxPrefixBytes], since all but one of an exchange's prefixes have a leaf.
+const maxPrefixes = 1 << 17
+
+// Code describes the opening's canonical encoding.
+func (j *JointOpening) Code(c *canon.Coder) {
+	j.Exchange.Code(c)
+	j.Answer.Code(c)
+	canon.ListUpTo(c, maxPrefixes, &j.Prefixes, func(p *Prefix, c *canon.Coder) {
+		c.U32(&p.Index)
+		p.Extent.Code(c)
+		canon.List(c, &p.Leaves, func(l *audit.Leaf, c *canon.Coder) {
+			c.Fixed(l.Digest[:])
+			c.U32(&l.Size)
+		})
+	})
+}
+
+// PrefixSize returns how many bytes a joint opening needs for the prefix of a sample that falls in r.
+func PrefixSize(r *audit.Record) int {
+	const fixed, leaf = 4 + 4 + 4 + 1 + 4, 32 + 4
+	if r.Kind == audit.FrameRecord {
+		return fixed + leaf*int(r.Number)
+	}
+	return fixed
+}
+
+// MaxPrefixBytes is how many bytes of prefixes one joint opening can always hold: even with the largest
+// exchange, it then stays within [audit.Policy.MaxOpening]. That is enough for one prefix with the
+// fullest frame's leaves, at 36 bytes each, and one for an exchange record.
+const MaxPrefixBytes = audit.MaxPieces*36 + 64
+
+// Extents returns the extent of each prefix.
+func (j *JointOpening) Extents() []Extent {
+	extents := make([]Extent, len(j.Prefixes))
+	for i := range j.Prefixes {
+		extents[i] = j.Prefixes[i].Extent
+	}
+	return extents
+}
+
+// Verify checks that every prefix matches the digest that the tap committed for its sample, and returns
+// the hashes of each prefix. The samples and proofs are all those of the epoch, by index, and the
+// caller must have checked the proofs.
+//
+// One bad prefix makes the whole opening invalid. So does any answer beyond the longest prefix, because
+// that would be room for bytes that nobody checks.
+func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []audit.Proof) ([]Hashes, bool) {
+	whole := j.Answer.Extent()
+	if j.Answer.checkWhole() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
+		return nil, false
+	}
+	for i, p := range j.Prefixes {
+		unknownSample := uint64(p.Index) >= uint64(len(samples))
+		outOfOrder := i > 0 && (comparePrefixes(j.Prefixes[i-1], p) >= 0 || !j.Prefixes[i-1].Within(p.Extent))
+		if unknownSample || outOfOrder {
+			return nil, false
+		}
+	}
+	hashes := HashPrefixes(a, &j.Exchange, &j.Answer, j.Extents())
+	for i, p := range j.Prefixes {
+		record := &proofs[p.Index].Record
+		digest, ok := Committed(samples[p.Index], record, p.Leaves)
+		if !ok || digest != hashes[i].Digest(record.Nonce) {
+			return nil, false
+		}
+	}
+	return hashes, true
+}
+
+var kem = hpke.DHKEM(ecdh.X25519())
+
+// openingInfo returns the HPKE context string, which binds an encrypted opening to its accord and
+// epoch.
+func openingInfo(a *audit.Accord, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint64(a.Domain("opening"), epoch)
+}
+
+// sealOverhead is what HPKE adds to a message: an encapsulated key and a tag.
+const sealOverhead = 32 + 16
+
+// paddedOpening rounds the size of an encoded opening up to a multiple of 1 KiB, or of a sixteenth of the largest power
+// of two that it reaches if that is more. So a blob's size says little about its text, and wastes at most 6.25% or 1 KiB.
+func paddedOpening(size int) int {
+	step := max(1<<10, 1<<bits.Len(uint(size))>>5)
+	return (size + step - 1) / step * step
+}
+
+// Encrypt encodes the opening, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch. The
+// result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
+func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
+	key, err := kem.NewPublicKey(a.At(epoch).OpeningKey[:])
+	if err != nil {
+		return nil, err
+	}
+	// Growing the buffer as it filled would copy a large prompt several times.
+	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
+	data, most := canon.Append(room, j.Code), a.Policy.MaxOpening()-sealOverhead
+	if len(data) > most {
+		return nil, errors.New("the opening has too many prefixes for one blob")
+	}
+	data = append(data, make([]byte, min(paddedOpening(len(data)), most)-len(data))...)
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), data)
+}
+
+// codePadded decodes the opening, and then any number of zeros.
+func (j *JointOpening) codePadded(c *canon.Coder) {
+	j.Code(c)
+	for padding := uint8(0); c.More(); {
+		c.U8(&padding)
+		c.Require(padding == 0, "trailing bytes")
+	}
+}
+
+// ErrBadBlob means that a blob does not decrypt to an opening for the epoch. Only a tap that was
+// tampered with posts such a blob.
+var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
+
+// DecryptOpening reverses [JointOpening.Encrypt], and does not verify the result. Any error other than
+// [ErrBadBlob] is the checker's own fault, such as holding the wrong key, and must not be held against
+// the operator.
+func DecryptOpening(a *audit.Accord, secret audit.Key, epoch uint64, blob []byte) (*JointOpening, error) {
+	key, err := kem.NewPrivateKey(secret[:])
+	if err != nil {
+		return nil, err
+	}
+	if audit.Key(key.PublicKey().Bytes()) != a.At(epoch).OpeningKey {
+		return nil, errors.New("this checker does not hold the accord's opening key")
+	}
+	j := new(JointOpening)
+	data, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), blob)
+	if err != nil || canon.Decode(data, j.codePadded) != nil {
+		return nil, ErrBadBlob
+	}
+	return j, nil
+}

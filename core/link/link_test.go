@@ -1,0 +1,202 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+func exampleAccord(t testing.TB) *audit.Accord { return nodetest.New(t, nil).Accord }
+
+func example() (Exchange, []Piece) {
+	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
+	return x, []Piece{
+		{Profile: audit.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
+		{Text: []byte(" two."), Metadata: []byte{5, 6, 7}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 3}},
+	}
+}
+
+func exampleOpening() *Opening {
+	x, pieces := example()
+	o := &Opening{Exchange: x}
+	for i := range pieces {
+		o.Answer.Extend(&pieces[i])
+	}
+	return o
+}
+
+func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
+	a := exampleAccord(t)
+	x, pieces := example()
+	transcript, resumed := NewTranscript(a, &x), new(Transcript)
+	transcript.Add(&pieces[0])
+	if err := canon.Decode(canon.Encode(transcript.Code), resumed.Code); err != nil {
+		t.Fatal(err)
+	}
+	resumed.Add(&pieces[1])
+
+	nonce := audit.Nonce{8}
+	digest := resumed.Hashes().Digest(nonce)
+	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
+	frame := &audit.Record{
+		Kind: audit.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 132},
+	}
+	byByte := audit.Sample{By: audit.ByByte, Position: 102}
+	for name, forge := range map[string]func(*Opening){
+		"":              func(*Opening) {},
+		"prompt":        func(o *Opening) { o.Exchange.Prompt[5]++ },
+		"seed":          func(o *Opening) { o.Exchange.Seed = new(uint64) },
+		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
+		"text":          func(o *Opening) { o.Answer.Text[0]++ },
+		"date":          func(o *Opening) { o.Exchange.Date++ },
+		"top_p":         func(o *Opening) { o.Exchange.TopP = 0.5 },
+		"penalty":       func(o *Opening) { o.Exchange.PresencePenalty = 1 },
+		"metadata":      func(o *Opening) { o.Answer.Metadata[1]++ },
+		"profile":       func(o *Opening) { o.Answer.Profile[0]++ },
+		"usage":         func(o *Opening) { o.Answer.Usage.Reasoning++ },
+		"kind":          func(o *Opening) { o.Answer.Text = append([]byte{Reasoning.marker()}, o.Answer.Text...) },
+		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
+		"ending as text": func(o *Opening) { // the same bytes are hashed, but the answer seems not to have ended
+			o.Answer.Text = appendEnding(o.Answer.Text, o.Answer.Finish, o.Answer.Usage)
+			o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{}
+		},
+	} {
+		o := exampleOpening()
+		forge(o)
+		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Nonce: nonce, Digest: digest})
+		o.Leaves = leaves
+		if want := name == ""; byRequest != want || o.Opens(a, byByte, frame) != want {
+			t.Errorf("%q: opens by request %t, by byte %t", name, byRequest, o.Opens(a, byByte, frame))
+		}
+	}
+
+	// An honest neighbour in the frame cannot stand in for the sampled piece.
+	o := exampleOpening()
+	byByte.Position = 101
+	for _, o.Leaves = range [][]audit.Leaf{leaves, {leaves[1], leaves[0]}, {{Digest: leaves[0].Digest}, leaves[1]}, nil} {
+		if o.Opens(a, byByte, frame) {
+			t.Errorf("leaves %v open a byte of another exchange", o.Leaves)
+		}
+	}
+}
+
+func TestABlobOpensForOneKeyAndOneEpoch(t *testing.T) {
+	c := nodetest.New(t, nil)
+	o, key := Join(map[uint32]*Opening{2: exampleOpening()}), c.Secrets["checker-0"].Opening
+	blob, err := o.Encrypt(c.Accord, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := DecryptOpening(c.Accord, key, 1, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
+		t.Errorf("the opening did not come back: %v", err)
+	}
+	if _, err := DecryptOpening(c.Accord, key, 2, blob); !errors.Is(err, ErrBadBlob) {
+		t.Errorf("for another epoch: %v", err)
+	}
+	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, 1, blob); err == nil || errors.Is(err, ErrBadBlob) {
+		t.Errorf("a wrong key must fail, and not as the operator's fault: %v", err)
+	}
+}
+
+func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
+	f := Frame{Pieces: make([]Piece, audit.MaxPieces+1)}
+	var got Frame
+	if canon.Decode(canon.Encode(f.Code), got.Code) == nil || len(got.Pieces) > 0 {
+		t.Errorf("%d pieces were decoded", len(got.Pieces))
+	}
+	f.Pieces = f.Pieces[1:]
+	if err := canon.Decode(canon.Encode(f.Code), got.Code); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
+	a := exampleAccord(t)
+	tokens := a.Policy.MaxTokens
+	o := Opening{
+		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
+		Answer: Piece{
+			Profile: audit.Hash{1}, Finish: audit.Length,
+			Text: make([]byte, audit.MaxOutput(tokens)), Metadata: make([]byte, audit.MaxMetadata(tokens, audit.MaxMetadataPerToken)),
+		},
+		Leaves: make([]audit.Leaf, audit.MaxPieces),
+	}
+	joint := Join(map[uint32]*Opening{0: &o})
+	frame, exchange := &audit.Record{Kind: audit.FrameRecord, Number: audit.MaxPieces}, &audit.Record{Kind: audit.ExchangeRecord}
+	for room := MaxPrefixBytes - PrefixSize(frame); room > 0; room -= PrefixSize(exchange) {
+		joint.Prefixes = append(joint.Prefixes, Prefix{})
+	}
+	largest := audit.Policy{MaxBody: 8 << 20, MaxTokens: 32768}
+	if len(joint.Prefixes) < 2 || largest.MaxOpening() > audit.LargestOpening {
+		t.Error("the limits on an opening do not agree")
+	}
+	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Policy.MaxOpening() {
+		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
+	}
+}
+
+// A token can be several pieces, so an answer can have more pieces than max_tokens.
+func TestAsManyPrefixesAsFitCanBeDecoded(t *testing.T) {
+	j := Join(map[uint32]*Opening{0: exampleOpening()})
+	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&audit.Record{Kind: audit.FrameRecord, Number: 1})+1)
+	if err := canon.Decode(canon.Encode(j.Code), new(JointOpening).Code); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzEveryByteOfAFrameIsInOnePiece(f *testing.F) {
+	f.Add([]byte("nonce"), []byte{3, 0, 200, 1, 0})
+	f.Add([]byte{}, []byte{0})
+	f.Fuzz(func(t *testing.T, seed, sizes []byte) {
+		var nonce audit.Nonce
+		copy(nonce[:], seed)
+		var slots []Slot
+		var output, total uint32
+		for i, size := range sizes {
+			slots, output = append(slots, Slot{uint32(i), uint32(size)}), output+uint32(size)
+		}
+		size, seen, padded := Arrange(nonce, slots), map[uint32]bool{}, 0
+		for _, s := range slots {
+			own := uint32(sizes[s.Piece])
+			if seen[s.Piece] || s.Size < own || own == 0 && s.Size > 0 {
+				t.Fatalf("%v became %v", sizes, slots)
+			}
+			seen[s.Piece], total, padded = true, total+s.Size, padded+int(min(s.Size-own, 1))
+		}
+		if size != audit.Padded(output) || total != size || padded > 1 {
+			t.Fatalf("%v became %v, of size %d", sizes, slots, size)
+		}
+	})
+}
+
+func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
+	counts := map[[3]Slot]int{}
+	for i := range 6000 {
+		slots := [3]Slot{{0, 1}, {1, 1}, {2, 1}}
+		Arrange(audit.Nonce{byte(i), byte(i >> 8)}, slots[:])
+		counts[slots]++
+	}
+	for order, n := range counts {
+		if len(counts) != 6 || n < 880 || n > 1120 { // four standard deviations
+			t.Errorf("the order %v came %d times in 6000, among %d orders", order, n, len(counts))
+		}
+	}
+}
+
+func TestABlobsSizeIsPadded(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	for _, c := range []struct{ shortest, longest, padded int }{{0, 500, 1 << 10}, {1 << 20, 1<<20 + 60_000, 17 << 16}} {
+		for _, prompt := range []int{c.shortest, c.longest} {
+			o := exampleOpening()
+			o.Exchange.Prompt = make([]byte, prompt)
+			if blob, err := Join(map[uint32]*Opening{0: o}).Encrypt(a, 1); err != nil || len(blob) != c.padded+sealOverhead {
+				t.Errorf("a prompt of %d bytes gave a blob of %d: %v", prompt, len(blob), err)
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package link
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// This file defines how idle work crosses the link. A seed is an exchange that the tap itself begins, with no client.
+// Its random salt stands for many units of idle work, and its answer is one piece with the results of those that were
+// done. So a seed is retained, committed, sealed and opened like any other exchange, and costs one record however many
+// units it has. The results are the piece's metadata. It has no output, so it is not traffic.
+
+const (
+	// IdleWindow is how many seeds a tap keeps open on each connection.
+	IdleWindow = 8
+	// SeedUnits is how many units of idle work one seed stands for.
+	SeedUnits = 1024
+	// ResultSize is how many bytes of a unit's hash are committed. The rest is in no opening, so a checker shows with
+	// it that it really computed the unit.
+	ResultSize = 16
+
+	// idleModel is the model that a seed asks for. No accord can declare a model of that name.
+	idleModel = "(idle)"
+)
+
+// IdleProfile is the Profile of a [Job] that is for idle work. Any other job has the digest of a model's profile there.
+var IdleProfile audit.Hash = sha256.Sum256([]byte(idleModel))
+
+// IdleWork is what a seed asks for.
+type IdleWork struct {
+	Shape audit.IdleShape // of each unit
+	Units int
+	salt  audit.Salt
+}
+
+// SeedRequest returns the request of a seed. It holds the shape of the units, so that an amendment cannot change the
+// meaning of work that is under way.
+func SeedRequest(shape audit.IdleShape) Request {
+	return Request{Model: idleModel, Prompt: canon.Encode(shape.Code)}
+}
+
+// Idle reports whether the request is that of a seed.
+func (r *Request) Idle() bool { return r.Model == idleModel }
+
+// IdleWorkOf returns the work that a seed asks for.
+func IdleWorkOf(x *Exchange) (IdleWork, error) {
+	w := IdleWork{Units: SeedUnits, salt: x.TextSalt}
+	if !x.Idle() {
+		return w, errors.New("the exchange is not a seed")
+	}
+	err := canon.Decode(x.Prompt, w.Shape.Code)
+	return w, cmp.Or(err, w.Shape.Validate())
+}
+
+// Seed returns the value from which one unit starts, which package idle calls the unit's seed. It is derived from the
+// exchange's salt and the unit's number.
+func (w IdleWork) Seed(unit int) audit.Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tapseal/v2/unit\n"), w.salt[:]...), uint32(unit)))
+}
+
+// IdleResults are the results of a seed's units, [ResultSize] bytes for each, in order. Each unit has a fixed place, so
+// none can be claimed twice. A unit that was not done has zeros there, and the results never end with such a unit. The zero
+// value has no results.
+type IdleResults []byte
+
+// Set stores the result of a unit, given its hash.
+func (r *IdleResults) Set(unit int, hash audit.Hash) {
+	if missing := (unit+1)*ResultSize - len(*r); missing > 0 {
+		*r = append(*r, make([]byte, missing)...)
+	}
+	copy((*r)[unit*ResultSize:], hash[:ResultSize])
+}
+
+// Result returns the result of a unit.
+func (r IdleResults) Result(unit int) [ResultSize]byte { return [ResultSize]byte(r[unit*ResultSize:]) }
+
+// Done returns the units that have results, in order.
+func (r IdleResults) Done() (units []int) {
+	for unit := range len(r) / ResultSize {
+		if r.Result(unit) != [ResultSize]byte{} {
+			units = append(units, unit)
+		}
+	}
+	return units
+}
+
+// Piece returns the one piece that answers a seed. It shares r's memory.
+func (r IdleResults) Piece(exchange uint64) *Piece {
+	if len(r) == 0 {
+		return &Piece{Exchange: exchange, Finish: audit.Cancelled}
+	}
+	return &Piece{Exchange: exchange, Metadata: r, Finish: audit.Worked}
+}
+
+// checkSeedAnswer returns an error unless p could be the answer to a seed: it has results and nothing else, or it gives the
+// seed up.
+func (p *Piece) checkSeedAnswer() error {
+	n := len(p.Metadata)
+	switch {
+	case len(p.Text) > 0 || p.Profile != audit.Hash{} || p.Usage != audit.Usage{} || p.Finish == audit.Open || p.Finish.Complete():
+		return errors.New("the answer to a seed must be one piece without output")
+	case (p.Finish == audit.Worked) != (n > 0):
+		return errors.New("the answer to a seed must have results if and only if it ends as worked")
+	case n%ResultSize != 0 || n > SeedUnits*ResultSize || n > 0 && slices.Max(p.Metadata[n-ResultSize:]) == 0:
+		return errors.New("the results of idle work are malformed")
+	}
+	return nil
+}
+
+// DrawnUnit returns the unit in which a sample by credit falls. record is the seed's, and done is what
+// [IdleResults.Done] returns for its results. The units have equal parts of the record's credit.
+func DrawnUnit(sample audit.Sample, record *audit.Record, done []int) int {
+	offset := sample.Position - (record.Totals.Credit - record.Credit)
+	return done[offset*uint64(len(done))/record.Credit]
+}

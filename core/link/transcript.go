@@ -1,0 +1,136 @@
+package link
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// A Transcript is the two running hashes of one exchange. One is over what the client knows: the request,
+// the answer's text, and how it ended. The other is over what else a replay needs: the date, the profile's
+// digest and the engine's metadata. They are separate so that a client can check the first without ever
+// seeing the second.
+//
+// Neither hash depends on how the answer was split into pieces. A Transcript has no pointers, so a copy of one
+// can be continued by itself.
+type Transcript struct {
+	extent     Extent // how much of the answer has been added
+	started    bool   // whether Add has been called
+	text, meta hashState
+}
+
+// A hashState is a running SHA-256, as crypto/sha256 marshals it. A tap has thousands of slow answers open, and waiting for
+// their memory takes longer than hashing does. Unlike a [hash.Hash], this can lie beside the rest of an exchange's state.
+type hashState [108]byte
+
+// startHash returns the state after the given input.
+func startHash(input ...[]byte) (s hashState) {
+	_, _ = sha256.New().(encoding.BinaryAppender).AppendBinary(s[:0]) // cannot fail
+	s.write(input...)
+	return s
+}
+
+func (s *hashState) write(input ...[]byte) {
+	h := sha256.New()
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:]) // cannot fail, since code checks what it reads
+	for _, b := range input {
+		h.Write(b)
+	}
+	_, _ = h.(encoding.BinaryAppender).AppendBinary(s[:0])
+}
+
+func (s *hashState) sum() (sum audit.Hash) {
+	h := sha256.New()
+	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:])
+	h.Sum(sum[:0])
+	return sum
+}
+
+func (s *hashState) code(c *canon.Coder) {
+	state := s[:]
+	c.Bytes(&state)
+	if c.Reading() {
+		valid := len(state) == len(s) && sha256.New().(encoding.BinaryUnmarshaler).UnmarshalBinary(state) == nil
+		c.Require(valid, "bad hash state")
+		copy(s[:], state)
+	}
+}
+
+// NewTranscript starts the transcript of an exchange, and hashes its request.
+func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
+	return &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: newMetadataHash(a, x)}
+}
+
+func newMetadataHash(a *audit.Accord, x *Exchange) hashState {
+	return startHash(a.Domain("metadata"), x.MetaSalt[:], binary.BigEndian.AppendUint32(nil, uint32(x.Date)))
+}
+
+// newTextHash returns a hash that has absorbed the salt and the request, and is ready for the answer's text.
+func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hashState {
+	size := uint32(len(r.Prompt))
+	return startHash(canon.Append(a.Domain("text"), func(c *canon.Coder) {
+		c.Fixed(salt[:])
+		r.codeSettings(c)
+		c.U32(&size)
+	}), r.Prompt)
+}
+
+// appendEnding appends what follows an answer's text in its hash, which is nothing while the answer is open.
+func appendEnding(b []byte, finish audit.FinishReason, u audit.Usage) []byte {
+	if finish == audit.Open {
+		return b
+	}
+	b = append(b, endMarker, byte(finish))
+	for _, count := range [...]uint32{u.Prompt, u.Completion, u.Reasoning} {
+		b = binary.BigEndian.AppendUint32(b, count)
+	}
+	return b
+}
+
+// TextHash returns the half of a transcript that a client can compute: the hash of its request, and of the
+// text that it received before the given receipt. Pass the result to [audit.Receipt.Covers].
+func TextHash(a *audit.Accord, receipt *audit.Receipt, r *Request, text []byte) audit.Hash {
+	h := newTextHash(a, receipt.Salt, r)
+	h.write(text, appendEnding(nil, receipt.Finish, receipt.Usage))
+	return h.sum()
+}
+
+// Add hashes the exchange's next piece.
+func (t *Transcript) Add(p *Piece) {
+	t.text.write(p.Text)
+	if p.Finish != audit.Open {
+		t.text.write(appendEnding(make([]byte, 0, 2+audit.UsageSize), p.Finish, p.Usage))
+	}
+	if !t.started {
+		t.meta.write(p.Profile[:])
+		t.started = true
+	}
+	t.meta.write(p.Metadata)
+	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != audit.Open}
+}
+
+// Extent returns how much of the answer has been added.
+func (t *Transcript) Extent() Extent { return t.extent }
+
+// Hashes are the two hashes of a [Transcript].
+type Hashes struct{ Text, Metadata audit.Hash }
+
+// Hashes returns the hashes so far.
+func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(), t.meta.sum()} }
+
+// Digest returns the combined hash, which is what a tap commits in a record with the given nonce.
+func (h Hashes) Digest(nonce audit.Nonce) audit.Hash {
+	return audit.Digest(h.Text, audit.Blind(nonce, h.Metadata))
+}
+
+// Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.
+// The state includes up to one SHA-256 block of unhashed input, so protect it like the text itself.
+func (t *Transcript) Code(c *canon.Coder) {
+	c.Bool(&t.started)
+	t.extent.Code(c)
+	t.text.code(c)
+	t.meta.code(c)
+}

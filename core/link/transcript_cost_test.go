@@ -1,0 +1,31 @@
+//go:build !race
+
+// The race detector turns off an optimisation that crypto/sha256 needs to save a state without allocating.
+
+package link_test
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+var token = &link.Piece{Text: []byte("word"), Metadata: []byte{1}}
+
+// A transcript makes a hash.Hash for each step, and relies on the compiler to keep that on the stack.
+func TestHashingAPieceAllocatesNothing(t *testing.T) {
+	transcript := link.NewTranscript(new(audit.Accord), new(link.Exchange))
+	if n := testing.AllocsPerRun(100, func() { transcript.Add(token); transcript.Hashes() }); n > 0 {
+		t.Errorf("%v allocations for each piece", n)
+	}
+}
+
+func BenchmarkHashingAPiece(b *testing.B) {
+	transcript := link.NewTranscript(new(audit.Accord), new(link.Exchange))
+	for b.Loop() {
+		transcript.Add(token)
+		d := transcript.Hashes().Digest(audit.Nonce{})
+		audit.NodeHash(d, d) // a tree has one interior node for each leaf
+	}
+}

@@ -1,0 +1,183 @@
+// Package node is one running process's identity: its name, its keys and its copy of the accord,
+// with the log, metrics and connections that every role needs. Each role's Run takes a [Self].
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// Self is one running node. Its methods are safe for concurrent use.
+type Self struct {
+	Name    string // a replayer has its checker's
+	Dir     string // the data folder, with all of the node's state; at a start it may be missing or out of date
+	Machine Machine
+	Secrets accord.Secrets
+	Key     ed25519.PrivateKey
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+	RPC     *rpc.Endpoint // its connections to other nodes
+	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
+	Linger  time.Duration // how much of Drain a tap serves even if it is idle
+
+	accord   atomic.Pointer[audit.Accord]
+	sealed   atomic.Uint64                  // the last sealed epoch that the node has heard of
+	progress atomic.Pointer[audit.Progress] // nil until it is known; see Advance
+	ready    atomic.Pointer[func() error]
+	details  atomic.Pointer[Details]
+
+	adopting sync.Mutex // serialises Adopt and Advance, so that a slow caller cannot put back an older value
+
+	current   context.Context         // ends when an amendment changes or retires this node; see Current
+	supersede context.CancelCauseFunc // ends current
+}
+
+// New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
+func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+	return NewOn(System{}, a, name, secrets, dir, log)
+}
+
+// NewOn is like [New], for a node that runs on the given machine.
+func NewOn(m Machine, a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+	if n, ok := a.LastListed(name); !ok {
+		return nil, fmt.Errorf("the accord has no node named %q", name)
+	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
+		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
+	}
+	s := &Self{
+		Name: name, Dir: dir, Machine: m, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
+		Metrics: prometheus.NewRegistry(),
+	}
+	s.accord.Store(a)
+	s.current, s.supersede = context.WithCancelCause(context.Background())
+	config := rpc.Config{
+		Name: name, Key: s.Key, Log: log, Network: m, IsReplayer: secrets.IsReplayer(),
+		Accord: s.Accord, Adopt: s.Adopt, Admits: s.Admits, Ready: s.Ready, Answer: s.answer,
+	}
+	if s.Node().Role == audit.Checker {
+		config.ReplayerKey = secrets.Replayer().Public()
+	}
+	var err error
+	s.RPC, err = rpc.NewEndpoint(config)
+	return s, err
+}
+
+// Identify returns the node of the accord whose secret key is in the given file. The caller closes it.
+func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, error) {
+	secrets, err := accord.LoadSecrets(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	n, err := secrets.Identify(a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	return New(a, n.Name, secrets, dir, log.With("node", n.Name))
+}
+
+// Accord returns the accord, with every amendment that the node has heard of.
+func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
+
+// Epoch returns the open epoch, which is the one after the last that the replicas have sealed. It is an
+// earlier one if the node has not yet heard of the latest seals.
+func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
+
+// SetSealed records the last sealed epoch, from which Epoch is derived.
+func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
+
+// Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [audit.Replayer].
+func (s *Self) Node() audit.Node {
+	n, _ := s.Accord().LastListed(s.Name)
+	if s.Secrets.IsReplayer() {
+		n.Role = audit.Replayer
+	}
+	return n
+}
+
+// Sign signs a statement in place.
+func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.Key) }
+
+// SetReady installs the role's readiness check. The check returns nil if the role can do its work, and
+// otherwise an error that says why it cannot.
+func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
+
+// Details is what a role says about its health, beyond whether it is ready.
+type Details struct {
+	// Note, if set, returns a line for /readyz to print while the node is ready.
+	Note func() string
+	// Answer answers a yes-or-no question from another node. The role defines the questions, and only
+	// the operator's nodes have any. The question arrives as the service name in a gRPC health check, and any node
+	// of the accord may ask it.
+	Answer func(question string) bool
+}
+
+// SetDetails installs the role's details. Answer must be set.
+func (s *Self) SetDetails(d Details) { s.details.Store(&d) }
+
+// answer passes another node's question to the role. If the role has installed no details, known is false.
+func (s *Self) answer(question string) (yes, known bool) {
+	details := s.details.Load()
+	if details == nil {
+		return false, false
+	}
+	return details.Answer(question), true
+}
+
+// Ready returns nil if the node is serving its role.
+func (s *Self) Ready() error {
+	if err := s.RPC.Behind(); err != nil {
+		return err
+	}
+	if ready := s.ready.Load(); ready != nil {
+		return (*ready)()
+	}
+	return errors.New("starting")
+}
+
+// Gauge registers a metric named tapseal_<name>, which is read when it is scraped.
+func (s *Self) Gauge(name, help string, read func() float64) {
+	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
+}
+
+// Counter is like Gauge, for a count that starts at 0 with the process and never falls. Its name ends in _total.
+func (s *Self) Counter(name, help string, read func() float64) {
+	s.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "tapseal", Name: name, Help: help}, read))
+}
+
+// Stage registers a histogram named tapseal_<name>_seconds, for one stage of a request's path. It returns a
+// function to call when the stage ends, with the time at which it began.
+func (s *Self) Stage(name, help string) func(began time.Time) {
+	h := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "tapseal", Name: name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+	})
+	s.Metrics.MustRegister(h)
+	return func(began time.Time) { h.Observe(time.Since(began).Seconds()) }
+}
+
+// Close closes the node's shared connections to other nodes.
+func (s *Self) Close() { s.RPC.Close() }
+
+// ListenPublic listens at the node's public URL in the accord. Only two roles have one: a tap for its
+// clients, and the office for its web console.
+func (s *Self) ListenPublic() (net.Listener, error) {
+	u, err := url.Parse(s.Node().Public)
+	if err != nil {
+		return nil, err
+	}
+	return s.Machine.Listen(u.Host)
+}

@@ -1,0 +1,204 @@
+package openai
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+func chunk(text, finish string) string {
+	return `data: {"object":"chat.completion.chunk","choices":[{"index":0,"delta":{"content":"` + text + `"},"finish_reason":` + finish + "}]}\n\n"
+}
+
+var dialects = []dialect{chat{}, responses{}, responses{sendsReferences: true}}
+
+// newCall returns a call that no connection reads.
+func newCall(d dialect, stream bool) *Call {
+	return &Call{stream: stream, wake: func() {}, encoder: d.newEncoder(newRequest(stream), audit.Salt{1})}
+}
+
+func newRequest(stream bool) *request {
+	return &request{Request: link.Request{Model: "nano", Stream: stream}, includeUsage: true}
+}
+
+// respond returns the body of the response to an answer's pieces.
+func respond(d dialect, stream bool, pieces ...link.Piece) (body []byte) {
+	call := newCall(d, stream)
+	for i := range pieces {
+		call.Release(&pieces[i], nil)
+		body = append(body, call.take(nil).body...)
+	}
+	return body
+}
+
+// scripted turns any string into the pieces of a valid answer. Each | begins an event, whose first byte gives its
+// kind, and whether it also begins a piece: 0 to 3 do not, and 4 to 7 do.
+func scripted(script string) []link.Piece {
+	var events link.Encoder
+	pieces := make([]link.Piece, 1)
+	for event := range strings.SplitSeq(script, "|") {
+		if event == "" {
+			continue
+		}
+		if event[0]&4 != 0 {
+			pieces = append(pieces, link.Piece{})
+		}
+		p := &pieces[len(pieces)-1]
+		p.Text, _ = events.Append(p.Text, link.Event{Kind: link.Kind(event[0] & 3), Text: []byte(event[1:])})
+	}
+	return pieces
+}
+
+var scripts = []string{
+	"", "0plain", "0a|4b|4\"|4\\|4\n|4é|4c|4", "1think|5 more|0 so|2f|3{|7}|6g|0after|1again|4\"é\"\n\x00\\u", "0a|6f|7{|7}|4b|4c|5d|5e|4", "2f", "1only", "2f|3{}|2f|3{}",
+}
+
+// FuzzEventsSurviveAResponse holds that a client rebuilds exactly the bytes that the tap committed, and that a probe
+// never takes a tap's own response for a rewritten one (P7).
+func FuzzEventsSurviveAResponse(f *testing.F) {
+	for i, script := range scripts {
+		f.Add(script, i%3 == 2, uint32(i))
+	}
+	f.Fuzz(func(t *testing.T, script string, length bool, tokens uint32) {
+		pieces := scripted(script)
+		last := &pieces[len(pieces)-1]
+		last.Finish, last.Usage = audit.Stop, audit.Usage{Prompt: ^tokens, Completion: tokens, Reasoning: tokens / 2}
+		if length {
+			last.Finish = audit.Length
+		}
+		var joined link.Piece
+		for i := range pieces {
+			joined.Extend(&pieces[i])
+		}
+		collated := joined
+		collated.Text = link.Collate(joined.Text)
+		check := func(d dialect, stream bool, want link.Piece, pieces ...link.Piece) {
+			body := respond(d, stream, pieces...)
+			a, err := ReadAnswer(body)
+			if err != nil || !bytes.Equal(a.Text, want.Text) || a.Finish != want.Finish || a.Usage != want.Usage || !a.Done {
+				t.Fatalf("%q came back as %+v, %v, from %s", want.Text, a, err, body)
+			}
+			if !d.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Salt: audit.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
+				t.Fatalf("the tap's own response is refused: %s", body)
+			}
+		}
+		for _, d := range dialects {
+			check(d, true, joined, pieces...)
+			check(d, false, collated, collated)
+			checkAborted(t, d, scripted(script))
+		}
+	})
+}
+
+// checkAborted checks that a stream is the tap's own if it is aborted with its last text, or in a piece after that.
+func checkAborted(t *testing.T, d dialect, pieces []link.Piece) {
+	later := append(slices.Clone(pieces), link.Piece{Finish: audit.Aborted})
+	pieces[len(pieces)-1].Finish = audit.Aborted
+	for _, body := range [][]byte{respond(d, true, pieces...), respond(d, true, later...)} {
+		if len(body) == 0 { // with no text, the client gets an error status
+			continue
+		}
+		a, err := d.readAnswer(body)
+		if err != nil || !d.isAsTapWrites(body, a, newRequest(true), &audit.Receipt{Salt: audit.Salt{1}, Finish: audit.Aborted}) {
+			t.Fatalf("the tap's own aborted stream is refused (%v): %s", err, body)
+		}
+	}
+}
+
+// FuzzReadAnswer holds that whatever is read is a valid answer, and reads the same to another parser.
+func FuzzReadAnswer(f *testing.F) {
+	for _, script := range scripts {
+		var whole link.Piece
+		for _, p := range scripted(script) {
+			whole.Extend(&p)
+		}
+		for _, d := range dialects {
+			f.Add(respond(d, true, append(scripted(script), link.Piece{Finish: audit.Length})...))
+			f.Add(respond(d, false, link.Piece{Text: link.Collate(whole.Text), Finish: audit.Stop}))
+		}
+	}
+	f.Add([]byte(chunk("a", "null") + ": tapseal-receipt x\n\n" + `data: {"error":{"code":"unavailable"}}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		a, err := ReadAnswer(body)
+		if err != nil {
+			return
+		}
+		for _, stream := range []bool{false, true} { // neither may panic
+			chat{}.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Finish: audit.Aborted})
+		}
+		validator := link.NewValidator(&link.Request{MaxTokens: MaxTokens, Stream: true}, 0)
+		if err := validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: a.Text, Finish: audit.Stop}); err != nil || a.Done && !a.Finish.Complete() {
+			t.Fatalf("read as %+v: %v", a, err)
+		}
+		var twin struct {
+			Choices []struct {
+				Message struct {
+					Content   string
+					Reasoning string `json:"reasoning_content"`
+					Calls     []struct {
+						Function struct{ Name, Arguments string }
+					} `json:"tool_calls"`
+				}
+			}
+		}
+		if json.Unmarshal(body, &twin) != nil || len(twin.Choices) == 0 {
+			return
+		}
+		m := twin.Choices[0].Message
+		want := m.Content
+		if m.Reasoning != "" {
+			want = strings.TrimSuffix("\xf9"+m.Reasoning+"\xf8"+m.Content, "\xf8")
+		}
+		for _, call := range m.Calls {
+			want += "\xfa" + call.Function.Name + "\xfb" + call.Function.Arguments
+		}
+		if string(a.Text) != want {
+			t.Fatalf("read %q, not %q", a.Text, want)
+		}
+	})
+}
+
+// An Answer skips parsing a chunk that has the same prefix as the previous one. Its twin is made to forget each
+// prefix, so it parses every chunk and serves as the reference.
+func FuzzChunksReadTheSameAloneAndInAStream(f *testing.F) {
+	for _, text := range []string{"b", "é", `\n`, `\`, "\xff", "\t", `","role":"`, `","content":"`} {
+		f.Add(chunk("a", "null") + chunk(text, "null") + chunk("c", "null"))
+	}
+	f.Add(chunk("a", "null") + chunk("b", `"stop"`) + chunk("c", "null"))
+	f.Add(chunk("a", "null") + strings.Replace(chunk("b", "null"), "chunk", "chank", 1))
+	f.Add(strings.Replace(chunk("a", "null"), "content", "reasoning_content", 1) + chunk("", "null") + chunk("b", "null"))
+	f.Fuzz(func(t *testing.T, body string) {
+		var a, twin Answer
+		for line := range strings.Lines(body) {
+			err, want := a.ReadLine([]byte(line)), twin.ReadLine([]byte(line))
+			got := a
+			got.chunkPrefix, twin.chunkPrefix = nil, nil
+			if err != want || !reflect.DeepEqual(got, twin) {
+				t.Fatalf("%q is read as %+v (%v), but alone as %+v (%v)", line, a, err, twin, want)
+			}
+			if err != nil {
+				return
+			}
+		}
+	})
+}
+
+func BenchmarkRelease(b *testing.B) {
+	for name, text := range map[string]string{"token": " word", "answer": strings.Repeat(" some words,", 70)} {
+		b.Run(name, func(b *testing.B) {
+			call, piece := newCall(chat{}, true), &link.Piece{Text: []byte(text)}
+			var out output
+			b.ReportAllocs()
+			for b.Loop() {
+				call.Release(piece, nil)
+				out = call.take(out.body)
+			}
+		})
+	}
+}

@@ -1,0 +1,179 @@
+package openai
+
+import (
+	"fmt"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file writes the response to a chat completion. A stream has one chunk of JSON for each event of the
+// answer, because the members of a single chunk have no order, and a client must be able to rebuild the events.
+// Checkers hold a response to every byte of this (see isAsTapWrites), so any change here changes the format.
+
+// A chatEncoder writes the body of one response.
+type chatEncoder struct {
+	head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
+	id           responseID
+	includeUsage bool
+	begun        bool // a chunk of the stream has been written
+	calls        int  // how many tool calls have been written
+	inContent    bool // the last event of the stream was content
+	events       link.Decoder
+	room         [144]byte // holds head, unless the model's name is long
+}
+
+func (chat) newEncoder(q *request, salt audit.Salt) encoder {
+	e := &chatEncoder{id: idOf(salt), includeUsage: q.includeUsage}
+	b, object := e.room[:0], "chat.completion"
+	if q.Stream {
+		b, object = append(b, "data: "...), "chat.completion.chunk"
+	}
+	b = append(append(b, `{"id":"chatcmpl-`...), e.id[:]...)
+	b = append(append(b, `","object":"`...), object...)
+	b = strconv.AppendInt(append(b, `","created":`...), createdAt(salt), 10)
+	b = AppendString(append(b, `,"model":`...), q.Model)
+	e.head = append(b, `,"choices":[`...)
+	return e
+}
+
+// chatFinish returns the API's finish_reason for a complete answer.
+func chatFinish(reason audit.FinishReason, calls int) string {
+	switch {
+	case reason == audit.Length:
+		return "length"
+	case calls > 0:
+		return "tool_calls"
+	}
+	return "stop"
+}
+
+func (e *chatEncoder) whole(b []byte, p link.Piece) []byte {
+	var reasoning, content []byte
+	var calls [][2][]byte // the name and the arguments of each
+	for event := range e.events.Events(p.Text) {
+		switch event.Kind {
+		case link.Reasoning:
+			reasoning = event.Text
+		case link.Content:
+			content = event.Text
+		case link.ToolCall:
+			calls = append(calls, [2][]byte{event.Text})
+		case link.Arguments:
+			calls[len(calls)-1][1] = event.Text
+		}
+	}
+	b = append(append(b, e.head...), `{"index":0,"message":{"role":"assistant","content":`...)
+	if len(content) == 0 && len(calls) > 0 {
+		b = append(b, "null"...)
+	} else {
+		b = AppendString(b, content)
+	}
+	if len(reasoning) > 0 {
+		b = AppendString(append(b, `,"reasoning_content":`...), reasoning)
+	}
+	if len(calls) > 0 {
+		b = appendList(append(b, `,"tool_calls":`...), calls, func(call [2][]byte, b []byte) []byte {
+			return e.appendNewCall(append(b, '{'), call[0], call[1])
+		})
+	}
+	b = AppendString(append(b, `,"refusal":null},"logprobs":null,"finish_reason":`...), chatFinish(p.Finish, len(calls)))
+	return appendChatUsage(append(b, "}]"...), p.Usage)
+}
+
+// appendNewCall appends the last members of a tool call, with the next id, and closes its object.
+func (e *chatEncoder) appendNewCall(b, name, arguments []byte) []byte {
+	b = fmt.Appendf(b, `"id":"call_%s%04x"`, e.id[:], e.calls)
+	e.calls++
+	b = AppendString(append(b, `,"type":"function","function":{"name":`...), name)
+	return append(AppendString(append(b, `,"arguments":`...), arguments), "}}"...)
+}
+
+func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
+	const moreToCome = `},"finish_reason":null}]}` + "\n\n"
+	if e.inContent && p.Finish == audit.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
+		b = append(append(b, e.head...), `{"index":0,"delta":{"content":"`...)
+		return append(append(b, p.Text...), `"`+moreToCome...)
+	}
+	open := false // whether the last event's delta is still open
+	for event := range e.events.Events(p.Text) {
+		if open {
+			b = append(b, moreToCome...)
+		}
+		b = e.appendDelta(separate(e.openDelta(b)), event)
+		open, e.inContent = true, event.Kind == link.Content
+	}
+	// The finish reason may share a chunk with content. But some clients act on a tool call only once they
+	// get a chunk without it.
+	if open && !e.inContent && p.Finish.Complete() {
+		b, open = append(b, moreToCome...), false
+	}
+	if !open {
+		b = e.openDelta(b)
+	}
+	if !p.Finish.Complete() {
+		return append(b, moreToCome...)
+	}
+	b = append(AppendString(append(b, `},"finish_reason":`...), chatFinish(p.Finish, e.calls)), "}]}\n\n"...)
+	if e.includeUsage {
+		b = append(append(b, e.head...), ']')
+		b = append(appendChatUsage(b, p.Usage), "\n\n"...)
+	}
+	return b
+}
+
+// isPlainToken reports whether text is short, and has neither a marker nor anything that JSON escapes.
+func isPlainToken(text []byte) bool {
+	if len(text) > 16 {
+		return false
+	}
+	for _, c := range text {
+		if c < ' ' || c >= utf8.RuneSelf || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
+}
+
+// openDelta begins a chunk, and stops inside its delta.
+func (e *chatEncoder) openDelta(b []byte) []byte {
+	b = append(append(b, e.head...), `{"index":0,"delta":{`...)
+	if !e.begun {
+		b, e.begun = append(b, `"role":"assistant"`...), true
+	}
+	return b
+}
+
+// appendDelta appends the member of a delta that carries an event.
+func (e *chatEncoder) appendDelta(b []byte, event link.Event) []byte {
+	switch event.Kind {
+	case link.Content:
+		return AppendString(append(b, `"content":`...), event.Text)
+	case link.Reasoning:
+		return AppendString(append(b, `"reasoning_content":`...), event.Text)
+	case link.ToolCall:
+		b = strconv.AppendInt(append(b, `"tool_calls":[{"index":`...), int64(e.calls), 10)
+		return append(e.appendNewCall(append(b, ','), event.Text, nil), ']')
+	}
+	b = strconv.AppendInt(append(b, `"tool_calls":[{"index":`...), int64(e.calls-1), 10)
+	return append(AppendString(append(b, `,"function":{"arguments":`...), event.Text), "}}]"...)
+}
+
+func (*chatEncoder) done(b []byte) []byte { return append(b, "data: [DONE]\n\n"...) }
+
+func (*chatEncoder) failure(b []byte, e *Error) []byte {
+	return append(e.appendJSON(append(b, "data: "...)), "\n\n"...)
+}
+
+// appendChatUsage appends the token counts, and closes the JSON object that a chatEncoder's head opened.
+func appendChatUsage(b []byte, u audit.Usage) []byte {
+	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(u.Prompt), 10)
+	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(u.Completion), 10)
+	b = strconv.AppendInt(append(b, `,"total_tokens":`...), int64(u.Prompt)+int64(u.Completion), 10)
+	if u.Reasoning > 0 {
+		b = append(strconv.AppendInt(append(b, `,"completion_tokens_details":{"reasoning_tokens":`...), int64(u.Reasoning), 10), '}')
+	}
+	return append(b, "}}"...)
+}

@@ -1,0 +1,57 @@
+package openai_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+)
+
+func TestEachWayOfFailingHasItsStatus(t *testing.T) {
+	s := newStage(t, openai.Options{})
+	for _, c := range []struct {
+		reason audit.FinishReason
+		status int
+		code   string
+	}{
+		{audit.Unauthorized, 401, "invalid_api_key"},
+		{audit.ContextTooLong, 400, "context_length_exceeded"},
+		{audit.Rejected, 400, "rejected_by_engine"},
+		{audit.Overloaded, 429, "overloaded"},
+		{audit.Aborted, 503, "unavailable"},
+		{audit.Unavailable, 503, "unavailable"},
+		{audit.Uncommitted, 503, "unavailable"},
+		{audit.OverAge, 503, "over_age"},
+	} {
+		for _, body := range []string{unstreamed, streamed} {
+			response := s.post(body)
+			await(t, s.calls).Release(&link.Piece{Finish: c.reason}, nil)
+			s.wantError(await(t, response), c.status, c.code)
+		}
+	}
+
+	response := s.post(streamed)
+	await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Rejected}, []byte("R"))
+	a, err := openai.ReadAnswer([]byte(s.body(await(t, response))))
+	if err != nil || string(a.Text) != "a" || a.Receipt != "R" || a.ErrorCode != "rejected_by_engine" {
+		t.Errorf("an answer that was rejected part way came as %+v, %v", a, err)
+	}
+}
+
+func TestAModelsNameMayHaveSlashes(t *testing.T) {
+	const name = "example/plain-1.5B"
+	s := newStage(t, openai.Options{})
+	for _, path := range []string{name, strings.Replace(name, "/", "%2F", 1)} {
+		if response, err := http.Get(s.url + "/v1/models/" + path); err != nil || !strings.Contains(s.body(response), `"id":"`+name+`"`) {
+			t.Errorf("%s is not found: %v", path, err)
+		}
+	}
+	response := s.post(strings.Replace(unstreamed, "nano", name, 1))
+	await(t, s.calls).Release(&link.Piece{Finish: audit.Stop}, nil)
+	if body := s.body(await(t, response)); !strings.Contains(body, `"model":"`+name+`"`) {
+		t.Errorf("got %s", body)
+	}
+}

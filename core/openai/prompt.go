@@ -1,0 +1,272 @@
+package openai
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file writes the Prompt of a [link.Request], for every dialect. docs/spec/formats.md specifies the same
+// form, under "The prompt". Clients rebuild it to check their receipts, so any change here changes the format.
+
+const (
+	maxStops      = 16
+	maxStopLength = 256 // bytes
+
+	// maxTools is far more than a model can choose among. Without a limit, a body full of the shortest tools
+	// would take dozens of times its size in memory, since each gets its defaults filled in.
+	maxTools = 1024
+)
+
+// A promptBuilder collects the parts of a prompt, in whatever order the client sent them. Its zero fields
+// stand for the defaults.
+type promptBuilder struct {
+	tools       []definition
+	toolChoice  string      // one of toolChoices
+	forcedTool  quoted      // the name of the tool that the model must call, in place of toolChoice
+	serialCalls bool        // parallel_tool_calls is false
+	jsonObject  bool        // the answer must be some JSON object
+	jsonSchema  *definition // the answer must follow this schema
+	stop        []quoted
+	effort      string // one of efforts
+
+	// messages is promptStart and the messages so far. Most prompts have nothing else, and then it needs no
+	// copying.
+	messages                   []byte
+	hasToolMessages, hasImages bool
+}
+
+const promptStart = `{"messages":[`
+
+var (
+	roles       = []string{"system", "developer", "user", "assistant", "tool"}
+	toolChoices = []string{"auto", "none", "required"}
+	efforts     = []string{"none", "minimal", "low", "medium", "high", "xhigh"}
+	details     = []string{"auto", "low", "high"}
+)
+
+// A definition is a named JSON schema: that of a tool's parameters, or of the answer.
+type definition struct {
+	name, description quoted
+	schema            []byte // from [reader.schema]; nil for a tool without parameters
+	strict            bool
+}
+
+// A message is one turn of the conversation.
+type message struct {
+	role      string // one of roles
+	text      quoted // the content, if it is one string
+	parts     []part // the content otherwise
+	name      quoted
+	reasoning quoted     // of an assistant
+	calls     []toolCall // of an assistant
+	callID    quoted     // of a tool's result
+}
+
+// A part is some of a message's content: text, or else an image.
+type part struct {
+	text   quoted
+	image  quoted // from [reader.imageURL]
+	detail string // one of details
+}
+
+// A toolCall is a call that the model made in an earlier answer.
+type toolCall struct{ id, name, arguments quoted }
+
+// newPromptBuilder returns a builder with room for the messages of a request of the given size.
+func newPromptBuilder(size int) promptBuilder {
+	return promptBuilder{messages: append(make([]byte, 0, size), promptStart...)}
+}
+
+func (p *promptBuilder) hasMessages() bool { return len(p.messages) > len(promptStart) }
+
+// add appends a message to the conversation.
+func (p *promptBuilder) add(m *message) {
+	b := append(append(separate(p.messages), `{"role":"`...), m.role...)
+	b = append(b, `","content":`...)
+	switch {
+	case m.hasImage():
+		b, p.hasImages = appendList(b, m.parts, appendPart), true
+	case len(m.parts) > 0:
+		b = appendJoined(b, m.parts)
+	default:
+		b = m.text.append(b)
+	}
+	b = m.name.appendUnlessEmpty(b, `,"name":`)
+	b = m.reasoning.appendUnlessEmpty(b, `,"reasoning_content":`)
+	if len(m.calls) > 0 {
+		b = appendList(append(b, `,"tool_calls":`...), m.calls, appendToolCall)
+	}
+	b = m.callID.appendUnlessEmpty(b, `,"tool_call_id":`)
+	p.messages = append(b, '}')
+	p.hasToolMessages = p.hasToolMessages || len(m.calls) > 0 || m.role == "tool"
+}
+
+// addFirst puts a message before all those that have been added.
+func (p *promptBuilder) addFirst(m *message) {
+	rest := p.messages[len(promptStart):]
+	p.messages = []byte(promptStart)
+	p.add(m)
+	p.messages = append(append(p.messages, ','), rest...)
+}
+
+func (m *message) hasImage() bool {
+	return slices.ContainsFunc(m.parts, func(p part) bool { return p.image != nil })
+}
+
+// appendJoined appends the parts' texts as one string, since many chat templates can read nothing else. It puts
+// a newline between them, as vLLM and llama.cpp would.
+func appendJoined(b []byte, parts []part) []byte {
+	b = append(b, '"')
+	for i, p := range parts {
+		if i > 0 {
+			b = append(b, `\n`...)
+		}
+		b = append(b, p.text...)
+	}
+	return append(b, '"')
+}
+
+func appendPart(p part, b []byte) []byte {
+	if p.image == nil {
+		return append(p.text.append(append(b, `{"type":"text","text":`...)), '}')
+	}
+	if p.detail == "" {
+		p.detail = "auto"
+	}
+	b = p.image.append(append(b, `{"type":"image_url","image_url":{"url":`...))
+	return append(AppendString(append(b, `,"detail":`...), p.detail), "}}"...)
+}
+
+func appendToolCall(c toolCall, b []byte) []byte {
+	b = c.id.append(append(b, `{"id":`...))
+	b = c.name.append(append(b, `,"type":"function","function":{"name":`...))
+	return append(c.arguments.append(append(b, `,"arguments":`...)), "}}"...)
+}
+
+// build returns the prompt. It must be called only once.
+func (p *promptBuilder) build() ([]byte, error) {
+	named := func(d definition) bool { return bytes.Equal(d.name, p.forcedTool) }
+	if p.toolChoice == "required" && len(p.tools) == 0 || p.forcedTool != nil && !slices.ContainsFunc(p.tools, named) {
+		return nil, errToolChoice
+	}
+	messages := append(p.messages, "]}"...)
+	options := p.appendOptions(nil)
+	if len(options) == 0 {
+		return messages, nil
+	}
+	return slices.Concat([]byte("{"), options, messages[len("{"):]), nil
+}
+
+// appendOptions appends the members that come before the messages, with a comma after each.
+func (p *promptBuilder) appendOptions(b []byte) []byte {
+	if len(p.tools) > 0 {
+		b = appendList(append(b, `"tools":`...), p.tools, appendTool)
+		b = append(b, `,"tool_choice":`...)
+		switch {
+		case p.forcedTool != nil:
+			b = append(p.forcedTool.append(append(b, `{"type":"function","function":{"name":`...)), "}}"...)
+		case p.toolChoice != "":
+			b = AppendString(b, p.toolChoice)
+		default:
+			b = append(b, `"auto"`...)
+		}
+		b = append(strconv.AppendBool(append(b, `,"parallel_tool_calls":`...), !p.serialCalls), ',')
+	}
+	if p.jsonSchema != nil {
+		b = append(p.jsonSchema.append(append(b, `"response_format":{"type":"json_schema","json_schema":`...), "schema"), "},"...)
+	} else if p.jsonObject {
+		b = append(b, `"response_format":{"type":"json_object"},`...)
+	}
+	if len(p.stop) > 0 {
+		b = append(appendList(append(b, `"stop":`...), p.stop, quoted.append), ',')
+	}
+	if p.effort != "" {
+		b = append(AppendString(append(b, `"reasoning_effort":`...), p.effort), ',')
+	}
+	return b
+}
+
+func appendTool(d definition, b []byte) []byte {
+	if d.schema == nil {
+		d.schema = []byte(`{"type":"object","properties":{}}`)
+	}
+	return append(d.append(append(b, `{"type":"function","function":`...), "parameters"), '}')
+}
+
+// append appends the definition as an object, with its schema under the given name.
+func (d *definition) append(b []byte, schemaName string) []byte {
+	b = d.name.append(append(b, `{"name":`...))
+	b = d.description.append(append(b, `,"description":`...))
+	b = append(append(AppendString(append(b, ','), schemaName), ':'), d.schema...)
+	if d.strict {
+		b = append(b, `,"strict":true`...)
+	}
+	return append(b, '}')
+}
+
+// appendList appends a JSON array.
+func appendList[T any](b []byte, list []T, appendOne func(T, []byte) []byte) []byte {
+	b = append(b, '[')
+	for _, element := range list {
+		b = appendOne(element, separate(b))
+	}
+	return append(b, ']')
+}
+
+// separate appends a comma, unless b ends with the start of an array or an object.
+func separate(b []byte) []byte {
+	if last := b[len(b)-1]; last == '[' || last == '{' {
+		return b
+	}
+	return append(b, ',')
+}
+
+// The remaining functions read those values of a prompt that have limits, which are the same in each dialect.
+
+// toolName reads the name of a tool. It accepts whatever a model may call, so that any answer can be sent back.
+func (r *reader) toolName() quoted { return r.boundedText(link.MaxToolName) }
+
+// addTool adds the tool that r has just read.
+func (p *promptBuilder) addTool(r *reader, d definition) {
+	if len(p.tools) == maxTools {
+		r.invalid(fmt.Sprintf("is one too many: a request may have %d tools", maxTools))
+	}
+	p.tools = append(p.tools, d)
+}
+
+// stops reads one stop string, or an array of them.
+func (r *reader) stops() (stops []quoted) {
+	if r.peek() != '[' {
+		return []quoted{r.boundedText(maxStopLength)}
+	}
+	for i := range r.elements() {
+		stops = append(stops, r.boundedText(maxStopLength))
+		if i == maxStops {
+			r.invalid(fmt.Sprintf("is one too many: a request may have %d stop strings", maxStops))
+		}
+	}
+	return stops
+}
+
+var imageTypes = []string{"png", "jpeg", "jpg", "gif", "webp"}
+
+const base64Alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+
+// imageURL reads a data URL that holds an image. Any other URL would have the engine fetch something that the
+// tap has not committed, and that a checker might not be able to fetch again.
+func (r *reader) imageURL() quoted {
+	url := r.text()
+	rest, isImage := bytes.CutPrefix(url, []byte("data:image/"))
+	kind, data, _ := bytes.Cut(rest, []byte(";base64,"))
+	padding := bytes.TrimLeft(data, base64Alphabet)
+	isBase64 := len(data) > len(padding) && bytes.HasPrefix([]byte("=="), padding)
+	if !isImage || !isBase64 || !slices.Contains(imageTypes, string(kind)) {
+		r.unsupportedValue("must hold the image itself, so that the answer can be replayed. " +
+			"Send a PNG, JPEG, GIF or WebP file in the form data:image/png;base64,DATA")
+	}
+	return url
+}

@@ -1,0 +1,122 @@
+package openai
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// No accord may allow a larger request body, or a longer answer, than these.
+const (
+	MaxBody   = 8 << 20
+	MaxTokens = 32768
+)
+
+// defaultTokens is the limit on an answer whose request sets none.
+const defaultTokens = 4096
+
+// A request is what a dialect has read from a client.
+type request struct {
+	link.Request               // Prompt is set last, from prompt
+	prompt       promptBuilder // may share the memory of the request's body
+	includeUsage bool          // the client wants token counts at the end of a stream
+	noStore      bool          // the client knows that the response will not be stored
+}
+
+// ParseRequest reads the body of a request in either dialect, which it does not keep. A field whose value is
+// null counts as absent. Any error is an [*Error].
+//
+// policyTokens is the accord's limit on an answer. A request that sets no max_tokens gets 4,096, or
+// policyTokens if that is less. The caller must refuse a request that asks for more than policyTokens.
+//
+// includeUsage reports whether the client wants token counts at the end of a stream.
+func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
+	parsed, err := parseRequest(dialectOf(body), body, policyTokens)
+	if err != nil {
+		return link.Request{}, false, err
+	}
+	return parsed.Request, parsed.includeUsage, nil
+}
+
+// PathOf returns the path to which a client posts the given request body.
+func PathOf(request []byte) string {
+	if _, ok := dialectOf(request).(responses); ok {
+		return responsesPath
+	}
+	return completionsPath
+}
+
+// parseRequest is ParseRequest for a known dialect.
+func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
+	q := &request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
+	r := newReader(body)
+	d.readRequest(r, q)
+	r.require(q.Model != "", "model")
+	if err := r.close(); err != nil {
+		return nil, err
+	}
+	if q.MaxTokens == 0 {
+		q.MaxTokens = uint32(min(defaultTokens, policyTokens))
+	}
+	var err error
+	q.Prompt, err = q.prompt.build()
+	return q, err
+}
+
+// readSetting reads a member of a request that is the same in every dialect. Any other is left to [reader.other].
+func (q *request) readSetting(r *reader, name []byte, others *fields) {
+	switch string(name) {
+	case "model":
+		q.Model = r.shortString()
+	case "temperature":
+		q.Temperature = r.float(0, 2)
+	case "top_p":
+		q.TopP = r.float(0, 1)
+	case "frequency_penalty":
+		q.FrequencyPenalty = r.float(-2, 2)
+	case "presence_penalty":
+		q.PresencePenalty = r.float(-2, 2)
+	case "seed":
+		q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+	case "stream":
+		q.Stream = r.bool()
+	case "ignore_eos":
+		q.IgnoreEOS = r.bool()
+	case "parallel_tool_calls":
+		q.prompt.serialCalls = !r.bool()
+	default:
+		r.other(others)
+	}
+}
+
+// checkFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
+func (q *request) checkFeatures(m *audit.Model) *Error {
+	p := &q.prompt
+	for _, use := range [...]struct {
+		used    bool
+		feature audit.Feature
+		param   string // the field that the error blames, if one alone is at fault
+		what    string
+	}{
+		{len(p.tools) > 0, audit.Tools, "tools", "tools"},
+		{p.hasToolMessages, audit.Tools, "", "tool calls or their results"},
+		{p.jsonObject || p.jsonSchema != nil, audit.ResponseFormat, "response_format", "a JSON response format"},
+		{p.hasImages, audit.Images, "", "images"},
+		{p.effort != "", audit.ReasoningEffort, "reasoning_effort", "a reasoning effort"},
+		{len(p.stop) > 0, audit.StopStrings, "stop", "stop strings"},
+		{q.TopP != 1, audit.TopP, "top_p", "top_p"},
+		{q.FrequencyPenalty != 0, audit.Penalties, "frequency_penalty", "frequency_penalty"},
+		{q.PresencePenalty != 0, audit.Penalties, "presence_penalty", "presence_penalty"},
+		{q.IgnoreEOS, audit.IgnoreEOS, "ignore_eos", "ignore_eos"},
+	} {
+		if use.used && !slices.Contains(m.Accepts, use.feature) {
+			return &Error{Status: 400, Code: "unsupported_by_model", Param: use.param, Message: fmt.Sprintf(
+				"The model %s does not accept %s: its profile in the accord lacks the feature %s. Leave that out, or choose another model.",
+				m.Name, use.what, use.feature)}
+		}
+	}
+	return nil
+}

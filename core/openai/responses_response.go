@@ -1,0 +1,254 @@
+package openai
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file writes a response of the Responses API. Each run of the answer's events becomes one output item:
+// a message, some reasoning, or a function call. docs/spec/formats.md lists every byte, and responses_answer.go
+// holds a response to that, so any change here changes the format.
+
+// A responseHeader is all that a response says apart from the answer. None of it comes from the operator.
+type responseHeader struct {
+	id        string // hex digits, from which the ids of the response and of its items are made
+	createdAt int64
+	model     string
+	format    string // the type of the request's text.format
+	memos     bool   // see memoPrefix
+}
+
+// A responsesEncoder writes the body of one response.
+//
+// The last events of a stream repeat the whole answer. So unlike a chat stream, this one keeps its text in
+// memory until it ends, as the tap does for any unstreamed answer.
+type responsesEncoder struct {
+	responseHeader
+	stream   bool
+	events   link.Decoder
+	sequence int         // the number of the next server-sent event
+	items    []item      // the output so far
+	open     bool        // the last item may still grow
+	address  []byte      // the members by which an event names the last item and its part
+	last     *link.Piece // how the answer ended, once it is complete
+}
+
+// An item is one element of a response's output.
+type item struct {
+	kind   link.Kind // Content, Reasoning or Arguments
+	id     string
+	status string
+	name   string // of the function that is called
+	text   []byte
+	isMemo bool
+}
+
+// itemKinds has what differs between the kinds of item.
+var itemKinds = map[link.Kind]struct {
+	idPrefix  string
+	textEvent string // the type of the events that carry the text, before ".delta" or ".done"
+	textField string // the member that holds the whole text in the second of those
+	extra     string // further members of both
+	partEvent string // the type of the events about the item's one part, before ".added" or ".done"
+	partIndex string // the member by which events name that part
+}{
+	link.Content:   {"msg", "response.output_text", "text", `,"logprobs":[]`, "response.content_part", `,"content_index":0`},
+	link.Reasoning: {"rs", "response.reasoning_summary_text", "text", "", "response.reasoning_summary_part", `,"summary_index":0`},
+	link.Arguments: {"fc", "response.function_call_arguments", "arguments", "", "", ""},
+}
+
+func (d responses) newEncoder(q *request, salt audit.Salt) encoder {
+	return &responsesEncoder{responseHeader: d.header(q, salt), stream: q.Stream}
+}
+
+func (d responses) header(q *request, salt audit.Salt) responseHeader {
+	id := idOf(salt)
+	h := responseHeader{
+		id: string(id[:]), createdAt: createdAt(salt), model: q.Model,
+		format: "text", memos: d.sendsReferences && !q.noStore,
+	}
+	if q.prompt.jsonSchema != nil {
+		h.format = "json_schema"
+	} else if q.prompt.jsonObject {
+		h.format = "json_object"
+	}
+	return h
+}
+
+func (e *responsesEncoder) whole(b []byte, p link.Piece) []byte {
+	e.part(nil, p) // gathers the items, and writes no events
+	return e.appendResponse(b)
+}
+
+func (e *responsesEncoder) part(b []byte, p link.Piece) []byte {
+	if e.sequence == 0 {
+		b = e.responseEvent(b, "response.created")
+		b = e.responseEvent(b, "response.in_progress")
+	}
+	for event := range e.events.Events(p.Text) {
+		switch {
+		case event.Kind == link.ToolCall:
+			b = e.openItem(e.closeItem(b, "completed"), link.Arguments, string(event.Text))
+			continue
+		case !e.open || e.current().kind != event.Kind:
+			b = e.openItem(e.closeItem(b, "completed"), event.Kind, "")
+		}
+		e.current().text = append(e.current().text, event.Text...)
+		b = e.textEvent(b, ".delta", "delta", event.Text)
+	}
+	if !p.Finish.Complete() {
+		return b
+	}
+	// An agent's loop goes on until it gets a message, so an answer that says nothing gets an empty one.
+	if p.Finish == audit.Stop && !slices.ContainsFunc(e.items, func(it item) bool { return it.kind != link.Reasoning }) {
+		b = e.openItem(e.closeItem(b, "completed"), link.Content, "")
+	}
+	e.last = &link.Piece{Finish: p.Finish, Usage: p.Usage}
+	return e.closeItem(b, e.status())
+}
+
+func (e *responsesEncoder) done(b []byte) []byte { return e.responseEvent(b, "response."+e.status()) }
+
+// failure writes the error twice: in the event's own members, as the API's reference has it, and in an object
+// named error, which is what OpenAI's libraries look for.
+func (e *responsesEncoder) failure(b []byte, err *Error) []byte {
+	return e.event(b, "error", func(b []byte) []byte {
+		b = AppendString(append(b, `,"code":`...), err.Code)
+		b = AppendString(append(b, `,"message":`...), err.Message)
+		object := err.appendJSON(nil)
+		return append(append(b, `,"param":null,`...), object[1:len(object)-1]...)
+	})
+}
+
+func (e *responsesEncoder) current() *item { return &e.items[len(e.items)-1] }
+
+func (e *responsesEncoder) status() string {
+	switch {
+	case e.last == nil:
+		return "in_progress"
+	case e.last.Finish == audit.Length:
+		return "incomplete"
+	}
+	return "completed"
+}
+
+// openItem begins an item.
+func (e *responsesEncoder) openItem(b []byte, kind link.Kind, name string) []byte {
+	id := fmt.Sprintf("%s_%s%04x", itemKinds[kind].idPrefix, e.id, len(e.items))
+	e.address = fmt.Appendf(e.address[:0], `,"item_id":"%s","output_index":%d%s`, id, len(e.items), itemKinds[kind].partIndex)
+	e.items, e.open = append(e.items, item{kind: kind, id: id, status: "in_progress", name: name}), true
+	return e.partEvent(e.itemEvent(b, ".added"), ".added")
+}
+
+// closeItem ends the open item, if there is one, and adds its memo if that is wanted.
+func (e *responsesEncoder) closeItem(b []byte, status string) []byte {
+	if !e.open {
+		return b
+	}
+	it := e.current()
+	it.status, e.open = status, false
+	b = e.textEvent(b, ".done", itemKinds[it.kind].textField, it.text)
+	b = e.itemEvent(e.partEvent(b, ".done"), ".done")
+	if e.memos && it.kind != link.Arguments {
+		id := memoPrefix + it.id + "." + memoEncoding.EncodeToString(it.text)
+		e.items = append(e.items, item{kind: link.Reasoning, id: id, status: "completed", isMemo: true})
+		b = e.itemEvent(e.itemEvent(b, ".added"), ".done")
+	}
+	return b
+}
+
+// event appends a server-sent event, unless the response is not streamed. members appends the members that
+// follow the type and the sequence number, with a comma before each.
+func (e *responsesEncoder) event(b []byte, kind string, members func([]byte) []byte) []byte {
+	if !e.stream {
+		return b
+	}
+	b = append(append(append(b, "event: "...), kind...), "\ndata: "+`{"type":"`...)
+	b = strconv.AppendInt(append(append(b, kind...), `","sequence_number":`...), int64(e.sequence), 10)
+	e.sequence++
+	return append(members(b), "}\n\n"...)
+}
+
+func (e *responsesEncoder) responseEvent(b []byte, kind string) []byte {
+	return e.event(b, kind, func(b []byte) []byte { return e.appendResponse(append(b, `,"response":`...)) })
+}
+
+func (e *responsesEncoder) itemEvent(b []byte, stage string) []byte {
+	return e.event(b, "response.output_item"+stage, func(b []byte) []byte {
+		return e.current().append(fmt.Appendf(b, `,"output_index":%d,"item":`, len(e.items)-1))
+	})
+}
+
+func (e *responsesEncoder) partEvent(b []byte, stage string) []byte {
+	it := e.current()
+	if it.kind == link.Arguments { // a call has no parts
+		return b
+	}
+	return e.event(b, itemKinds[it.kind].partEvent+stage, func(b []byte) []byte {
+		return it.appendPart(append(append(b, e.address...), `,"part":`...))
+	})
+}
+
+func (e *responsesEncoder) textEvent(b []byte, stage, field string, text []byte) []byte {
+	it := e.current()
+	kind := itemKinds[it.kind]
+	return e.event(b, kind.textEvent+stage, func(b []byte) []byte {
+		b = append(b, e.address...)
+		if it.kind == link.Arguments && stage == ".done" {
+			b = AppendString(append(b, `,"name":`...), it.name)
+		}
+		b = append(AppendString(append(b, ','), field), ':')
+		return append(AppendString(b, text), kind.extra...)
+	})
+}
+
+// appendResponse appends the response object. It does not repeat the request's settings, as OpenAI does, except
+// for the type of text.format, by which LangChain knows to parse a streamed answer.
+func (e *responsesEncoder) appendResponse(b []byte) []byte {
+	details := "null"
+	if e.status() == "incomplete" {
+		details = `{"reason":"max_output_tokens"}`
+	}
+	b = fmt.Appendf(b, `{"id":"resp_%s","object":"response","created_at":%d,"status":"%s","error":null,"incomplete_details":%s,"model":`,
+		e.id, e.createdAt, e.status(), details)
+	b = fmt.Appendf(AppendString(b, e.model), `,"store":false,"text":{"format":{"type":"%s"}},"output":`, e.format)
+	b = appendList(b, e.items, item.append)
+	if e.last == nil {
+		return append(b, `,"usage":null}`...)
+	}
+	u := e.last.Usage
+	return fmt.Appendf(b, `,"usage":{"input_tokens":%d,"input_tokens_details":{"cached_tokens":0},`+
+		`"output_tokens":%d,"output_tokens_details":{"reasoning_tokens":%d},"total_tokens":%d}}`,
+		u.Prompt, u.Completion, u.Reasoning, uint64(u.Prompt)+uint64(u.Completion))
+}
+
+func (it item) append(b []byte) []byte {
+	b = AppendString(append(b, `{"id":`...), it.id)
+	switch it.kind {
+	case link.Arguments:
+		b = fmt.Appendf(b, `,"type":"function_call","status":"%s","call_id":"call%s","name":`, it.status, it.id[len("fc"):])
+		b = append(AppendString(b, it.name), `,"arguments":`...)
+		return append(AppendString(b, it.text), '}')
+	case link.Content:
+		b = fmt.Appendf(b, `,"type":"message","status":"%s","role":"assistant","content":[`, it.status)
+	case link.Reasoning:
+		b = fmt.Appendf(b, `,"type":"reasoning","status":"%s","summary":[`, it.status)
+	}
+	if it.status != "in_progress" && !it.isMemo {
+		b = it.appendPart(b)
+	}
+	return append(b, "]}"...)
+}
+
+// appendPart appends the one part of a message or of some reasoning. Reasoning is called a summary, although it
+// is whole, because that is the only kind that the Vercel AI SDK and LangChain read.
+func (it item) appendPart(b []byte) []byte {
+	if it.kind == link.Reasoning {
+		return append(AppendString(append(b, `{"type":"summary_text","text":`...), it.text), '}')
+	}
+	return append(AppendString(append(b, `{"type":"output_text","text":`...), it.text), `,"annotations":[],"logprobs":[]}`...)
+}

@@ -1,0 +1,196 @@
+package rpc
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// A quota limits the resources that one caller may use at a node, so that it cannot starve the other
+// callers. Each limit is many times what an honest caller needs. Exceeding one costs the caller only time:
+// its connections are read more slowly, or it must retry. journal/rations.md explains the design.
+type quota struct {
+	conns  int // connections open at once; one more closes the oldest, which a dead process may have left
+	calls  int // calls open at once, and also calls begun in a second
+	in     int // bytes read in a second, and also bytes read since the oldest open call began
+	unread int // bytes of replies that the caller has not yet read
+}
+
+// quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
+// so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own
+// name, which a checker's replayers have.
+func quotaOf(caller, at audit.Node) (quota, bool) {
+	switch {
+	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == audit.Replica && at.Role == audit.Replica:
+		return quota{}, false
+	case at.Role == audit.Tap && caller.Role == audit.Vault, at.Role == audit.Replica && caller.Role == audit.Tap:
+		return quota{conns: 16, calls: 256, in: 2 * audit.LargestOpening, unread: 32 << 20}, true // these calls carry openings
+	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
+		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // the command line calls with these keys too
+	}
+	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
+}
+
+// An account tracks one caller's use of its quota, over all its connections.
+//
+// A handler cannot limit a caller's memory, because gRPC reads a whole message before any handler sees
+// it, and buffers more for each call that waits. The account therefore meters the connections beneath
+// gRPC. Everything that gRPC can be holding for a caller was read after the caller's oldest open call
+// began. When that many bytes reach the quota, the caller's connections are not read until a call ends.
+type account struct {
+	quota
+	callRate, byteRate *rate.Limiter
+	throttled          func() // reports that the quota held the caller back
+
+	mu    sync.Mutex
+	conns []*meteredConn // oldest first
+	read  int64          // bytes read so far, over all connections
+	open  list.List      // for each open call, oldest first: the value of read when it began
+	ended chan struct{}  // closed and replaced when a call ends
+}
+
+// meter puts a new connection under its caller's quota. It returns nil if the caller has no quota.
+func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
+	r, limited := quotaOf(caller, e.node())
+	if !limited {
+		return nil
+	}
+	logSometimes := rate.Sometimes{Interval: time.Minute}
+	throttled := func() {
+		if caller.Role == audit.Vault {
+			e.vaultThrottled.Store(true)
+		}
+		if caller.Role.Inside() {
+			return // A tap's log and metrics may leave the site, so the operator must not be able to write to them.
+		}
+		e.throttled.Add(1)
+		logSometimes.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
+	}
+	found, _ := e.accounts.LoadOrStore(caller.Name, &account{
+		quota: r, throttled: throttled, ended: make(chan struct{}),
+		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
+	})
+	a := found.(*account)
+	c := &meteredConn{Conn: conn, account: a}
+	c.alive, c.close = context.WithCancel(context.Background())
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.conns = append(a.conns, c)
+	if len(a.conns) > r.conns {
+		a.throttled()
+		go a.conns[0].Close() // in the background, since closing may wait for the peer
+		a.conns = a.conns[1:]
+	}
+	return c
+}
+
+var errOverQuota = status.Error(codes.ResourceExhausted, "the caller is over its quota")
+
+// charge counts a call against its caller's rate limit, and returns the error with which to refuse the
+// call, or nil. If the call is already refused, refusal is that error, and the call still counts against
+// the rate. A call that is not refused also counts as open until ctx ends.
+func charge(ctx context.Context, refusal error) error {
+	c := callerOf(ctx).conn
+	if c == nil {
+		return refusal
+	}
+	c.callRate.Reserve() // any debt delays the next read of the connection
+	if refusal != nil {
+		return refusal
+	}
+	return c.begin(ctx)
+}
+
+// begin counts a call as open until ctx ends. It fails if the caller has too many open.
+func (a *account) begin(ctx context.Context) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.open.Len() == a.calls {
+		a.throttled()
+		return errOverQuota
+	}
+	call := a.open.PushBack(a.read)
+	context.AfterFunc(ctx, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.open.Remove(call)
+		close(a.ended)
+		a.ended = make(chan struct{})
+	})
+	return nil
+}
+
+// full returns nil if the caller's connections may be read. If the bytes read since its oldest open call
+// began have reached the quota, full returns a channel that is closed when one of its calls ends.
+func (a *account) full() <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if oldest := a.open.Front(); oldest == nil || a.read-oldest.Value.(int64) < int64(a.in) {
+		return nil
+	}
+	return a.ended
+}
+
+// A meteredConn is a connection that is read only as its account allows.
+// If it stays unread for long, it fails gRPC's keepalive, which ends its calls and so frees the quota.
+type meteredConn struct {
+	net.Conn
+	*account
+	alive context.Context
+	close context.CancelFunc
+	owed  atomic.Int64 // bytes of replies that gRPC has yet to write
+}
+
+func (c *meteredConn) Read(b []byte) (int, error) {
+	if pause := max(debt(c.callRate), debt(c.byteRate)); pause > 0 {
+		c.throttled()
+		sleep.For(c.alive, pause)
+	}
+	for ended := c.full(); ended != nil && c.alive.Err() == nil; ended = c.full() {
+		c.throttled()
+		select {
+		case <-ended:
+		case <-c.alive.Done():
+		}
+	}
+	if c.alive.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.in)])
+	c.byteRate.ReserveN(time.Now(), n)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.read += int64(n)
+	return n, err
+}
+
+// debt returns how long it will take l to refill the tokens that have been reserved beyond its balance.
+// It is not positive if there are none.
+func debt(l *rate.Limiter) time.Duration {
+	return time.Duration(-l.Tokens() / float64(l.Limit()) * float64(time.Second))
+}
+
+func (c *meteredConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}
+
+// leave takes the connection off its account.
+func (c *meteredConn) leave() {
+	c.close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.conns = slices.DeleteFunc(c.conns, func(other *meteredConn) bool { return other == c })
+}

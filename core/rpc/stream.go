@@ -1,0 +1,332 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// streamProtocol, followed by a full method name, is the ALPN protocol by which a caller asks for a framed stream.
+const streamProtocol = "tapseal-pipe-1"
+
+// A packet on a framed stream is one byte for its kind, four for the length of its body, and the body.
+const (
+	messagePacket    = iota // a protobuf
+	heartbeatPacket         // nothing: the sender is alive
+	endPacket               // the handler's status: a byte of code, and text
+	versionPacket           // the sender's accordVersion; each end's first packet (current.go)
+	amendmentsPacket        // four bytes of count, and amendments that the receiver may lack (current.go)
+
+	packetHeader = 5
+)
+
+// Each end sends a heartbeat every heartbeatEvery. A peer is taken for dead if it misses about maxSilence
+// heartbeats in a row while a send or receive is waiting for it. That takes as long as gRPC's keepalive does.
+const (
+	heartbeatEvery = (pingAfter + pingTimeout) / maxSilence
+	maxSilence     = 6
+)
+
+// A Stream, or framed stream, is one call of a two-way streaming method, on a TLS connection of its own.
+//
+// It replaces gRPC on a request's path. gRPC passes each message through a writing goroutine at one end
+// and a reading goroutine at the other, and waking those two costs more than handling the message. Here
+// the sending goroutine writes to the socket, and the receiving one reads from it.
+//
+// Neither end works under an older accord than the other: see current.go.
+//
+// Any number of goroutines may send, but only one may receive.
+type Stream struct {
+	grpc.ServerStream // always nil; embedded so that a gRPC handler accepts a Stream
+
+	endpoint *Endpoint
+	peer     audit.Node
+	refused  error // why the stream could not begin, if it could not
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	conn    io.ReadWriter // TLS, over socket
+	socket  *socket
+	waiting atomic.Int32 // callers blocked on the peer; silence counts only while there are some
+	in      []byte       // the receiver's reusable buffer
+	reader  io.Reader    // conn, or a buffer over it once Arrived has been called
+
+	mu      sync.Mutex
+	out     []byte        // the senders' reusable buffer
+	shared  *audit.Accord // the last accord that the peer was brought up to; nil until both have stated their versions
+	peerHas uint32        // how many amendments the peer has, or has been sent
+}
+
+// Stream calls a two-way streaming method of the named node. It keeps trying to connect until ctx ends.
+// The end of ctx also ends the stream.
+func (e *Endpoint) Stream(ctx context.Context, name, method string) (*Stream, error) {
+	for pause := redial.BaseDelay; ; pause = min(time.Duration(float64(pause)*redial.Multiplier), redial.MaxDelay) {
+		if s, err := e.dialStream(ctx, name, method); err == nil {
+			return s, nil
+		}
+		if !sleep.For(ctx, pause-rand.N(pause/5)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream, error) {
+	attempt, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := e.dialTCP(attempt, name)
+	if err != nil {
+		return nil, err
+	}
+	under, config := &socket{Conn: raw}, e.TLS(name)
+	config.NextProtos = []string{streamProtocol + method}
+	secure := tls.Client(under, config)
+	if err := secure.HandshakeContext(attempt); err != nil {
+		raw.Close()
+		e.introduce(attempt, name)
+		return nil, err
+	}
+	conn, peer, err := e.track(secure, secure.ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	s := e.newStream(ctx, peer, conn, under)
+	s.refused = s.compareVersions(attempt)
+	if s.refused != nil {
+		conn.Close()
+		e.introduce(attempt, name)
+	}
+	return s, nil
+}
+
+func (e *Endpoint) newStream(ctx context.Context, peer audit.Node, conn io.ReadWriteCloser, under *socket) *Stream {
+	s := &Stream{endpoint: e, peer: peer, conn: conn, reader: conn, socket: under}
+	s.ctx, s.fail = context.WithCancelCause(context.WithValue(ctx, streamKey{}, s))
+	s.check(under.takeOver())
+	go func() {
+		defer conn.Close()
+		s.heartbeat()
+	}()
+	return s
+}
+
+// heartbeat sends heartbeats and watches for the peer's, until the stream ends. It counts ticks and not
+// elapsed time, so that a pause of this process is not mistaken for the peer's silence.
+func (s *Stream) heartbeat() {
+	ticker := time.NewTicker(heartbeatEvery)
+	defer ticker.Stop()
+	for silence := 0; ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		silence++
+		heard := s.socket.heard.Swap(false)
+		if heard || s.waiting.Load() == 0 {
+			silence = 0
+		} else if silence == maxSilence-1 { // the silence began up to one tick before the count did
+			s.check(errors.New("the peer is silent"))
+		}
+		s.write(heartbeatPacket, func(b []byte) ([]byte, error) { return b, nil })
+	}
+}
+
+// check returns nil if err is nil. Otherwise it ends the stream, and returns the first error that ended it.
+func (s *Stream) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.fail(err)
+	return context.Cause(s.ctx)
+}
+
+// Context ends when the stream does.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+type streamKey struct{}
+
+// StreamOf returns the framed stream to which a handler's context belongs, or nil if the call came by gRPC.
+func StreamOf(ctx context.Context) *Stream {
+	s, _ := ctx.Value(streamKey{}).(*Stream)
+	return s
+}
+
+// SendHeader fails, so a method that needs headers is served only by gRPC.
+func (s *Stream) SendHeader(metadata.MD) error {
+	return status.Error(codes.Unimplemented, "a stream has no headers")
+}
+
+// Post sends messages with one system call, and does not wait for the peer. There is no backpressure, so the
+// caller must limit how many messages are unanswered.
+// If it fails, the stream ends, and RecvMsg says why.
+func (s *Stream) Post(messages ...proto.Message) {
+	if s.endpoint.Hooks.Post == nil {
+		s.post(messages...)
+		return
+	}
+	for _, m := range messages {
+		s.endpoint.Hooks.Post(s.peer.Name, m, s.post)
+	}
+}
+
+func (s *Stream) post(messages ...proto.Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shareAmendments()
+	for _, m := range messages {
+		s.queue(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
+	}
+	s.check(s.socket.push())
+}
+
+// SendMsg is like Post, but has backpressure: it first waits while more than streamWindow bytes are queued
+// for the peer.
+func (s *Stream) SendMsg(m any) error {
+	s.waiting.Add(1)
+	s.socket.await()
+	s.waiting.Add(-1)
+	s.Post(m.(proto.Message))
+	return context.Cause(s.ctx)
+}
+
+// write sends one packet without blocking, after any amendments that the peer lacks. appendBody appends the packet's
+// body to a buffer. An error ends the stream.
+func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shareAmendments()
+	s.queue(kind, appendBody)
+	s.check(s.socket.push())
+}
+
+// queue encrypts a packet, and leaves it for the socket's next push. The caller holds s.mu.
+func (s *Stream) queue(kind byte, appendBody func([]byte) ([]byte, error)) {
+	packet, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
+	if err == nil {
+		binary.BigEndian.PutUint32(packet[1:], uint32(len(packet)-packetHeader))
+		_, err = s.conn.Write(packet)
+	}
+	s.check(err)
+	s.out = emptied(packet)
+}
+
+// RecvMsg waits for the next message. After an error, which may be the handler's status, the stream has ended.
+func (s *Stream) RecvMsg(m any) error {
+	if s.refused != nil {
+		return s.refused
+	}
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	for {
+		kind, body, err := readPacket(s.reader, s.in)
+		s.in = emptied(body)
+		switch {
+		case err != nil:
+			return s.check(err)
+		case kind == messagePacket:
+			return s.check(bounded.Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, m))
+		case kind != amendmentsPacket:
+			return s.check(errMalformed)
+		}
+		if err := s.adopt(body); err != nil {
+			return s.check(err)
+		}
+	}
+}
+
+// lookAhead is the size of the largest packet that Arrived can see.
+const lookAhead = 32 << 10
+
+// Arrived reports whether the next message has already been read from the kernel, so that RecvMsg would return it at once.
+// It makes no system call. A receiver that has fallen behind can thus handle several messages together.
+func (s *Stream) Arrived() bool {
+	ahead, ok := s.reader.(*bufio.Reader)
+	if !ok {
+		ahead = bufio.NewReaderSize(s.conn, lookAhead)
+		s.reader = ahead
+	}
+	s.socket.peeking = true
+	defer func() { s.socket.peeking = false }()
+	header, err := ahead.Peek(packetHeader)
+	if err != nil || header[0] != messagePacket {
+		return false
+	}
+	size := binary.BigEndian.Uint32(header[1:])
+	if size > lookAhead-packetHeader { // A Peek beyond the buffer would keep the socket's timeout, and fail the next read with it.
+		return false
+	}
+	_, err = ahead.Peek(packetHeader + int(size))
+	return err == nil
+}
+
+var errMalformed = errors.New("a packet is malformed")
+
+// readPacket skips heartbeats and returns the next packet, whose body is in buffer if it fits. It grows
+// the buffer only as bytes arrive, so a peer cannot make it allocate by announcing a large message.
+// It returns the handler's status as an error.
+func readPacket(r io.Reader, buffer []byte) (kind byte, body []byte, _ error) {
+	for {
+		header := slices.Grow(buffer[:0], packetHeader)[:packetHeader]
+		if _, err := io.ReadFull(r, header); err != nil {
+			return 0, nil, err
+		}
+		kind, size := header[0], binary.BigEndian.Uint32(header[1:])
+		if size > MaxMessage {
+			return 0, nil, errors.New("a message is too large")
+		}
+		for buffer = header[:0]; len(buffer) < int(size); {
+			n := min(int(size)-len(buffer), max(len(buffer), 64<<10))
+			buffer = slices.Grow(buffer, n)[:len(buffer)+n]
+			if _, err := io.ReadFull(r, buffer[len(buffer)-n:]); err != nil {
+				return 0, nil, err
+			}
+		}
+		switch {
+		case kind == messagePacket, kind == versionPacket, kind == amendmentsPacket:
+			return kind, buffer, nil
+		case kind == endPacket && size > 0 && codes.Code(buffer[0]) != codes.OK:
+			return 0, nil, status.Error(codes.Code(buffer[0]), string(buffer[1:min(size, 1<<10)]))
+		case kind != heartbeatPacket || size > 0:
+			return 0, nil, errMalformed
+		}
+	}
+}
+
+// serve runs a handler, once the two ends have compared their versions of the accord.
+func (s *Stream) serve(handle func(*Stream) error) error {
+	opening, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	if err := s.compareVersions(opening); err != nil {
+		return err
+	}
+	return handle(s)
+}
+
+// end closes the server's side of the stream. It sends the handler's error first, if the socket takes it without waiting.
+func (s *Stream) end(err error) {
+	if err != nil {
+		reason := status.Convert(err)
+		s.write(endPacket, func(b []byte) ([]byte, error) {
+			return append(append(b, byte(reason.Code())), reason.Message()...), nil
+		})
+	}
+	s.fail(err)
+}

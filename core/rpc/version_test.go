@@ -1,0 +1,64 @@
+package rpc_test
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// admits reports whether a server says anything to a caller whose certificate has the given subject.
+func admits(t *testing.T, server, caller *node.Self, subject string) bool {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, caller.Key.Public(), caller.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := caller.RPC.TLS(server.Name)
+	config.Certificates, config.NextProtos = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: caller.Key}}, []string{"h2"}
+	var conn *tls.Conn
+	nodetest.Eventually(t, "the server to listen", func() bool {
+		conn, _ = tls.Dial("tcp", server.Node().Addr, config)
+		return conn != nil
+	})
+	defer conn.Close()
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
+}
+
+func TestAPeerWithNoVersionInCommonIsRefusedAndNamedUnlessItIsTheOperators(t *testing.T) {
+	c := nodetest.New(t, nil)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	tap, err := node.New(c.Self("tap-0").Accord(), "tap-0", c.Self("tap-0").Secrets, "", slog.New(slog.NewTextHandler(log, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go tap.RPC.Serve(t.Context(), tap.RPC.Server())
+
+	for _, caller := range []string{"replica-0", "gateway-0", "vault-0"} {
+		for _, subject := range []string{"tapseal protocol 700-900", "tapseal protocol 1-900", "tapseal protocol 800-800", ""} {
+			want := subject == "" || strings.Contains(subject, " 1-")
+			if got := admits(t, tap, c.Self(caller), subject); got != want || (tap.RPC.Incompatible(caller) == nil) != want {
+				t.Errorf("%s with %q: admitted %t, and %v", caller, subject, got, tap.RPC.Incompatible(caller))
+			}
+		}
+	}
+	text, _ := os.ReadFile(log.Name())
+	for part, want := range map[string]int{"replica-0": 1, "it speaks protocol versions 700 to 900": 1, "a gateway or a vault": 1, "gateway-0": 0, "vault-0": 0} {
+		if strings.Count(string(text), part) != want {
+			t.Errorf("the log should have %q %d times:\n%s", part, want, text)
+		}
+	}
+}

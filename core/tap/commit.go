@@ -1,0 +1,276 @@
+package tap
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file turns what a gateway sends into records for the lane. A frame holds the next piece of
+// several answers, and yields:
+//
+//   - one frame record, with the root of a Merkle tree that has a leaf for each piece;
+//   - one exchange record for each answer that ends in the frame, in the order of their admission.
+//
+// A leaf and an exchange record both hold the exchange's digest: the hash of its request and of its
+// whole answer so far (see [link.Transcript]). The tap draws a nonce once the frame has arrived. It mixes
+// that into every digest and shuffles the leaves by it, so the operator can choose neither.
+//
+// The exchange records get a second nonce. With the same one, they would publish the frame's leaves. If every
+// piece in a small frame ended its answer, a reader could then try unpadded sizes until they gave the root.
+
+// errGone replaces every error from a gateway's stream. The operator chooses the text of
+// such an error, and could use it to get plaintext into the tap's log.
+var errGone = errors.New("the gateway is gone")
+
+// A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
+type commit struct {
+	received   time.Time
+	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
+	frame      link.Frame  // with no pieces, for a connection's end
+	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
+	pieces     []hashedPiece
+
+	slots  []link.Slot // these two are in the order of the tree's leaves
+	leaves []audit.Leaf
+	tree   audit.Tree
+
+	release audit.Release // what the receipts share; zero until it is signed
+}
+
+// A hashedPiece is what the tap has worked out about one of a frame's pieces.
+type hashedPiece struct {
+	digest       audit.Hash         // of its exchange, up to the piece
+	ending       audit.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
+	blinded      audit.Hash         // the metadata's half of digest, for the receipt
+	leaf         uint32             // the digest's position in the frame's tree
+	finish       audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
+	wantsReceipt bool               // set by handOver
+}
+
+// commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
+// a single token, and takes about 300 bytes of a commit. Allocating those anew would start a garbage
+// collection every second, and each collection scans the stack of every client's goroutine.
+var commits = sync.Pool{New: func() any { return new(commit) }}
+
+// recycle returns m to the pool. It keeps the slices' capacity, and drops their references to exchanges
+// and text.
+func (m *commit) recycle() {
+	clear(m.frame.Pieces)
+	clear(m.exchanges)
+	*m = commit{
+		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
+		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
+	}
+	commits.Put(m)
+}
+
+// commit checks and hashes a frame, and appends its records to the lane. It does not wait for the
+// replicas: release does. If it returns an error, no part of the frame has been hashed or recorded.
+func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
+	m := commits.Get().(*commit)
+	m.received = time.Now()
+	f := &m.frame
+	if err := canon.Decode(data, f.Code); err != nil {
+		return nil, err
+	}
+	if err := c.check(m); err != nil {
+		return nil, err
+	}
+	if err := c.awaitQuota(ctx, m); err != nil {
+		return nil, err
+	}
+	c.frames = f.Number
+
+	frame := audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
+	var endNonce audit.Nonce
+	rand.Read(frame.Nonce[:])
+	rand.Read(endNonce[:])
+	frame.Size = m.hash(frame.Nonce, endNonce)
+	frame.Digest = m.tree.Root()
+
+	s, records := c.session, []audit.Record{frame}
+	defer s.writer.Flush() // once s.mu is free, since admissions need that
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	worked := false
+	for i, x := range m.exchanges {
+		p := &f.Pieces[i]
+		if x.first == 0 {
+			x.first = f.Number
+			if !x.isSeed() {
+				s.answered(x.admitted)
+			}
+			s.counters.Begun += uint64(min(p.Size(), 1))
+		}
+		x.size, x.last = x.size+p.Size(), f.Number
+		if p.Finish != audit.Open {
+			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
+			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
+			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
+		}
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(p)
+		}
+	}
+	// The order of the pieces is the operator's choice, and must not show in the lane.
+	slices.SortFunc(records[1:], func(a, b audit.Record) int { return cmp.Compare(a.Number, b.Number) })
+	m.index, m.end = s.append(records)
+	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
+		c.renewSeeds()
+	}
+	return m, nil
+}
+
+// hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
+// padded size.
+func (m *commit) hash(nonce, endNonce audit.Nonce) (size uint32) {
+	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
+	// the next, because in a tight loop those misses overlap.
+	for i, x := range m.exchanges {
+		x.transcript.Add(&m.frame.Pieces[i])
+	}
+	for i, x := range m.exchanges {
+		p, hashes := &m.frame.Pieces[i], x.transcript.Hashes()
+		blinded := audit.Blind(nonce, hashes.Metadata)
+		m.pieces = append(m.pieces, hashedPiece{digest: audit.Digest(hashes.Text, blinded), blinded: blinded, finish: p.Finish})
+		if p.Finish != audit.Open {
+			m.pieces[i].ending = hashes.Digest(endNonce)
+		}
+		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: p.Size()})
+	}
+	size = link.Arrange(nonce, m.slots)
+	for leaf, slot := range m.slots {
+		m.pieces[slot.Piece].leaf = uint32(leaf)
+		m.leaves = append(m.leaves, audit.Leaf{Digest: m.pieces[slot.Piece].digest, Size: slot.Size})
+	}
+	m.tree = audit.FrameTree(nonce, m.leaves, m.tree)
+	return size
+}
+
+// check fills in m.exchanges, with the exchange of each piece. It returns an error if the frame breaks
+// the protocol.
+func (c *conn) check(m *commit) error {
+	f := &m.frame
+	if f.Number != c.frames+1 {
+		return errors.New("a frame is out of order")
+	}
+	c.session.mu.Lock()
+	for i := range f.Pieces {
+		m.exchanges = append(m.exchanges, c.open[f.Pieces[i].Exchange])
+	}
+	c.session.mu.Unlock()
+
+	for i, x := range m.exchanges {
+		if x == nil {
+			return errors.New("a piece is for no open exchange")
+		}
+		if x.checked == f.Number {
+			return errors.New("a frame has two pieces of one exchange")
+		}
+		if err := x.validator.Check(&f.Pieces[i]); err != nil {
+			return err
+		}
+		// An honest gateway can name another profile if it is ahead of the tap, or behind it, in hearing of an
+		// amendment. To record that answer would be to accuse the operator.
+		if named := f.Pieces[i].Profile; named != (audit.Hash{}) && named != x.profile {
+			return errors.New("an answer names another profile than the one that is declared")
+		}
+		x.checked = f.Number
+	}
+	return nil
+}
+
+// disconnect records the end of the connection, and of every exchange still open on it. The commit that
+// it returns has no pieces, so release sends those exchanges' clients an error.
+func (c *conn) disconnect() *commit {
+	s := c.session
+	defer s.writer.Flush()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
+	m := new(commit)
+	var records []audit.Record
+	var nonce audit.Nonce
+	rand.Read(nonce[:])
+	for _, number := range slices.Sorted(maps.Keys(c.open)) {
+		x := c.open[number]
+		m.exchanges = append(m.exchanges, x)
+		r := c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
+		records = append(records, r)
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
+		}
+	}
+	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
+		before := s.counters.Exchanges
+		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+		s.quota.add(time.Now(), audit.Totals{Exchanges: s.counters.Exchanges - before})
+		s.announce(c)
+	}
+	return m
+}
+
+// end closes an exchange and returns its record. The caller holds session.mu, and must append the record
+// before it unlocks.
+//
+// A gateway can say only that it cancelled an exchange. If the tap had asked for that, the record gives
+// the tap's reason instead, such as ClientGone. The same goes for an exchange that the tap had cancelled
+// when the connection ended.
+func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, digest audit.Hash) audit.Record {
+	if x.cancelled != audit.Open && (reason == audit.Cancelled || reason == audit.Disconnected) {
+		reason = x.cancelled
+	}
+	// Count what did not run to its end, under the party that ended it. The accord has budgets for that.
+	if counters := &c.session.counters; x.isSeed() {
+		c.forgetSeed(x)
+	} else if x.size == 0 {
+		counters.Unanswered[reason.By()] += uint64(x.input)
+		counters.Refused[reason.By()]++
+	} else if !reason.Complete() {
+		counters.CutShort[reason.By()]++
+		if reason.By() == audit.ByOperator {
+			counters.AbortedBytes += uint64(audit.Padded(x.size))
+		}
+	}
+	if !x.isSeed() && reason == audit.OverAge {
+		c.session.counters.OverAge++
+	}
+	c.session.open.Remove(x.inOpen)
+	x.inOpen = nil
+	delete(c.open, x.number)
+	return audit.Record{
+		Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number,
+		Size: audit.Padded(x.size), Nonce: nonce, Digest: digest,
+	}
+}
+
+// append stamps each record with the lane's running totals, and adds the records
+// to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
+// occupy. The caller holds s.mu, and flushes the writer once it has unlocked.
+func (s *session) append(records []audit.Record) (first, end uint64) {
+	for i := range records {
+		s.counters.Totals = s.counters.After(&records[i])
+		records[i].Totals = s.counters.Totals
+		if records[i].Finish == audit.Worked {
+			s.counters.IdleCredit += records[i].Credit
+		}
+	}
+	s.counters.Delivered = s.delivered.Load() / audit.DeliveredUnit * audit.DeliveredUnit
+	s.counters.Oldest = s.counters.Admitted + 1
+	if e := s.open.Front(); e != nil {
+		s.counters.Oldest = e.Value.(*exchange).number
+	}
+	s.appended = true
+	first = s.writer.Append(records, s.counters)
+	return first, first + uint64(len(records))
+}

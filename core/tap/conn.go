@@ -1,0 +1,201 @@
+package tap
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/proto/linkpb"
+)
+
+const (
+	// batchInterval is the least time between messages to a gateway. Without it, a busy link would wake
+	// the gateway for every request. On a quiet link, requests are further apart and are not delayed.
+	batchInterval = 500 * time.Microsecond
+
+	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
+	keptBatch     = 1 << 20  // bytes in the largest buffer that is kept for the next batch of them
+	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
+)
+
+// A conn is one connection to a gateway. The gateway answers in frames, each of which holds the next
+// piece of several answers. Three goroutines form the connection's pipeline:
+//
+//   - send writes batches of requests to the gateway;
+//   - receive reads frames, and appends their records to the lane (commit.go);
+//   - connect waits until those records are committed, and releases the text to clients (release.go).
+type conn struct {
+	session    *session
+	number     uint32 // among the lane's connections, counting from 1
+	gateway    string
+	stream     *rpc.Stream
+	drop       context.CancelCauseFunc // closes the connection
+	pending    chan struct{}           // signalled when batch has something to send
+	committing chan *commit            // frames that wait for the replicas, in order
+
+	heard    atomic.Int64 // when the gateway last spoke, as time since the session started
+	awaited  atomic.Int64 // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
+	refusing atomic.Bool  // the gateway says that it cannot take requests now
+
+	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
+	// claim to be full whenever it likes.
+	capacity int
+
+	// Guarded by session.mu.
+	open   map[uint64]*exchange // by exchange number
+	seeds  []*exchange          // those of the open exchanges that are idle work
+	batch  link.RequestBatch    // what send has yet to send
+	queued int                  // bytes in batch
+
+	// Owned by receive.
+	limiter *rate.Limiter // of frames
+	frames  uint64        // the number of frames accepted so far
+}
+
+// connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
+// connection has ended, and each of its exchanges has been either released or failed.
+func (s *session) connect(ctx context.Context, gateway string, limiter *rate.Limiter, refusals *rate.Sometimes) {
+	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
+	live, drop := context.WithCancelCause(ctx)
+	defer drop(nil)
+	stream, err := s.self.RPC.Stream(live, gateway, linkpb.Link_Connect_FullMethodName)
+	if err != nil {
+		return
+	}
+	c := &conn{
+		session: s, gateway: gateway, stream: stream, drop: drop, limiter: limiter, open: map[uint64]*exchange{},
+		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
+	}
+	s.mu.Lock()
+	s.lastConn++
+	c.number = s.lastConn
+	s.mu.Unlock()
+
+	go func() { drop(c.send(live)) }()
+	go func() {
+		drop(c.receive(live))
+		c.committing <- c.disconnect()
+		close(c.committing)
+	}()
+	for m := range c.committing {
+		c.release(ctx, m)
+		m.recycle()
+	}
+	if c.heard.Load() != 0 {
+		s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+	} else if ctx.Err() == nil {
+		refusals.Do(func() { // not every time, since the tap tries again several times a second
+			s.self.Log.Warn("a gateway hangs up before it says anything; if this goes on, its accord may lack this tap's key", "gateway", gateway)
+		})
+	}
+}
+
+// wake tells send that the batch has something in it.
+func (c *conn) wake() {
+	select {
+	case c.pending <- struct{}{}:
+	default:
+	}
+}
+
+// send tells the gateway which connection this is, and then sends it batches of requests until ctx ends.
+func (c *conn) send(ctx context.Context) error {
+	id := link.ConnID{Lane: c.session.id, Conn: c.number}
+	for data := canon.Encode(id.Code); ; {
+		if c.stream.SendMsg(&linkpb.Message{Data: data}) != nil {
+			return errGone
+		}
+		sleep.Precisely(batchInterval)
+		select {
+		case <-c.pending:
+		case <-ctx.Done():
+			return nil
+		}
+		c.session.mu.Lock()
+		batch := c.batch
+		c.batch, c.queued = link.RequestBatch{}, 0
+		c.session.mu.Unlock()
+		if cap(data) > keptBatch {
+			data = nil
+		}
+		data = canon.Append(data[:0], batch.Code)
+	}
+}
+
+// receive passes each frame to commit and queues the result for release, until the connection fails or
+// a frame breaks the protocol. A message without data is the gateway's heartbeat. The connection gets
+// no exchanges until its first message has told the tap the gateway's capacity.
+func (c *conn) receive(ctx context.Context) error {
+	for first := true; ; first = false {
+		msg := new(linkpb.Message)
+		c.awaited.Store(0)
+		if c.stream.RecvMsg(msg) != nil {
+			return errGone
+		}
+		c.awaited.Store(notListening)
+		c.heard.Store(int64(time.Since(c.session.started)))
+		c.refusing.Store(msg.Refusing)
+		if first {
+			c.capacity = int(min(msg.Capacity, maxOpen))
+			c.session.add(c)
+		}
+		if len(msg.Data) == 0 {
+			continue
+		}
+		if msg.Behind {
+			c.session.excuseStreams()
+		}
+		if c.limiter.Wait(ctx) != nil {
+			return errGone
+		}
+		m, err := c.commit(ctx, msg.Data)
+		if err != nil {
+			return err
+		}
+		c.committing <- m
+	}
+}
+
+// notListening is conn.awaited while receive is busy with a message. It never adds up to [link.SilenceLimit].
+const notListening = math.MinInt64
+
+// dropIfSilent closes the connection if clients are waiting on a gateway that has stopped speaking. Their requests fail,
+// and are not sent to another gateway, because one of them may be what stopped this one.
+//
+// It is called every heartbeatInterval, with session.mu held. Counting the calls, and not the time, keeps a pause of the
+// tap's own from being held against the gateway.
+func (c *conn) dropIfSilent() {
+	if time.Duration(c.awaited.Add(int64(heartbeatInterval))) > link.SilenceLimit && len(c.open) > len(c.seeds) {
+		c.drop(errors.New("the gateway has gone silent"))
+	}
+}
+
+// awaitQuota waits until the link's quota has room for a frame, and charges the frame to it.
+func (c *conn) awaitQuota(ctx context.Context, m *commit) error {
+	var t audit.Totals
+	var size uint32
+	for i, x := range m.exchanges {
+		p := &m.frame.Pieces[i]
+		size += p.Size()
+		if p.Finish != audit.Open && x.size+p.Size() > 0 {
+			t.Exchanges++
+		}
+	}
+	t.Bytes = uint64(audit.Padded(size))
+	for !c.session.quota.takeFrame(time.Now(), t) {
+		if !sleep.For(ctx, quotaRecheck) {
+			return errGone
+		}
+		c.heard.Store(int64(time.Since(c.session.started))) // it is the tap that is not listening
+	}
+	return nil
+}

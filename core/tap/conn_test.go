@@ -1,0 +1,113 @@
+package tap
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/proto/linkpb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+type talkativeGateway struct{ linkpb.UnimplementedLinkServer }
+
+func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
+	return status.Error(codes.Internal, "PLAINTEXT")
+}
+
+// The log says why a connection ended using the error of whichever of send and receive returns first.
+// A test from outside cannot choose which that is, so this one calls both. The tap's other tests are in test/link.
+func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		cluster := nodetest.New(t, nil)
+		gateway := cluster.Self("gateway-0")
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		linkpb.RegisterLinkServer(srv, talkativeGateway{})
+		ctx, stop := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- gateway.RPC.Serve(ctx, srv) }()
+		defer func() { stop(); <-done }()
+
+		stream, err := cluster.Self("tap-0").RPC.Stream(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := &conn{session: new(session), stream: stream}
+		for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
+			if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
+				t.Errorf("the connection ended with %v", err)
+			}
+		}
+	})
+}
+
+func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
+	self := nodetest.New(t, nil).Self("tap-0")
+	for held, want := range map[time.Time]audit.Party{{}: audit.ByOperator, time.Now(): audit.ByTap} {
+		s, dropped := &session{tap: &tap{self: self}}, false
+		s.quota.held = held
+		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
+		old := &exchange{call: new(openai.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*audit.CancelTime)}
+		young := &exchange{call: new(openai.Call), admitted: time.Now()}
+		c.begin(old, new(link.Exchange))
+		c.begin(young, new(link.Exchange))
+		s.expire()
+		if got := c.end(young, audit.Disconnected, audit.Nonce{}, audit.Hash{}).Finish; !dropped || got.By() != want {
+			t.Errorf("dropped: %t; the other exchange ends as %v, want one by the %v", dropped, got, want)
+		}
+	}
+}
+
+func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		cluster := nodetest.New(t, nil)
+		gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
+		amended := cluster.Accord.Terms
+		amended.Nodes = slices.Clone(amended.Nodes)
+		amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
+		withoutTheTap, err := audit.NewAccord(amended)
+		if err != nil {
+			t.Fatal(err)
+		}
+		gateway.SetAccord(withoutTheTap)
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		linkpb.RegisterLinkServer(srv, talkativeGateway{})
+		var serving sync.WaitGroup
+		serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
+		t.Cleanup(serving.Wait)
+
+		log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer log.Close()
+		self.Log = slog.New(slog.NewTextHandler(log, nil))
+		ctx, stop := context.WithCancel(t.Context())
+		s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
+		nodetest.Eventually(t, "three connections to end", func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.lastConn > 3
+		})
+		stop()
+		s.connections.Wait()
+		logged, _ := os.ReadFile(log.Name())
+		if got := string(logged); strings.Count(got, "gateway=") != 1 || !strings.Contains(got, "may lack this tap's key") {
+			t.Errorf("the log is:\n%s", got)
+		}
+	})
+}

@@ -1,0 +1,240 @@
+// Package lanewriter is the tap's side of the lane protocol. A lane is an append-only Merkle log that
+// one tap writes. This package sends the lane's records to every replica, and reports them committed
+// once a majority has synced them. There is no leader, so losing a replica causes no pause.
+//
+// Records travel in batches. Each batch ends at a head, which is the tap's signed statement of the
+// lane's size, Merkle root and counters.
+//
+// [Sender] holds the rules, and [Writer] adds the sockets and the clock. The replicas' side, and
+// the simulation that runs both sides together, are in internal/replica/lanes.
+package lanewriter
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+var (
+	// ErrNoMajority means that records have waited too long for a majority. They may still commit.
+	ErrNoMajority = errors.New("no majority of replicas is answering")
+	// ErrRefused explains an ErrNoMajority for which the network is not to blame. Only [Writer.Reason] returns it.
+	ErrRefused = errors.New("the replicas answer, but too few take records: they are catching up or full, or the audit is overdue")
+	// ErrFenced means that the lane takes no more records, so the tap must open its next lane. The
+	// replicas fence a lane, for example, when they have not heard from its tap for too long.
+	ErrFenced = errors.New("the lane is fenced")
+)
+
+// tick is how often timeouts are checked. No batch waits for it.
+const tick = 50 * time.Millisecond
+
+// A Writer appends to one lane, which must never have had another writer. It is safe for concurrent use.
+type Writer struct {
+	start time.Time
+	err   atomic.Pointer[error] // changed only under mu
+
+	mu      sync.Mutex
+	sender  *Sender
+	ended   error         // the context's error, once it has ended
+	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
+	streams []stream      // one for each replica, in the accord's order
+}
+
+// A stream is the connection to one replica. It is zero while disconnected.
+type stream struct {
+	conn   *rpc.Stream
+	hangUp context.CancelFunc
+}
+
+// New starts a writer, which runs until ctx ends or the lane is fenced.
+func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
+	replicas := self.Accord().Names(audit.Replica)
+	limits := DefaultLimits
+	limits.Silence = self.Accord().At(self.Epoch()).Policy.Silence.Duration
+	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
+	w.err.Store(new(error))
+	ctx, cancel := context.WithCancel(ctx)
+	for i, name := range replicas {
+		go w.follow(ctx, self, i, name)
+	}
+	go func() {
+		defer cancel()
+		w.watch(ctx)
+	}()
+	return w
+}
+
+// Append adds records to the lane, and returns the index of the first. The counters are the lane's as
+// they stand after those records. Append copies the records, and leaves the signing and sending to [Writer.Flush],
+// so that the caller need not hold a lock of its own during those.
+//
+// An epoch can end only at a signed head, and no head is signed in the middle of one Append's records.
+// So they all fall in one epoch.
+//
+// Records stay in memory until they are committed, so the caller must stop admitting work while Err is not nil.
+func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	first = w.sender.Size()
+	if len(records) > 0 {
+		w.sender.Add(records, counters, time.Since(w.start))
+	}
+	return first
+}
+
+// Flush sends what has been appended, and never waits for the network. Without it, records leave with the next
+// call of Wait, or within a tick.
+func (w *Writer) Flush() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.send(time.Since(w.start))
+}
+
+// Wait returns nil once a majority of replicas has synced the lane up to the given size. If Err is or
+// becomes non-nil before that, Wait returns that error. After ErrNoMajority the records may still commit.
+func (w *Writer) Wait(ctx context.Context, size uint64) error {
+	w.Flush()
+	for {
+		w.mu.Lock()
+		if w.changed == nil {
+			w.changed = make(chan struct{})
+		}
+		committed, err, changed := w.sender.committed, w.Err(), w.changed
+		w.mu.Unlock()
+		if committed >= size {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited for a
+// majority for longer than refuseAfter. It is ErrFenced for good once the lane is fenced, and the
+// context's error once the writer's context has ended.
+func (w *Writer) Err() error { return *w.err.Load() }
+
+// Reason is Err, for people to read.
+func (w *Writer) Reason() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.Err() == ErrNoMajority && w.sender.majorityAnswers(time.Since(w.start)) {
+		return ErrRefused
+	}
+	return w.Err()
+}
+
+// Sizes returns how many records have been appended, and how many of them are committed.
+func (w *Writer) Sizes() (appended, committed uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sender.Size(), w.sender.committed
+}
+
+// Kept returns how many records and signed batches the writer holds in memory.
+func (w *Writer) Kept() (records, batches int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.sender.records) / audit.RecordSize, len(w.sender.batches)
+}
+
+// InStep returns how many replicas are acknowledging promptly. For example, if that is four of five,
+// one more could fail without interrupting the lane.
+func (w *Writer) InStep() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Since(w.start)
+	for _, f := range w.sender.replicas {
+		if !f.probing && f.held > 0 && (f.inFlight == 0 || now-f.waitingSince < refuseAfter) {
+			n++
+		}
+	}
+	return n
+}
+
+// send posts every batch that is due. Posting never blocks, but a stream's queue stays short, because the
+// sender allows only a few unanswered batches to each replica. The caller holds mu.
+func (w *Writer) send(now time.Duration) {
+	for i, s := range w.streams {
+		for s.conn != nil && w.sender.due(i, now) {
+			s.conn.Post(w.sender.Next(i, now))
+		}
+	}
+}
+
+// step calls change under the lock, and sends whatever is then due. If the committed size or Err has
+// changed, it wakes the callers of Wait.
+func (w *Writer) step(change func(now time.Duration)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, committed := time.Since(w.start), w.sender.committed
+	change(now)
+	w.send(now)
+	err := w.ended
+	if err == nil {
+		err = w.sender.Err(now)
+	}
+	if err != w.Err() {
+		w.err.Store(new(err))
+	} else if committed == w.sender.committed {
+		return
+	}
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+}
+
+// watch closes stalled streams and keeps Err up to date, until ctx ends or the lane is fenced.
+func (w *Writer) watch(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for w.Err() != ErrFenced {
+		select {
+		case <-ctx.Done():
+			w.step(func(time.Duration) { w.ended = ctx.Err() })
+			return
+		case <-ticker.C:
+		}
+		w.step(func(now time.Duration) {
+			for i := range w.streams {
+				if w.sender.Stalled(i, now) {
+					w.streams[i].hangUp()
+				}
+			}
+		})
+	}
+}
+
+// follow keeps a stream open to replica i, and passes the replica's acknowledgements to the sender.
+func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
+	for ctx.Err() == nil {
+		call, hangUp := context.WithCancel(ctx)
+		if conn, err := self.RPC.Stream(call, name, pb.Lanes_Append_FullMethodName); err == nil {
+			w.step(func(time.Duration) { w.streams[i] = stream{conn, hangUp} })
+			for ack := new(pb.Ack); conn.RecvMsg(ack) == nil; {
+				w.step(func(now time.Duration) { w.sender.Ack(i, ack, now) })
+			}
+		}
+		hangUp()
+		w.step(func(time.Duration) {
+			w.streams[i] = stream{}
+			w.sender.Disconnected(i)
+		})
+		sleep.For(ctx, retryAfter)
+	}
+}

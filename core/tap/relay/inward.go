@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/internal/ledger"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// This file answers the operator's nodes, from memory only. If the tap asked a replica on their behalf, they could
+// signal by what they asked for, and when. They verify the seals, draws and amendments for themselves.
+
+var access = rpc.Access{
+	pb.Replica_Status_FullMethodName:     {audit.Gateway, audit.Vault, audit.Retired},
+	pb.Replica_Amendments_FullMethodName: {audit.Gateway, audit.Vault, audit.Retired},
+	pb.Replica_Seal_FullMethodName:       {audit.Vault},
+	pb.Replica_Proofs_FullMethodName:     {audit.Vault},
+	pb.Relay_Prunable_FullMethodName:     {audit.Vault},
+	pb.Relay_Revealed_FullMethodName:     {audit.Vault},
+	pb.Relay_Open_FullMethodName:         {audit.Vault},
+}
+
+var (
+	errAskAnother = status.Error(codes.Unavailable, "this tap is out of touch with the replicas, behind or busy")
+	errSettled    = status.Error(codes.OutOfRange, "the epoch is settled")
+)
+
+// A service answers the calls in access. The files in proto/replicapb document them.
+type service struct {
+	pb.UnimplementedReplicaServer
+	pb.UnimplementedRelayServer
+	*Relay
+}
+
+func (r *Relay) server() *rpc.Server {
+	srv := r.self.RPC.Server(access)
+	pb.RegisterReplicaServer(srv, service{Relay: r})
+	pb.RegisterRelayServer(srv, service{Relay: r})
+	return srv
+}
+
+// poll is like await, but waits for at most ledger.PollHold, after which the caller gets an answer and asks again.
+func (s service) poll(ctx context.Context, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, ledger.PollHold)
+	defer cancel()
+	return s.await(ctx, done)
+}
+
+func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	var known ledger.Status
+	var inTouch bool
+	s.poll(ctx, func() bool {
+		known, inTouch = s.status, s.inTouch()
+		known.Amendments = s.self.Accord().AmendmentCount()
+		timeless := known.Message()
+		timeless.Time = req.Known.GetTime()
+		return !inTouch || req.Known == nil || !proto.Equal(timeless, req.Known)
+	})
+	if !inTouch {
+		return nil, errAskAnother
+	}
+	return known.Message(), nil
+}
+
+func (s service) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
+	reply := new(pb.Facts)
+	for _, m := range s.self.Accord().Amendments() {
+		reply.Facts = append(reply.Facts, audit.Marshal(&m))
+		reply.Amendments++
+	}
+	return reply, nil
+}
+
+// draw returns the draw of an unsettled epoch. It waits a little for one that the tap is about to fetch.
+func (s service) draw(ctx context.Context, epoch uint64) (d *draw, err error) {
+	err = errAskAnother
+	s.poll(ctx, func() bool {
+		switch {
+		case epoch <= s.status.Settled:
+			err = errSettled
+		case !s.inTouch():
+		case s.draws[epoch] == nil:
+			return false
+		default:
+			d, err = s.draws[epoch], nil
+		}
+		return true
+	})
+	return d, err
+}
+
+func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
+	d, err := s.draw(ctx, req.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Facts{Facts: d.SealReply.Facts, Amendments: s.self.Accord().AmendmentCount()}, nil
+}
+
+func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	d, err := s.draw(out.Context(), req.Epoch)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(d.encodedProofs, 256<<10) {
+		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s service) Prunable(ctx context.Context, req *pb.Epoch) (*pb.SettledSeal, error) {
+	var reply *pb.SettledSeal
+	if !s.poll(ctx, func() bool { reply = s.prunable; return reply != nil && reply.Epoch >= req.Epoch }) {
+		return nil, errAskAnother
+	}
+	return reply, nil
+}
+
+// Revealed is what a vault asks several times a second, from when it has fetched and verified a draw until the epoch is
+// settled. So it is also how the tap knows that the vaults could deliver.
+func (s service) Revealed(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
+	d, err := s.draw(ctx, req.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if req.Epoch == s.status.Settled+1 {
+		s.asked = req.Epoch
+	}
+	return &pb.Data{Data: slices.Clone(d.revealed)}, nil
+}

@@ -1,0 +1,291 @@
+// Package relay is the part of a tap that stands between the operator's nodes and the audit. Gateways and vaults can
+// reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
+// docs/promises.md). The relay:
+//
+//   - follows the audit, by asking every replica on its own schedule (relay.go);
+//   - passes inward what it has learned: amendments, draws with their proofs, and what may be pruned (inward.go);
+//   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
+//   - posts them, encrypted with its own randomness (outward.go).
+//
+// Only rebuild.go, outward.go and one bit a second in watchVaults let the operator affect what the tap sends, so start a
+// review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
+// because a tap's log and metrics may be read outside the site.
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/ledger"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A Relay holds what a tap knows of the audit, and the openings that it has yet to see recorded. It keeps nothing on
+// disk: after a crash the replicas tell it the audit's state again, and the vaults hand in their openings again.
+type Relay struct {
+	self     *node.Self
+	ledger   *ledger.Client
+	checking chan struct{}         // a semaphore: one call's openings are checked at a time
+	failure  atomic.Pointer[error] // see Err
+
+	mu       sync.Mutex
+	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply // each replica's latest
+	status   ledger.Status    // what a majority has reported; no field ever decreases
+	draws    map[uint64]*draw // of the epochs after status.Settled, as far as they have been fetched
+	prunable *pb.SettledSeal  // nil until an epoch is settled
+	asked    uint64           // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
+	fetched  uint64           // what watchVaults then found
+}
+
+// A reply is a replica's answer to a standby, and when the call began.
+type reply struct {
+	*pb.StandByReply
+	asked   time.Time
+	offered uint64 // the last epoch that the standby offered
+}
+
+// New returns a relay that does nothing until Run is called.
+func New(self *node.Self) *Relay {
+	r := &Relay{
+		self: self, ledger: ledger.New(self), checking: make(chan struct{}, 1),
+		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
+	}
+	r.failure.Store(new(error))
+	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
+		return float64(r.statement().Offered)
+	})
+	self.Gauge("tap_opening_epoch", "The oldest epoch of which this tap holds an opening that is not yet recorded, or 0.", func() float64 {
+		return float64(r.statement().Waiting)
+	})
+	return r
+}
+
+// Run serves the operator's nodes at the tap's address, until ctx ends.
+func (r *Relay) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, replica := range r.self.Accord().Names(audit.Replica) {
+		tasks.Go(func() { r.standBy(ctx, replica) })
+	}
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watchVaults, r.watch} {
+		tasks.Go(func() { task(ctx) })
+	}
+	return r.self.RPC.Serve(ctx, r.server())
+}
+
+// standBy keeps sending one replica an [audit.Standby], which says that the tap is offering certain draws to the vaults
+// and would post their openings. From the replies it learns how far that replica's ledger has got.
+func (r *Relay) standBy(ctx context.Context, replica string) {
+	// A connection of its own keeps the statements from waiting behind large openings.
+	conn := r.self.RPC.DialNew(replica)
+	defer conn.Close()
+	var nonce audit.Hash
+	for asked := time.Now(); ctx.Err() == nil; asked = time.Now() {
+		request, standby := new(pb.Data), r.statement()
+		if standby.Offered > standby.Settled {
+			standby.Nonce = nonce
+			r.self.Sign(&standby)
+			request.Data = audit.Marshal(&standby)
+		}
+		call, cancel := context.WithTimeout(ctx, audit.StandbyWithin)
+		answer, err := pb.NewReplicaClient(conn).StandBy(call, request)
+		copy(nonce[:], answer.GetNonce())
+		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
+		// from a tap that is in touch with a majority.
+		if err == nil && answer.Progress.GetAmendments() <= r.self.Accord().AmendmentCount() {
+			r.update(func() { r.learn(replica, reply{answer, asked, standby.Offered}) })
+		} else if err == nil {
+			_, _ = r.ledger.Pinned(replica).Amendments(call) // The next round tries again.
+		}
+		cancel()
+		sleep.For(ctx, audit.StandbyEvery-time.Since(asked))
+	}
+}
+
+// statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority.
+func (r *Relay) statement() audit.Standby {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.inTouch() {
+		return audit.Standby{}
+	}
+	waiting, _ := r.waiting(0)
+	return audit.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
+}
+
+// offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
+func (r *Relay) offered() uint64 {
+	epoch := r.status.Settled
+	for r.draws[epoch+1] != nil {
+		epoch++
+	}
+	return epoch
+}
+
+// inTouch reports whether a majority of the replicas has lately answered. The caller holds r.mu.
+func (r *Relay) inTouch() bool {
+	return r.majority(func(a reply) bool { return time.Since(a.asked) <= audit.StandbyWithin })
+}
+
+// majority reports whether something holds for a majority of the replicas' latest replies. The caller holds r.mu.
+func (r *Relay) majority(holds func(reply) bool) bool {
+	lacking := r.self.Accord().Majority()
+	for _, a := range r.replies {
+		if holds(a) {
+			lacking--
+		}
+	}
+	return lacking <= 0
+}
+
+// learn takes in a replica's reply. The tap believes only what a majority says, because one replica's lie could make the
+// operator miss a reveal: vaults prune an epoch when told that it is settled, and drop an opening when told that it is
+// recorded. The caller holds r.mu.
+func (r *Relay) learn(replica string, latest reply) {
+	r.replies[replica] = latest
+	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
+		for _, candidate := range r.replies {
+			value := field(candidate.Progress)
+			if value > known && r.majority(func(a reply) bool { return field(a.Progress) >= value }) {
+				known = value
+			}
+		}
+		return known
+	}
+	s := &r.status
+	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
+	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
+	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
+	s.Frozen = agreed(s.Frozen, (*pb.Progress).GetFrozen)
+
+	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
+	for epoch, d := range r.draws {
+		var sets []audit.ChallengeSet
+		for _, a := range r.replies {
+			sets = append(sets, a.Revealed[epoch])
+		}
+		d.confirm(sets, r.self.Accord().Majority())
+	}
+}
+
+// fetchDraws fetches and verifies each draw, oldest first, as soon as a majority has it.
+func (r *Relay) fetchDraws(ctx context.Context) {
+	var epoch uint64
+	for r.await(ctx, func() bool { epoch = r.offered() + 1; return epoch <= r.status.Drawn }) {
+		drawn, err := r.ledger.Challenges(ctx, epoch)
+		if err != nil {
+			r.ledger.AskAnother() // This replica may be lying or behind.
+			sleep.For(ctx, audit.StandbyEvery)
+			continue
+		}
+		d := newDraw(drawn)
+		r.update(func() { r.draws[epoch] = d })
+	}
+}
+
+// fetchPrunable fetches and verifies the seal that lets the vaults prune, each time that another epoch is settled.
+func (r *Relay) fetchPrunable(ctx context.Context) {
+	var settled uint64
+	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.prunable.GetEpoch() }) {
+		seal, err := r.ledger.SealReply(ctx, settled)
+		if err != nil {
+			r.ledger.AskAnother()
+			sleep.For(ctx, audit.StandbyEvery)
+			continue
+		}
+		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: seal} })
+	}
+}
+
+// watchVaults notes, once a second, whether a vault has asked about the oldest unsettled draw. The standbys say so, and
+// that is the operator's choice, so it must not change more often.
+//
+// A vault that is over its quota counts as asking. It plainly reaches the tap, and has only itself to blame if its
+// questions do not get through.
+func (r *Relay) watchVaults(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		r.mu.Lock()
+		if r.self.RPC.VaultThrottled() {
+			r.asked = r.status.Settled + 1
+		}
+		r.fetched, r.asked = r.asked, 0
+		r.mu.Unlock()
+	}
+}
+
+var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
+
+// ErrUnfetched is the reason for which a tap stops serving when it is the vaults that keep a deadline from running.
+var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach each other and the taps' addresses; after a day the reveals count as missed")
+
+// Err returns an error if the tap must not serve, because it has long failed to stand by, or the vaults have long stayed
+// away. Deadlines do not run in either case. So if the tap went on serving, the operator could put them off at no cost.
+func (r *Relay) Err() error { return *r.failure.Load() }
+
+// watch keeps Err up to date. Time in which the tap fails to stand by, or a majority says that the draw goes unfetched,
+// adds to a debt, and other time pays that off. The debt is cleared whenever no epoch is waiting for openings. The tap
+// serves while the debt is within the policy's Overdue. So a moment's success now and then does not keep it serving: in
+// the long run, deadlines run for a fixed share of the time that it serves.
+func (r *Relay) watch(ctx context.Context) {
+	var debt time.Duration
+	var reason error // for which the debt last grew
+	for last := time.Now(); sleep.For(ctx, audit.StandbyEvery); last = time.Now() {
+		step := min(time.Since(last), audit.StandbyWithin) // A tap that was paused was not serving.
+		limit := r.self.Accord().At(r.self.Epoch()).Policy.Overdue.Duration
+		r.mu.Lock()
+		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= audit.StandbyWithin })
+		_, stuck := r.waiting(stuckAfter)
+		switch {
+		case !prompt || stuck || r.offered() < r.status.Drawn:
+			debt, reason = min(debt+step, limit+audit.StandbyEvery), errFailing
+		case r.majority(func(a reply) bool { return a.Unfetched }):
+			debt, reason = min(debt+step, limit+audit.StandbyEvery), ErrUnfetched
+		case r.status.Settled >= r.status.Drawn:
+			debt = 0
+		default:
+			debt = max(debt-step, 0)
+		}
+		r.mu.Unlock()
+		var failure error
+		if debt > limit {
+			failure = reason
+		}
+		r.failure.Store(&failure)
+	}
+}
+
+// update calls change under r.mu, and wakes the callers of await.
+func (r *Relay) update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// await waits until done returns true, or returns false when ctx ends. It calls done under r.mu.
+func (r *Relay) await(ctx context.Context, done func() bool) bool {
+	for ctx.Err() == nil {
+		r.mu.Lock()
+		ok, changed := done(), r.changed
+		r.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

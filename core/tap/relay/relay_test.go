@@ -1,0 +1,259 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/internal/ledger"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+// A rig is a real relay that holds the example's draw, between a vault's client and three replicas that the test plays.
+// Those say that they have stored whatever is submitted, but report a reveal only when the test tells them to.
+type rig struct {
+	example
+	t     *testing.T
+	relay *Relay
+	vault *ledger.Client
+	logs  atomic.Int64 // bytes that the tap has logged
+
+	mu        sync.Mutex
+	standby   audit.Standby // the latest
+	calls     int           // of StandBy
+	submitted [][]byte      // the blobs
+	revealed  map[string]audit.ChallengeSet
+	settled   map[string]uint64
+	unfetched map[string]bool
+	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
+}
+
+func (r *rig) Write(p []byte) (int, error) { r.logs.Add(int64(len(p))); return len(p), nil }
+
+type fakeReplica struct {
+	pb.UnimplementedReplicaServer
+	*rig
+	name string
+}
+
+func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.calls++
+	_ = audit.Unmarshal(req.Data, &f.standby)
+	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name]}
+	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
+}
+
+func (f fakeReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.submitted = append(f.submitted, req.Blobs...)
+	return &pb.Results{Results: slices.Repeat([]*pb.Result{{Code: pb.Result_STORED}}, len(req.Facts))}, nil
+}
+
+func newRig(t *testing.T) *rig {
+	c := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.Overdue.Duration = time.Second })
+	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]audit.ChallengeSet{}, settled: map[string]uint64{}}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, name := range c.Accord.Names(audit.Replica) {
+		self := c.Self(name)
+		srv := self.RPC.Server(rpc.Access{pb.Replica_StandBy_FullMethodName: {audit.Tap}, pb.Replica_Submit_FullMethodName: {audit.Tap}})
+		pb.RegisterReplicaServer(srv, fakeReplica{rig: r, name: name})
+		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
+	}
+	tap := c.Self("tap-0")
+	tap.Log = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	r.relay = New(tap)
+	r.relay.draws[1] = r.draw
+	running.Go(func() { r.relay.Run(t.Context()) })
+	r.eventually("the tap to offer the draw", func() bool { return r.standby.Offers(1) })
+	return r
+}
+
+// eventually waits for a condition, which it tests under r.mu.
+func (r *rig) eventually(what string, done func() bool) {
+	r.t.Helper()
+	nodetest.Eventually(r.t, what, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return done()
+	})
+}
+
+// after makes a change under r.mu, and waits until each replica could have told the tap a few times.
+func (r *rig) after(change func()) {
+	r.mu.Lock()
+	change()
+	from := r.calls
+	r.mu.Unlock()
+	r.eventually("a few rounds of calls", func() bool { return r.calls >= from+12 })
+}
+
+// handIn retries for as long as the tap is busy, and returns its answer.
+func (r *rig) handIn(openings ...[]byte) (err error) {
+	nodetest.Eventually(r.t, "the tap to answer", func() bool {
+		err = r.vault.HandIn(r.t.Context(), 1, time.Minute, openings...)
+		return err == nil || errors.Is(err, ledger.ErrRejected)
+	})
+	return err
+}
+
+var all = audit.ChallengeSet{0xff}
+
+func TestAnUnsoundOpeningLeavesNoTraceAndStopsNoClock(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		other := *r.whole
+		other.Answer.Text = []byte("weights!")
+		for _, data := range [][]byte{
+			nil, []byte("weights"), append(r.honest(), 0),
+			encode(map[uint32]*link.Opening{byRequest: &other}),
+			encode(map[uint32]*link.Opening{inNeighbour: r.first}),
+			encode(map[uint32]*link.Opening{99: r.whole}),
+		} {
+			if err := r.handIn(data); !errors.Is(err, ledger.ErrRejected) {
+				t.Errorf("%q got %v", data, err)
+			}
+		}
+		r.after(func() {})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.submitted) > 0 || r.standby.Waiting != 0 || r.logs.Load() > 0 {
+			t.Errorf("the tap posted %d blobs, logged %d bytes and says %+v", len(r.submitted), r.logs.Load(), r.standby)
+		}
+	})
+}
+
+// The replica that took the opening may have lied. Until a majority bears it out, the tap keeps the deadline from
+// running, posts the same bytes again, and at last stops serving.
+func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		if err := r.handIn(r.honest(), r.honest()); err != nil {
+			t.Fatal(err)
+		}
+		r.after(func() { r.revealed["replica-0"] = all })
+		r.eventually("the tap to post again, and say that it waits", func() bool { return len(r.submitted) >= 2 && r.standby.Waiting == 1 })
+		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
+		if revealed, _ := r.vault.Revealed(t.Context(), 1); revealed.Has(byRequest) {
+			t.Error("the vault was told that the opening is safe, on one replica's word")
+		}
+
+		r.after(func() { r.revealed["replica-1"] = all })
+		r.eventually("the tap to serve again", func() bool { return r.standby.Waiting == 0 && r.relay.Err() == nil })
+		if err := r.handIn(r.honest()); err != nil {
+			t.Fatal(err)
+		}
+		r.after(func() {})
+		if revealed, err := r.vault.Revealed(t.Context(), 1); err != nil || !revealed.Has(byRequest) {
+			t.Errorf("the vault was not told that the opening is safe: %v", err)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if blobs := len(slices.CompactFunc(r.submitted, bytes.Equal)); blobs != 1 {
+			t.Errorf("the tap posted %d different blobs", blobs)
+		}
+	})
+}
+
+// A replica counts an epoch's deadline only while a tap offers its draw (P7).
+func TestATapOffersNoDrawThatItCouldNotFetch(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.withheld = 1 })
+		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !r.standby.Offers(1) || r.standby.Offers(2) {
+			t.Errorf("the tap holds only the first of two draws, and says %+v", r.standby)
+		}
+	})
+}
+
+func TestATapSaysThatItsDrawIsFetchedOnlyWhileAVaultAsksAboutIt(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() {})
+		r.mu.Lock()
+		if !r.standby.Unfetched {
+			t.Error("the deadline runs before any vault has called")
+		}
+		r.mu.Unlock()
+		nodetest.Eventually(t, "the tap to say that the draw is fetched", func() bool {
+			r.vault.Revealed(t.Context(), 1)
+			return !r.relay.statement().Unfetched
+		})
+		r.eventually("the tap to notice that the vault has gone", func() bool { return r.relay.statement().Unfetched })
+		if r.logs.Load() > 0 {
+			t.Error("the vault's comings and goings are in the tap's log")
+		}
+	})
+}
+
+func TestATapStopsServingWhileAMajoritySaysThatNobodyFetchesTheDraw(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.unfetched = map[string]bool{"replica-0": true} })
+		for range 3 { // for longer than Overdue
+			r.after(func() {})
+		}
+		if err := r.relay.Err(); errors.Is(err, ErrUnfetched) {
+			t.Error("one replica stopped the link")
+		}
+		r.after(func() { r.unfetched["replica-1"] = true })
+		r.eventually("the tap to stop serving", func() bool { return errors.Is(r.relay.Err(), ErrUnfetched) })
+		r.after(func() { clear(r.unfetched) })
+		r.eventually("the tap to serve again", func() bool { return r.relay.Err() == nil })
+	})
+}
+
+// Vaults prune what is settled.
+func TestOneReplicaCannotTellTheVaultsThatAnEpochIsSettled(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.after(func() { r.settled["replica-0"] = 1 })
+		if status, err := r.vault.Status(t.Context()); err != nil || status.Settled != 0 || status.Drawn != 1 {
+			t.Errorf("the vault heard %+v, %v", status, err)
+		}
+		r.after(func() { r.settled["replica-2"] = 1 })
+		if _, err := r.vault.Await(t.Context(), func(s ledger.Status) bool { return s.Settled == 1 }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A tap that died with an opening at this point would look to the replicas like one that had offered nothing. They would
+// give the vault no time to hand the opening in again, while another tap's standbys ran the clock (P7).
+func TestATapTakesNoOpeningBeforeAMajorityHasHeardItsOffer(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	e, tap := newExample(c.Accord), New(c.Self("tap-0"))
+	tap.draws[1] = e.draw
+	hear := func(replica string, offered uint64) {
+		tap.learn(replica, reply{&pb.StandByReply{Progress: &pb.Progress{Drawn: 1}}, time.Now().Add(time.Hour), offered})
+	}
+	hear("replica-0", 1)
+	for offered := range uint64(2) {
+		hear("replica-1", offered)
+		nodetest.Eventually(t, "the tap to take the opening", func() bool {
+			_, err := service{Relay: tap}.Open(t.Context(), &pb.Openings{Epoch: 1, Openings: [][]byte{e.honest()}})
+			return err == nil || offered == 0
+		})
+		if taken := uint64(len(e.draw.postings)); taken != offered {
+			t.Fatalf("the tap holds %d openings after %d replicas of 3 have heard its offer", taken, 1+offered)
+		}
+	}
+}

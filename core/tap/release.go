@@ -1,0 +1,120 @@
+package tap
+
+import (
+	"context"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+)
+
+// release waits until a majority of replicas has synced m's records, and only then hands its text to the clients. Under
+// a release schedule it only waits, which holds back a gateway that is faster than the replicas, and ticks.go does the rest.
+//
+// If the tap crashes before the wait ends, it has released nothing, though the records may still be
+// sealed into an epoch. Once the wait has ended, the records are sure to be sealed and open to that
+// epoch's draw, whatever becomes of the tap.
+func (c *conn) release(ctx context.Context, m *commit) {
+	s := c.session
+	// If an answer ends in this frame, its receipt needs a signature, which can be made while the replicas sync.
+	if s.ticker == nil && len(m.frame.Pieces) > 0 && m.end > m.index+1 {
+		s.signRelease(m)
+	}
+	err := s.writer.Wait(ctx, m.end)
+	if err == nil && len(m.frame.Pieces) == 0 { // the end of the connection fails every exchange that was still open
+		err = errGone
+	}
+	if err == nil {
+		s.committed(m.received)
+	}
+	if s.ticker == nil {
+		s.handOver(m, err)
+	}
+}
+
+// handOver gives the clients m's text, or an error if m could not be committed. This is the one place where the
+// operator's bytes leave the tap.
+func (s *session) handOver(m *commit, uncommitted error) {
+	if uncommitted != nil {
+		for _, x := range m.exchanges {
+			x.fail()
+		}
+		return
+	}
+	failpoint.At("release")
+	defer s.released(time.Now())
+	for i, x := range m.exchanges { // in a tight loop, the cache misses for each exchange and its call overlap
+		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
+	}
+	var r receipts
+	var delivered uint64
+	// Make two passes, so that the clients who are waiting for their first token are served first. An
+	// exchange's first piece is the one that names a profile.
+	for _, first := range []bool{true, false} {
+		for i := range m.frame.Pieces {
+			p, x := &m.frame.Pieces[i], m.exchanges[i]
+			if first != (p.Profile != audit.Hash{}) || x.failed || x.isSeed() {
+				continue
+			}
+			if x.scheduled != nil && x.scheduled.refusal != nil {
+				x.call.Fail(x.scheduled.refusal)
+				continue
+			}
+			var receipt []byte
+			if m.pieces[i].wantsReceipt {
+				receipt = r.of(s, m, i)
+			}
+			if x.call.Release(p, receipt) {
+				delivered += uint64(len(p.Text))
+			}
+		}
+	}
+	s.delivered.Add(delivered)
+}
+
+// wantsReceipt reports whether the client is to get a receipt with the piece.
+func (x *exchange) wantsReceipt(p *link.Piece) bool {
+	return p.Finish != audit.Open || x.call.EveryRelease
+}
+
+// receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was
+// committed: the tap's signature on the frame's root, and the Merkle path from the client's piece to that
+// root. A frame's receipts share the signature, which leaves the tap only with one of them.
+type receipts struct {
+	audit.Receipt
+	line []byte
+}
+
+// of returns the encoded receipt of piece i. The next call overwrites it.
+func (r *receipts) of(s *session, m *commit, i int) []byte {
+	s.signRelease(m)
+	r.Release = m.release
+	p := &m.pieces[i]
+	r.Leaf, r.Path = p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
+	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].call.Salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
+	r.line = r.Append(r.line[:0])
+	return r.line
+}
+
+// signRelease signs m.release, unless that has been done.
+func (s *session) signRelease(m *commit) {
+	if m.release.Pieces > 0 {
+		return
+	}
+	m.release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+	if s.ticker != nil {
+		m.release.MaskIndex(s.ticker.mask)
+	}
+	s.self.Sign(&m.release)
+}
+
+// fail sends the client an error in place of the rest of its answer, and cancels the exchange.
+func (x *exchange) fail() {
+	if !x.failed && !x.isSeed() {
+		x.failed = true
+		x.cancel(audit.Uncommitted)
+		x.call.Fail(openai.ErrUnavailable)
+	}
+}

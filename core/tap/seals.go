@@ -1,0 +1,163 @@
+package tap
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// This file checks that what the tap has released gets sealed. The tap is the only node that knows for certain what it
+// released, so it is the last defence against replicas that hide records. It believes only seals that a majority has cosigned.
+
+// sealCheckInterval is the pause between two checks.
+const sealCheckInterval = time.Second
+
+// A sealCheck follows the published seals. Its fields belong to the goroutine that calls round, except as noted.
+type sealCheck struct {
+	stop atomic.Pointer[error] // why the tap must refuse requests; nil if there is no reason
+
+	mu    sync.Mutex
+	lanes []*releasedLane // those that no seal has closed yet; guarded by mu
+
+	next uint64      // the next epoch to check
+	last *audit.Seal // the latest that was checked, or nil
+}
+
+// A releasedLane is one of this process's lanes. The tap keeps at most one "promise" about it: that the records which it
+// had released at some moment will be sealed by a certain epoch. Once a seal has kept that, the tap makes the next.
+type releasedLane struct {
+	id        audit.LaneID
+	committed func() uint64 // how many of its records may have been released
+
+	promised uint64        // this many records must be sealed...
+	by       uint64        // ...by this epoch; 0 if nothing is promised
+	served   time.Duration // for how long the lane has grown since the promise
+	seen     uint64        // what committed returned at the last check
+}
+
+// An unsealedError says that a published seal leaves out released records. The seal is the evidence.
+type unsealedError struct {
+	lane     audit.LaneID
+	released uint64
+	seal     *audit.Seal
+}
+
+func (e *unsealedError) Error() string {
+	return fmt.Sprintf(`lane %s released %d records, and the seal of epoch %d, with the root %s, still leaves some out; see "A lying replica" in docs/runbook.md`,
+		e.lane, e.released, e.seal.Epoch, e.seal.Root())
+}
+
+func (c *sealCheck) add(l *releasedLane) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lanes = append(c.lanes, l)
+}
+
+// err returns why the tap must refuse requests, or nil.
+func (c *sealCheck) err() error {
+	if stop := c.stop.Load(); stop != nil {
+		return *stop
+	}
+	return nil
+}
+
+// checkSeals checks the seals until ctx ends or one leaves out released records. That stops the tap until it is restarted.
+func (t *tap) checkSeals(ctx context.Context) {
+	client := ledger.New(t.self)
+	for sleep.For(ctx, sealCheckInterval) {
+		policy := t.self.Accord().At(t.self.Epoch()).Policy
+		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
+		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
+		cancel()
+		t.lastSeal.Store(t.seals.last)
+		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
+		if unsealed != nil {
+			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(audit.Marshal(unsealed.seal)))
+			return
+		}
+	}
+}
+
+// sealSource is the part of a [ledger.Client] that the check uses.
+type sealSource interface {
+	Status(context.Context) (ledger.Status, error)
+	Seal(ctx context.Context, epoch uint64) (*audit.Published, error)
+}
+
+// round makes new promises, and checks the old ones against any new seals.
+//
+// If epoch n is the last one sealed when a record has been released, then the seal of epoch n+2 must cover it. The head
+// reports for n+1 may be older than the record, but those for n+2 cannot be.
+//
+// A lying replica could hide every seal from the tap. So the tap also refuses requests while it has served for longer
+// than limit with a promise that no seal has kept.
+func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Duration) *unsealedError {
+	c.mu.Lock()
+	lanes := slices.Clone(c.lanes)
+	c.mu.Unlock()
+	for _, l := range lanes {
+		if committed := l.committed(); committed > l.seen {
+			l.seen, l.served = committed, l.served+sealCheckInterval
+		}
+	}
+	if status, err := source.Status(ctx); err == nil {
+		if c.next == 0 {
+			c.next = max(status.Published, 1)
+		}
+		for ; c.next <= status.Published; c.next++ {
+			published, err := source.Seal(ctx, c.next)
+			if err != nil {
+				break
+			}
+			if unsealed := c.check(lanes, &published.Seal); unsealed != nil {
+				c.stop.Store(new(error(unsealed)))
+				return unsealed
+			}
+			c.last = &published.Seal
+		}
+		for _, l := range lanes {
+			if l.by == 0 {
+				l.promised, l.by = l.seen, max(status.Sealed+2, c.next)
+			}
+		}
+	}
+	var stop *error
+	if slices.ContainsFunc(lanes, func(l *releasedLane) bool { return l.served > limit }) {
+		stop = new(fmt.Errorf("no published seal covers the last %v of service: see to the replicas", limit))
+	}
+	c.stop.Store(stop)
+	return nil
+}
+
+// check compares the lanes with one published seal, and forgets those that it closes.
+func (c *sealCheck) check(lanes []*releasedLane, seal *audit.Seal) *unsealedError {
+	for _, l := range lanes {
+		var sealed uint64
+		e := seal.Entry(l.id)
+		if e != nil {
+			sealed = e.Head.Size
+		}
+		switch {
+		case e != nil && e.Closed && sealed < l.committed():
+			return &unsealedError{l.id, l.committed(), seal}
+		case e != nil && e.Closed || seal.ClosedEarlier(l.id): // the latter only if the lane ended before the first check
+			l.by, l.served = 0, 0
+			c.mu.Lock()
+			c.lanes = slices.DeleteFunc(c.lanes, func(other *releasedLane) bool { return other == l })
+			c.mu.Unlock()
+		case l.by > 0 && sealed >= l.promised:
+			l.by, l.served = 0, 0
+		case l.by > 0 && seal.Epoch >= l.by:
+			return &unsealedError{l.id, l.promised, seal}
+		}
+	}
+	return nil
+}

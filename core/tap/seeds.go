@@ -1,0 +1,87 @@
+package tap
+
+import (
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file is the tap's part in accounting for compute, and does nothing unless the accord declares a capacity. It keeps
+// each gateway supplied with seeds of idle work, and says what credit an exchange has earned.
+//
+// A seed is an exchange that has no client (see [link.IdleWork]). It earns once, because an exchange ends once. Nobody can
+// work ahead on it, because its units follow from a random salt. The tap checks no result: that is for the checkers' samples.
+
+// compute returns the terms under which work earns now.
+func (t *tap) compute() audit.Compute {
+	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load())
+}
+
+// computeTerms returns the open epoch's terms on compute. seal is the last that the tap has verified, or nil.
+//
+// The tap cannot be sure in which epoch a record will fall. It may be the one after the open epoch. It may also be as early
+// as the one after the seal, since the open epoch is only one replica's word. So the terms have the highest rate of all those
+// epochs, which gives the least credit.
+func computeTerms(a *audit.Accord, epoch uint64, seal *audit.Seal) audit.Compute {
+	terms, begun := a.At(epoch).Policy.Compute, provedBegun(a, seal)
+	if terms.Declared() {
+		terms.Rate = a.HighestRate(begun, max(epoch, begun)+1)
+	}
+	return terms
+}
+
+// renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out
+// none while the tap would refuse a client. The caller holds session.mu.
+func (c *conn) renewSeeds() {
+	s, terms := c.session, c.session.compute()
+	for _, x := range c.seeds {
+		if time.Since(x.admitted) > terms.Expiry.Duration {
+			x.cancelLocked(audit.OverAge)
+		}
+	}
+	if !terms.Declared() || c.refusing.Load() || s.halted.Load() {
+		return
+	}
+	for len(c.seeds) < link.IdleWindow && len(c.open) < maxOpen {
+		request := &link.Exchange{Request: link.SeedRequest(terms.Idle)}
+		rand.Read(request.TextSalt[:])
+		rand.Read(request.MetaSalt[:])
+		x := &exchange{
+			unitWork: terms.Idle.Operations(), admitted: time.Now(),
+			transcript: *link.NewTranscript(s.self.Accord(), request), validator: link.NewValidator(&request.Request, 0),
+		}
+		c.seeds = append(c.seeds, x)
+		c.begin(x, request)
+	}
+}
+
+// isSeed reports whether the tap began the exchange itself. Such an exchange has no call.
+func (x *exchange) isSeed() bool { return x.unitWork > 0 }
+
+// forgetSeed frees a seed's place in the window. The caller holds session.mu.
+func (c *conn) forgetSeed(x *exchange) {
+	c.seeds = slices.DeleteFunc(c.seeds, func(other *exchange) bool { return other == x })
+}
+
+// credit returns what an exchange earns, given its last piece and when that came. Idle work earns if it is in time. An
+// answer earns if it is complete, since only then does it have the token counts, which a replay checks.
+func (t *tap) credit(x *exchange, last *link.Piece, received time.Time) uint64 {
+	switch {
+	case x.isSeed():
+		terms := t.compute()
+		if received.Sub(x.admitted) > terms.Expiry.Duration {
+			return 0
+		}
+		credit := terms.Credit(uint32(len(link.IdleResults(last.Metadata).Done())), x.unitWork)
+		t.idleCredit.Add(credit)
+		return credit
+	case x.earns != nil && last.Finish.Complete():
+		credit := t.compute().ServedCredit(x.earns, last.Usage, int(x.transcript.Extent().Metadata))
+		t.servedCredit.Add(credit)
+		return credit
+	}
+	return 0
+}

@@ -1,0 +1,363 @@
+package tap
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// This file holds a tap's state for one lane, and decides which gateway gets each request. It also has
+// the lane's periodic work: heartbeats, and cancelling exchanges that have run for too long.
+
+const (
+	// heartbeatInterval is how often an idle tap appends a record, to show the replicas that it is
+	// alive.
+	heartbeatInterval = 250 * time.Millisecond
+
+	// maxOpen limits the open exchanges on one connection, whatever capacity its gateway claims.
+	// A cancelled exchange counts until it has ended.
+	maxOpen = audit.MaxPieces
+
+	// A gateway that has been silent for quietAfter gets new exchanges only if no other can take them.
+	// After deadAfter it gets none.
+	quietAfter = 4 * link.HeartbeatInterval
+	deadAfter  = 40 * link.HeartbeatInterval
+)
+
+// A session lasts as long as one lane, the tap's log at the replicas. It holds the gateway connections
+// and the exchanges that the lane records, and they all end when the session does.
+type session struct {
+	*tap
+	id          audit.LaneID
+	writer      *lanewriter.Writer
+	started     time.Time
+	connections sync.WaitGroup
+	halted      atomic.Bool   // the tap was refusing requests when maintain last looked, so it hands out no seeds
+	delivered   atomic.Uint64 // the exact figure behind counters.Delivered, which never leaves the tap
+
+	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
+	// in a head, and the lock ensures that they describe exactly the records up to that size.
+	mu        sync.Mutex
+	counters  audit.Counters
+	open      list.List         // of *exchange, oldest first
+	gateways  []string          // every gateway that the session has dialled, preferred first
+	conns     []*conn           // in the order of gateways
+	connected bool              // whether any gateway has answered yet
+	lastConn  uint32            // the number of the newest connection
+	closed    []link.ClosedConn // recently closed connections; see announce
+	appended  bool              // whether any record was appended since the last heartbeat
+
+	ticker *ticker // nil unless the accord sets a release schedule
+}
+
+// An exchange is one request and its answer. It is open from its admission until its record is
+// appended to the lane, even if its client has gone.
+type exchange struct {
+	// Releasing a piece reads only these four, so they are kept in one cache line.
+	call      *openai.Call
+	scheduled *scheduled // nil unless the accord sets a release schedule
+	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
+	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver
+
+	number   uint64 // unique in the lane, counting from 1
+	session  *session
+	conn     *conn
+	profile  audit.Hash // the digest of the model's profile, when the request was admitted
+	input    uint32     // bytes in the prompt, padded
+	admitted time.Time
+	earns    *audit.Profile // what its tokens are worth; nil if the answer could come from a cache
+
+	// Guarded by session.mu.
+	inOpen    *list.Element      // its element of session.open; nil once it has its record
+	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+
+	// Owned by the goroutine that runs conn.receive.
+	validator   link.Validator
+	size        uint32 // bytes of output so far; written under session.mu
+	first, last uint64 // the numbers of the frames that hold its first and its latest piece
+	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
+	transcript  link.Transcript
+}
+
+// newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
+func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
+	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	if terms := t.self.Accord().Policy.Schedule; terms.On() {
+		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: ledger.New(t.self).LaneMask(id)}
+		s.connections.Go(func() { s.runTicks(ctx) })
+	}
+	s.followGateways(ctx)
+	return s
+}
+
+// followGateways connects to each gateway that the accord has put behind the tap since the last call, and orders the
+// connections as the accord now does. A gateway that is retiring, or that has left the tap's list, stays as a last resort,
+// so that the link is served until its successors are running.
+func (s *session) followGateways(ctx context.Context) {
+	a, gateways := s.self.Accord(), slices.Clone(s.self.Node().Gateways)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dialled := s.gateways
+	inForce, _ := a.At(s.self.Epoch()).Node(s.self.Name)
+	for _, gateway := range slices.Concat(dialled, inForce.Gateways) {
+		_, retiring := a.Retirement(gateway)
+		if (retiring || slices.Contains(dialled, gateway)) && !slices.Contains(gateways, gateway) {
+			gateways = append(gateways, gateway)
+		}
+	}
+	s.gateways = gateways
+	s.sortConns()
+	for _, gateway := range gateways {
+		if slices.Contains(dialled, gateway) {
+			continue
+		}
+		s.connections.Go(func() {
+			frames := rate.NewLimiter(link.FrameRate, link.FrameBurst) // so that a new connection brings no new burst
+			refusals := &rate.Sometimes{Interval: time.Minute}
+			for ctx.Err() == nil {
+				s.connect(ctx, gateway, frames, refusals)
+			}
+		})
+	}
+}
+
+// sortConns puts the connections in the order of s.gateways. The caller holds s.mu.
+func (s *session) sortConns() {
+	slices.SortFunc(s.conns, func(x, y *conn) int { return slices.Index(s.gateways, x.gateway) - slices.Index(s.gateways, y.gateway) })
+}
+
+// full reports whether the connection has no room for another exchange. The caller holds session.mu.
+func (c *conn) full() bool {
+	return len(c.open) >= min(c.capacity+len(c.seeds), maxOpen) || c.queued > maxQueued
+}
+
+// admit begins a client's exchange on a gateway that has room for it.
+func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Profile) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticker != nil && s.ticker.stopped {
+		return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
+	c := s.pick()
+	if c == nil {
+		if !s.connected && time.Since(s.started) < deadAfter { // The tap is still dialling.
+			return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+		}
+		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
+	}
+	if c.full() {
+		if c.capacity == 0 {
+			return s.turnAway(audit.ByOperator, openai.ErrOverloaded)
+		}
+		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
+	}
+	c.begin(x, request)
+	if x.scheduled != nil {
+		s.enqueue(x, &request.Request, profile)
+	}
+	return nil
+}
+
+// begin numbers an exchange, and queues its request on the connection. The caller holds session.mu.
+func (c *conn) begin(x *exchange, request *link.Exchange) {
+	s := c.session
+	s.counters.Admitted++
+	s.counters.AdmittedBytes += uint64(x.input)
+	x.number, x.conn, x.inOpen = s.counters.Admitted, c, s.open.PushBack(x)
+	request.Number = x.number
+	c.open[x.number] = x
+	c.batch.Start = append(c.batch.Start, request)
+	c.queued += len(request.Prompt) + len(request.Authorization)
+	c.wake()
+}
+
+// pick returns the connection for a new exchange, or nil. The caller holds s.mu.
+//
+// It takes the first gateway that is neither quiet nor refusing, and does not spread the load. One busy
+// connection has large frames, which is cheaper, because the vaults' and the replicas' costs are per
+// frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
+// quiet one to one that refuses.
+func (s *session) pick() *conn {
+	var fallback *conn
+	now := time.Since(s.started)
+	for _, c := range s.conns {
+		quiet := now - time.Duration(c.heard.Load())
+		if quiet < quietAfter && !c.refusing.Load() {
+			return c
+		}
+		if quiet < deadAfter && (fallback == nil || fallback.refusing.Load()) {
+			fallback = c
+		}
+	}
+	return fallback
+}
+
+// cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
+// exchange stays open until the gateway sends its last piece, or the connection ends.
+func (x *exchange) cancel(why audit.FinishReason) {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if x.scheduled != nil {
+		x.scheduled.gone = true
+	}
+	x.cancelLocked(why)
+}
+
+func (x *exchange) cancelLocked(why audit.FinishReason) {
+	if x.inOpen != nil && x.cancelled == audit.Open {
+		x.cancelled = why
+		x.conn.batch.Cancel = append(x.conn.batch.Cancel, x.number)
+		x.conn.wake()
+	}
+}
+
+var errNoGateway = errors.New("no gateway is serving")
+
+// ready returns why the session would refuse a new request now, or nil.
+func (s *session) ready() error {
+	if err := cmp.Or(s.seals.err(), s.writer.Reason(), s.relay.Err()); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.pick(); c == nil || c.refusing.Load() {
+		return errNoGateway
+	}
+	if s.ticker != nil {
+		s.ticker.served = time.Now()
+	}
+	return nil
+}
+
+// maintain appends heartbeats, cancels exchanges that are too old, renews seeds, and logs when the tap starts or
+// stops refusing requests. It returns when the lane is fenced or ctx ends.
+func (s *session) maintain(ctx context.Context) error {
+	tick := time.NewTicker(heartbeatInterval)
+	defer tick.Stop()
+	refusing := errNoGateway
+	for first := true; ; first = false {
+		err := s.writer.Err()
+		if errors.Is(err, lanewriter.ErrFenced) {
+			return err
+		}
+		s.followGateways(ctx)
+		if now := s.ready(); now != refusing {
+			refusing = now
+			if refusing != nil {
+				s.self.Log.Warn("refusing requests", "reason", now)
+			} else {
+				s.self.Log.Info("serving", "lane", s.id)
+			}
+		}
+		s.mu.Lock()
+		s.countTurnedAway()
+		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
+		// the writer keeps resending what it has, so more heartbeats would only pile up.
+		if first || err == nil && !s.appended {
+			s.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
+		}
+		s.appended = false
+		s.expire()
+		s.halted.Store(refusing != nil)
+		for _, c := range s.conns {
+			c.dropIfSilent()
+			c.renewSeeds()
+		}
+		s.mu.Unlock()
+		s.writer.Flush()
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// countTurnedAway adds the refusals since the last heartbeat to the counters, which the tap signs with its next
+// record. The caller holds s.mu.
+func (s *session) countTurnedAway() {
+	for by := range audit.Parties {
+		n := s.turnedAway[by].Swap(0)
+		s.counters.TurnedAway[by] += n
+		if n > 0 && audit.Party(by) == audit.ByOperator {
+			s.counters.Unserved += heartbeatInterval
+		}
+	}
+}
+
+// expire cancels the exchanges that are older than the accord allows. If a gateway has still not ended
+// one after audit.CancelTime, expire closes the connection, which ends all of that connection's
+// exchanges. The caller holds s.mu.
+func (s *session) expire() {
+	limit := s.self.Accord().Policy.MaxAge.Duration
+	var dropped []*conn
+	for e := s.open.Front(); e != nil; e = e.Next() {
+		x := e.Value.(*exchange)
+		age := time.Since(x.admitted)
+		if age < limit {
+			return
+		}
+		x.cancelLocked(audit.OverAge)
+		if age > limit+audit.CancelTime && !slices.Contains(dropped, x.conn) {
+			s.dropOverdue(x.conn)
+			dropped = append(dropped, x.conn)
+		}
+	}
+}
+
+// dropOverdue closes a connection on which an exchange has outlived its cancellation. The caller holds s.mu.
+//
+// While clients keep the link over its quota, the exchange's last piece may be waiting for the tap to read it. The other
+// exchanges are then the tap's to answer for, and not the operator's.
+func (s *session) dropOverdue(c *conn) {
+	if time.Since(s.quota.lastHeld()) < audit.CancelTime {
+		for _, x := range c.open {
+			x.cancelLocked(audit.Uncommitted)
+		}
+	}
+	c.drop(errors.New("the gateway did not end an over-age exchange"))
+}
+
+// add makes a connection available for new exchanges.
+func (s *session) add(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns, s.connected = append(s.conns, c), true
+	s.sortConns()
+	c.tell(s.closed...)
+}
+
+// announce tells all gateways that a connection has closed. A gateway that connects later is told of the
+// most recent closures. The gateways pass the news to the vaults, which need it before they can delete
+// the connection's last data. All are told because the connection's own gateway may be dead. The caller
+// holds s.mu.
+func (s *session) announce(over *conn) {
+	const remembered = 16
+	e := link.ClosedConn{Conn: over.number, Limit: s.counters.Admitted + 1}
+	s.closed = append(s.closed[max(0, len(s.closed)+1-remembered):], e)
+	for _, c := range s.conns {
+		c.tell(e)
+	}
+}
+
+// tell queues notices of closed connections for the gateway. The caller holds session.mu.
+func (c *conn) tell(closed ...link.ClosedConn) {
+	c.batch.Closed = append(c.batch.Closed, closed...)
+	if len(closed) > 0 {
+		c.wake()
+	}
+}

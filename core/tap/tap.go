@@ -1,0 +1,312 @@
+// Package tap is the sealed box on one link, between the clients and the operator's gateways, which
+// run the model. It passes each request to a gateway and hashes the answer. It releases no byte of the
+// answer to the client until the hash is committed, which means that a majority of replicas has synced it.
+//
+// The hashes go into a lane, an append-only log that only this tap writes and that the replicas store.
+// A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
+// also when it finds that the replicas have fenced its lane, that is, take no more records for it.
+//
+// The tap's wall clock gives each request its date, which is committed for chat templates that read one. It
+// also fills in an answer's "created" field, which is the end of its salt, and the Date header, which is not hashed.
+//
+// To follow a request, read these files in order:
+//
+//   - tap.go, models.go and session.go admit it, and choose a gateway;
+//   - conn.go sends it to the gateway, and receives the answer in frames;
+//   - commit.go checks and hashes each frame, and appends its records to the lane;
+//   - release.go waits for the replicas, and hands the text to the client;
+//   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
+//
+// seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
+// the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
+//
+// The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
+package tap
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/tap/relay"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// Options are a tap's own settings. All else is in the accord.
+type Options struct {
+	TLS      *tls.Config  // for clients; nil serves plain HTTP
+	Listener net.Listener // where clients connect; nil for the link's address in the accord
+
+	// MaxRate is the requests a second beyond which they are refused, or 0 for no limit. It keeps a link that surges from
+	// slowing the others. It is off by default, because only people know what a link's share is. Set it wherever links
+	// share processors or engines. journal/overload.md has the measurements.
+	MaxRate float64
+}
+
+// maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
+const maxRateBurst = 250 * time.Millisecond
+
+// A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
+type tap struct {
+	self    *node.Self
+	relay   *relay.Relay
+	limiter *rate.Limiter
+	quota   quota
+	session atomic.Pointer[session]     // nil between lanes
+	noLane  atomic.Pointer[laneRefusal] // why the last attempt to open a lane failed; nil if it did not
+	seals   sealCheck
+
+	firstTick time.Time // of a release schedule; see ticks.go
+
+	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
+
+	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
+	lastSeal     atomic.Pointer[audit.Seal]         // the latest that checkSeals has verified, or nil
+	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
+
+	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
+
+	// Each of these adds one measurement to a latency histogram.
+	answered, committed, released func(since time.Time)
+}
+
+// Run serves the tap's link until ctx ends.
+func Run(ctx context.Context, self *node.Self, opts Options) error {
+	listener := opts.Listener
+	if listener == nil {
+		var err error
+		listener, err = self.ListenPublic()
+		if err != nil {
+			return err
+		}
+	}
+	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0), firstTick: time.Now()}
+	if opts.MaxRate > 0 {
+		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate*maxRateBurst.Seconds()))
+	}
+	t.quota.set(self.Accord(), self.Name, nil)
+	self.SetReady(t.ready)
+	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
+	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
+	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
+	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
+	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
+	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
+	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(s *session) int { return s.open.Len() })
+	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(s *session) int { return s.writer.InStep() })
+	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(s *session) (n int) {
+		for _, c := range s.conns {
+			n += len(c.committing)
+		}
+		return n
+	})
+
+	// The lane and the relay last until the HTTP server has drained, since it serves until then.
+	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	background.Go(func() { t.openLanes(lanes) })
+	background.Go(func() {
+		ledger.New(self).FollowAttestations(lanes, func(ts audit.Attestations) { t.attestations.Store(&ts) })
+	})
+	defer func() { stop(); background.Wait() }()
+	go t.checkSeals(lanes)
+	policy := self.Accord().Policy
+	var untilTick func() time.Duration
+	if policy.Schedule.On() {
+		untilTick = t.untilTick
+	}
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { return t.relay.Run(lanes) })
+	running.Go(func() error {
+		defer stop()
+		return openai.Serve(ctx, listener, t, openai.Options{
+			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
+			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
+		})
+	})
+	return running.Wait()
+}
+
+// A laneRefusal is the replicas' reason for not giving the tap a lane.
+type laneRefusal struct {
+	err error
+	at  time.Time
+}
+
+// whyNoLane says why there is no session. While the replicas refuse, they do so several times a second. So an old
+// refusal means that the tap is waiting for them to answer at all.
+func (t *tap) whyNoLane() error {
+	if r := t.noLane.Load(); r != nil && time.Since(r.at) < 2*time.Second {
+		return fmt.Errorf("no lane is open: %w", r.err)
+	}
+	return errors.New("no lane is open: waiting for a majority of the replicas to answer")
+}
+
+// openLanes runs one session after another until ctx ends, each on a new lane.
+func (t *tap) openLanes(ctx context.Context) {
+	client := ledger.New(t.self)
+	for ctx.Err() == nil {
+		id, err := client.OpenLane(ctx)
+		if err == nil {
+			// Fetching the ledger's status also fetches the accord's amendments. Without those, the tap
+			// might serve a model that is no longer declared.
+			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
+		}
+		if err != nil {
+			t.noLane.Store(&laneRefusal{err, time.Now()})
+			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
+			time.Sleep(250 * time.Millisecond)
+			continue
+		}
+		t.noLane.Store(nil)
+		t.self.Log.Info("lane opened", "lane", id)
+		lane, drop := context.WithCancel(ctx)
+		s := t.newSession(lane, id)
+		writer := s.writer
+		t.seals.add(&releasedLane{id: id, committed: func() uint64 { _, committed := writer.Sizes(); return committed }})
+		t.session.Store(s)
+		err = s.maintain(lane)
+		t.session.Store(nil)
+		drop()
+		s.connections.Wait()
+		t.self.Log.Info("lane ended", "lane", id, "why", err)
+	}
+}
+
+// cut ends every open exchange, because the tap is stopping. Each gets its record, with a reason that is the tap's and
+// not the operator's, and its client gets an error.
+func (t *tap) cut() {
+	s := t.session.Load()
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		for _, x := range c.open {
+			x.cancelLocked(audit.Uncommitted)
+		}
+		c.drop(errors.New("the tap is stopping"))
+	}
+}
+
+// gauge registers a metric that is read from the current session, under its lock.
+func (t *tap) gauge(name, help string, read func(*session) int) {
+	t.self.Gauge("tap_"+name, help, func() float64 {
+		s := t.session.Load()
+		if s == nil {
+			return 0
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return float64(read(s))
+	})
+}
+
+func (t *tap) ready() error {
+	if err := t.relay.Err(); errors.Is(err, relay.ErrUnfetched) {
+		return err // It comes first, because the replicas soon stop the lane for the same cause.
+	}
+	s := t.session.Load()
+	if s == nil {
+		return t.whyNoLane()
+	}
+	err := s.ready()
+	if errors.Is(err, errNoGateway) && s.hidesLackOfGateway() {
+		err = nil
+	}
+	return cmp.Or(err, t.models().err)
+}
+
+// overloaded reports whether the link is over its rate or its gateway is full, and if so counts a refusal. The server asks
+// before it reads a request's body, so that a surge costs the tap little.
+//
+// How long requests wait plays no part. So a pause or a slow machine refuses nothing until it has filled the gateway, and a
+// gateway cannot have requests refused by being a little slow.
+func (t *tap) overloaded() bool {
+	s := t.session.Load()
+	if s == nil || s.writer.Err() != nil || s.ticker != nil {
+		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
+	}
+	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
+		t.turnedAway[audit.ByClient].Add(1)
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.pick(); c != nil && c.capacity > 0 && c.full() { // For a gateway that offers nothing, admit charges the operator.
+		t.turnedAway[audit.ByInput].Add(1)
+		return true
+	}
+	return false
+}
+
+// Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
+// random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
+// commit now, if the checkers cannot replay the model, or if the link is overloaded.
+func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
+	s := t.session.Load()
+	if s == nil || s.writer.Err() != nil {
+		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
+	cancel, err = t.start(s, call)
+	if err != nil && s.ticker != nil {
+		return s.refuseOnSchedule(call, err)
+	}
+	return cancel, err
+}
+
+// start is Start, for a session that can commit.
+func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReason), err error) {
+	if t.seals.err() != nil || t.relay.Err() != nil {
+		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
+	// The quota may have filled while the request was uploaded. The rate limit has counted it already, unless there is a schedule.
+	models, now := t.models(), time.Now()
+	if !t.quota.admitsRequest(now) || s.ticker != nil && !t.limiter.Allow() {
+		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
+	}
+	a, model := models.accord, models.admitted[call.Request.Model]
+	if model == nil {
+		return nil, t.turnAway(audit.ByTap, errUnattested)
+	}
+	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Authorization: call.Authorization}
+	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
+	rand.Read(request.MetaSalt[:])
+	_, profile := a.Model(model.Name)
+	x := &exchange{
+		call: call, session: s, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
+	}
+	if _, fresh := request.Nonce(); fresh {
+		x.earns = &model.Profile
+	}
+	if s.ticker != nil {
+		x.scheduled = &scheduled{released: x.transcript}
+	}
+	if err := s.admit(x, request, &model.Profile); err != nil {
+		return nil, err
+	}
+	return x.cancel, nil
+}
+
+// turnAway counts a request that the tap refuses, and returns err. Such a request gets no record, so that a flood
+// costs the replicas nothing. [audit.Counters.TurnedAway] says what each party stands for.
+func (t *tap) turnAway(by audit.Party, err error) error {
+	t.turnedAway[by].Add(1)
+	return err
+}

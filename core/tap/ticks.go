@@ -1,0 +1,236 @@
+package tap
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/tap/schedule"
+)
+
+// This file releases answers on the tap's own clock, if the accord sets a release schedule. Package [schedule] has the
+// rules for one answer. Frames are committed as always, but their text then waits here, and not in conn.release.
+//
+// Shortly before each tick, the tap takes what is due from every answer, and appends a tick record to the lane. That
+// record follows the records of all the frames whose text it releases, and a lane commits in order. So once it is
+// committed, so is the text, and so are the counters with every choice that the clients are about to see.
+//
+// Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
+
+const (
+	// Reading prompts takes an engine's time too. So when the tap compares a link's load with [audit.Schedule.Streams], it
+	// counts every promptPerStream bytes of the prompts that came in the last tick as one more stream.
+	promptPerStream = 1024
+	// maxCatchUp is the most ticks that a tap which has fallen behind releases at once.
+	maxCatchUp = 8
+)
+
+// readyWithoutGateway is for how long a tap under a schedule still says that it is ready when no gateway is serving. A load
+// balancer passes a tap's readiness on to clients, and a gateway can say that it is refusing whenever it likes.
+const readyWithoutGateway = time.Minute
+
+// A ticker is a session's state under a schedule. It is guarded by session.mu.
+type ticker struct {
+	schedule.Clock
+	mask          audit.Hash  // of the lane's receipts; never changes
+	answers       []*exchange // whose clients have more to get, oldest first
+	admittedBytes uint64      // the lane's AdmittedBytes, at the latest tick
+	held          time.Time   // what quota.lastHeld returned at the latest tick
+	served        time.Time   // when a gateway was last seen to be serving
+	stopped       bool
+}
+
+// scheduled is an exchange's state under a schedule.
+type scheduled struct {
+	// Guarded by session.mu.
+	answer *schedule.Answer
+	gone   bool // its client needs nothing more
+
+	refusal  error           // why the tap turned the request away, if it did; set before the exchange is shared
+	released link.Transcript // of what the client has got; owned by the goroutine that runs session.tick
+}
+
+// enqueue puts an exchange on the schedule. profile is nil for a request that is turned away.
+// The caller holds s.mu.
+func (s *session) enqueue(x *exchange, r *link.Request, profile *audit.Profile) {
+	x.scheduled.answer = s.ticker.NewAnswer(r, profile)
+	s.ticker.answers = append(s.ticker.answers, x)
+}
+
+// refuseOnSchedule turns a request away at a tick, and counts that. The operator can make the tap refuse requests from any
+// moment on, for example by saying that it is full. So a refusal that came at once would be a way to signal.
+func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel func(audit.FinishReason), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticker.stopped {
+		return nil, refusal
+	}
+	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
+	call.Request.Prompt = nil
+	s.enqueue(x, &call.Request, nil)
+	x.scheduled.answer.Add(&link.Piece{Finish: audit.Unavailable})
+	return x.cancel, nil
+}
+
+// excuseStreams frees the open streams from the pace, because a gateway says that load has slowed it. A tap cannot check
+// that, since it sees neither the other links nor what a request costs.
+func (s *session) excuseStreams() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticker != nil {
+		s.ticker.Crowded = s.ticker.Now + 1
+	}
+}
+
+// hidesLackOfGateway reports whether the tap's readiness must not yet show that no gateway is serving.
+func (s *session) hidesLackOfGateway() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ticker != nil && time.Since(s.ticker.served) < readyWithoutGateway
+}
+
+// tickAfter returns the first tick after a moment. Ticks are counted from the tap's start, so they go on between lanes.
+func (t *tap) tickAfter(moment time.Time) time.Time {
+	period := t.self.Accord().Policy.Schedule.Tick.Duration
+	return moment.Add(period - moment.Sub(t.firstTick)%period)
+}
+
+func (t *tap) untilTick() time.Duration { return time.Until(t.tickAfter(time.Now())) }
+
+// runTicks releases answers on the schedule until ctx ends, and at the next tick fails those that are left.
+func (s *session) runTicks(ctx context.Context) {
+	period, lead := s.ticker.Tick.Duration, s.ticker.Lead.Duration
+	var committing []*commit
+	previous := s.tickAfter(s.started)
+	for at := previous.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
+		// Make up for ticks that were skipped, or every stream would stay behind by that much.
+		for range min(int(at.Sub(previous)/period), maxCatchUp) {
+			if m := s.tick(); m != nil {
+				committing = append(committing, m)
+			}
+		}
+		previous = at
+		if len(committing) > 0 {
+			at = s.nextTick(at, 0)
+			sleep.Precisely(time.Until(at))
+			committing = s.releaseCommitted(committing)
+		}
+	}
+	time.Sleep(s.untilTick())
+	for _, m := range committing {
+		s.handOver(m, ctx.Err())
+	}
+	s.mu.Lock()
+	left := s.ticker.answers
+	s.ticker.answers, s.ticker.stopped = nil, true
+	s.mu.Unlock()
+	for _, x := range left {
+		x.fail()
+	}
+}
+
+// releaseCommitted hands over the ticks whose records are committed, and returns the others, which must wait for the next
+// tick. The operator might have made them late, by keeping the replicas busy, so each counts as a stall.
+func (s *session) releaseCommitted(committing []*commit) []*commit {
+	_, committed := s.writer.Sizes()
+	for err := s.writer.Err(); len(committing) > 0; committing = committing[1:] {
+		if m := committing[0]; m.end <= committed {
+			s.handOver(m, nil)
+		} else if err != nil {
+			s.handOver(m, err)
+		} else {
+			break
+		}
+		committing[0].recycle()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.Choices.Stalls += uint64(len(committing))
+	return committing
+}
+
+// nextTick returns at, which is a tick, if that is still more than lead away. Otherwise it returns the first later tick
+// that is. The operator might have kept the tap busy, so each tick that is skipped counts as a stall.
+func (s *session) nextTick(at time.Time, lead time.Duration) time.Time {
+	late, period := lead-time.Until(at), s.ticker.Tick.Duration
+	if late <= 0 {
+		return at
+	}
+	skipped := late/period + 1
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.Choices.Stalls += uint64(skipped)
+	if skipped > 2 { // the tap may not have read the operator's frames either
+		s.ticker.Crowded = s.ticker.Now + 1
+	}
+	return at.Add(skipped * period)
+}
+
+// tick takes what is due from each answer, and appends the tick's record. It returns nil if no answer is open.
+func (s *session) tick() *commit {
+	m := s.takeDue()
+	if m == nil {
+		return nil
+	}
+	record := audit.Record{Kind: audit.TickRecord}
+	rand.Read(record.Nonce[:])
+	for i, x := range m.exchanges {
+		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
+		admitted, wantsReceipt := x.scheduled.refusal == nil, x.wantsReceipt(&p)
+		if p.Finish > audit.LastPieceReason { // only a gateway's reasons are part of a transcript
+			p.Finish = audit.Open
+		}
+		if admitted {
+			x.scheduled.released.Add(&p)
+		}
+		if admitted && wantsReceipt {
+			hashes := x.scheduled.released.Hashes()
+			hashed.blinded, hashed.finish = audit.Blind(record.Nonce, hashes.Metadata), p.Finish
+			m.leaves = append(m.leaves, audit.Leaf{Digest: audit.Digest(hashes.Text, hashed.blinded)})
+		}
+		m.pieces = append(m.pieces, hashed)
+	}
+	m.tree = audit.FrameTree(record.Nonce, m.leaves, m.tree)
+	record.Number, record.Digest = uint64(len(m.leaves)), m.tree.Root()
+
+	defer s.writer.Flush()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.index, m.end = s.append([]audit.Record{record})
+	return m
+}
+
+// takeDue advances the clock, and returns a commit with the pieces that are due. It returns nil if no answer is open.
+func (s *session) takeDue() *commit {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.ticker
+	t.Now++
+	load := uint64(len(t.answers)) + (s.counters.AdmittedBytes-t.admittedBytes)/promptPerStream
+	t.admittedBytes = s.counters.AdmittedBytes
+	held := s.quota.lastHeld()
+	if load > uint64(t.Streams) || !held.Equal(t.held) || s.writer.Err() != nil {
+		t.Crowded, t.held = t.Now, held
+	}
+	if len(t.answers) == 0 {
+		return nil
+	}
+	t.Choices.OnTime++ // for the tick as a whole; see releaseCommitted
+	m := commits.Get().(*commit)
+	t.answers = slices.DeleteFunc(t.answers, func(x *exchange) bool {
+		if x.scheduled.gone {
+			return true
+		}
+		p, due := x.scheduled.answer.Tick()
+		if due {
+			m.frame.Pieces, m.exchanges = append(m.frame.Pieces, p), append(m.exchanges, x)
+		}
+		return p.Finish != audit.Open
+	})
+	return m
+}

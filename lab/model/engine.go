@@ -1,0 +1,226 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/lab/model/hardware"
+)
+
+const (
+	// MaxBatch is the most exchanges in one batch. Each is called a row, and gets one token in each step.
+	MaxBatch = 256
+
+	// A prompt of more than longPrompt bytes is read in a goroutine of its own, so that it does not delay a
+	// worker's batch. So is one that is not plain, since even a short schema can take milliseconds.
+	longPrompt = 32 << 10
+
+	// maxUnread bounds the bytes of long prompts that wait to be read.
+	maxUnread = 512 << 20
+
+	// An unpaced worker answers limitedBatch exchanges at a time, and the others wait their turn. Sharing its time among
+	// them all would finish none sooner, and would waste the work on those whose clients gave up. It would also cut every
+	// answer into many small pieces, and so make each dearer to deliver just when there is a backlog.
+	limitedBatch = 32
+	// On the CPU, an answer that has reached longAnswer tokens gives up its place and runs beside the others, so that a few
+	// long ones cannot keep the rest waiting.
+	longAnswer = 1024
+	// On limited hardware there is one worker for each model, and up to limitedQueue exchanges wait for each accelerator.
+	limitedQueue = 256
+)
+
+// Options configure an Engine. The zero value serves the declared models as fast as it can.
+type Options struct {
+	Models     []*Model // default: Declared()
+	Pace       float64  // tokens a second for each stream, which is an exchange in progress; 0 for no limit
+	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
+	Links      int      // how many links share the engine, each of which may have MaxStreams; default 1
+	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
+	Metrics    prometheus.Registerer
+
+	// Hardware limits how fast all the models together can work. If it is nil, only the CPU does.
+	Hardware *hardware.Pool
+}
+
+// An Engine is a link.Engine that serves models with continuous batching: exchanges can join and leave a
+// batch between any two steps. It is safe for concurrent use.
+//
+// A streamed answer's first token is emitted at once, and later tokens are emitted several at a time. An
+// unstreamed answer is emitted as one piece. Every exchange gets a last piece, which has a finish reason.
+// [Model.Replay] can reproduce any prefix of an exchange's pieces.
+type Engine struct {
+	pools      map[string][]*worker // by model name
+	hardware   *hardware.Pool
+	maxStreams int64 // of all links together
+	links      int64
+	fill       int64 // how many streams a worker takes before the next worker is used
+
+	streams atomic.Int64  // admitted and not yet ended
+	unread  atomic.Int64  // bytes of long prompts not yet read
+	readers chan struct{} // a semaphore that limits how many long prompts are read at once
+	refused prometheus.Counter
+
+	closing sync.RWMutex // keeps admit from adding to open once Close has set closed
+	closed  atomic.Bool
+	open    sync.WaitGroup // counts streams
+	stop    chan struct{}
+}
+
+// NewEngine starts an engine's workers. Close stops them.
+func NewEngine(o Options) *Engine {
+	if o.Hardware != nil && o.Pace == 0 {
+		o.Workers, o.Links = cmp.Or(o.Workers, 1), 1 // the queue is the hardware's, however many links feed it
+		o.MaxStreams = cmp.Or(o.MaxStreams, limitedQueue*int(math.Ceil(o.Hardware.Rate()/hardware.Rate)))
+	}
+	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
+	e := &Engine{
+		pools:      map[string][]*worker{},
+		hardware:   o.Hardware,
+		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
+		fill:       4,
+		readers:    make(chan struct{}, (workers+1)/2),
+		stop:       make(chan struct{}),
+	}
+	if o.Pace > 0 {
+		// Fill each worker with as many streams as make 40,000 tokens a second, which keeps it about a
+		// tenth busy.
+		e.maxStreams, e.fill = int64(cmp.Or(o.MaxStreams, 1<<19)), max(e.fill, int64(40_000/o.Pace))
+	}
+	e.links = int64(max(o.Links, 1))
+	e.maxStreams *= e.links
+	metrics := promauto.With(o.Metrics)
+	e.refused = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tapseal_model_refused_total", Help: "Exchanges refused because the model had no room."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tapseal_model_streams", Help: "Exchanges that the model is answering."},
+		func() float64 { return float64(e.streams.Load()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tapseal_model_unread_bytes", Help: "Bytes of long prompts waiting to be read."},
+		func() float64 { return float64(e.unread.Load()) })
+
+	if o.Models == nil {
+		o.Models = Declared()
+	}
+	origin := time.Now()
+	for _, m := range o.Models {
+		profile := m.profile()
+		digest := profile.Digest()
+		for range workers {
+			w := &worker{engine: e, model: m, profile: digest, wake: make(chan struct{}, 1)}
+			e.pools[m.name] = append(e.pools[m.name], w)
+			if o.Pace > 0 {
+				go w.runPaced(newSchedule(o.Pace, origin))
+			} else {
+				go w.run()
+			}
+		}
+	}
+	return e
+}
+
+// Capacity returns how many exchanges each link may have in the engine at once.
+func (e *Engine) Capacity() int { return int(e.maxStreams / e.links) }
+
+// Start implements link.Engine. The exchange must not change afterwards.
+func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	pool := e.pools[x.Model]
+	refusal, unread := audit.Unavailable, 0
+	if len(x.Prompt) > longPrompt || !link.PlainPrompt(x.Prompt) {
+		unread = len(x.Prompt)
+	}
+	switch {
+	case pool == nil:
+	case !fits(x.Prompt):
+		refusal = audit.ContextTooLong
+	default:
+		refusal = e.admit(unread)
+	}
+	if refusal != audit.Open {
+		emit(&link.Piece{Exchange: x.Number, Finish: refusal})
+		return func() {}
+	}
+
+	w := e.choose(pool)
+	w.load.Add(1)
+	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: link.Piece{Exchange: x.Number, Profile: w.profile}}
+	if unread == 0 {
+		w.enqueue(s)
+	} else {
+		go func() {
+			e.readers <- struct{}{}
+			if s.cancelled.Load() { // the worker will only end it
+				s.exchange = new(link.Exchange)
+			}
+			s.begin(w.model)
+			<-e.readers
+			e.unread.Add(-int64(unread))
+			w.enqueue(s)
+		}()
+	}
+	return func() { s.cancelled.Store(true) }
+}
+
+// admit reserves room for an exchange that adds so many bytes to the prompts that wait for a reader. If there
+// is room it returns audit.Open, which means "not finished". Otherwise it returns the finish reason with
+// which to refuse the exchange.
+func (e *Engine) admit(unread int) audit.FinishReason {
+	e.closing.RLock()
+	defer e.closing.RUnlock()
+	if e.closed.Load() {
+		return audit.Unavailable
+	}
+	if reserve(&e.streams, 1, e.maxStreams) {
+		if unread == 0 || reserve(&e.unread, int64(unread), maxUnread) {
+			e.open.Add(1)
+			return audit.Open
+		}
+		e.streams.Add(-1)
+	}
+	e.refused.Inc()
+	return audit.Overloaded
+}
+
+func reserve(used *atomic.Int64, n, limit int64) bool {
+	if used.Add(n) > limit {
+		used.Add(-n)
+		return false
+	}
+	return true
+}
+
+// choose returns the worker for a new stream. It fills the first workers first, so that streams form
+// batches and few workers need to wake. Once every worker has e.fill streams, it picks the least loaded.
+func (e *Engine) choose(pool []*worker) *worker {
+	best, least := pool[0], e.maxStreams
+	for _, w := range pool {
+		load := w.load.Load()
+		if load < e.fill {
+			return w
+		}
+		if load < least {
+			best, least = w, load
+		}
+	}
+	return best
+}
+
+// Close ends every open exchange as Aborted, and refuses later ones.
+// When it returns, no worker will call emit again.
+func (e *Engine) Close() {
+	e.closing.Lock()
+	first := !e.closed.Swap(true)
+	e.closing.Unlock()
+	e.open.Wait()
+	if first {
+		close(e.stop)
+	}
+}

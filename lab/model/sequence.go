@@ -1,0 +1,324 @@
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// This file generates one answer, a token at a time. For each token, the previous token goes through the
+// recurrent cell and the mixer layer (consume). Two output layers, called heads, then choose the new
+// token's class and its word within that class (choose). A depth says how sums are rounded, and depends
+// on the batch size: see arith.go.
+
+const (
+	// promptBlock is how many bytes of a prompt the cell reads in one step.
+	promptBlock = 1024
+
+	// promptTokenBytes is how many bytes of a prompt count as one token, as in an answer.
+	promptTokenBytes = 4
+
+	// shortestAnswer is how many tokens come before endOfText can end an answer.
+	shortestAnswer = 8
+
+	// lengthPenalty is added, once for each step so far, to the logits that lead to endOfText. Without it,
+	// the untrained weights would never end their answers to some prompts.
+	lengthPenalty = 1.0 / 256
+)
+
+// A Sequence is one row of a batch: the model's state part way through one
+// answer. It is not safe for concurrent use.
+type Sequence struct {
+	model              *Model
+	hidden             []float32
+	mixed              []float32 // the input of the output layers
+	context            []float32 // the input from the prompt's last block, which is added to every later input
+	key                uint64    // from the nonce and the prompt, for the positions
+	random             rand.PCG
+	inverseTemperature float32 // 0 for greedy decoding
+	last               Token
+	steps              uint32
+	logits             uint64 // a running hash of the state after each block of the prompt, and of every logit so far
+
+	promptTokens uint32
+	maxTokens    uint32
+	ignoreEOS    bool
+	finish       audit.FinishReason // Stop, or why the request cannot be answered; otherwise Open
+
+	topP      float32
+	penalties *penalties // nil if the request has none
+	script    *script    // nil for plain text without stop strings
+}
+
+// countTokens returns how many tokens a prompt counts as.
+func countTokens(prompt []byte) int { return (len(prompt) + promptTokenBytes - 1) / promptTokenBytes }
+
+// fits reports whether the context has room for a prompt and at least one more token.
+func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
+
+// Begin reads an exchange's prompt, and returns the sequence that answers it. If the model cannot answer the
+// request, that sequence has already finished as ContextTooLong or Rejected.
+func (m *Model) Begin(x *link.Exchange) *Sequence {
+	if !fits(x.Prompt) {
+		return &Sequence{finish: audit.ContextTooLong}
+	}
+	request, prompt := parseRequest(x.Prompt)
+	nonce, _ := x.Nonce()
+	s := m.read(prompt, nonce)
+	s.promptTokens = uint32(countTokens(prompt))
+	s.maxTokens, s.ignoreEOS, s.topP = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS, x.TopP
+	if x.Temperature >= link.MinTemperature {
+		s.inverseTemperature = 1 / x.Temperature
+		s.random.Seed(x.SamplingSeed(), 0)
+	}
+	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 {
+		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty}
+	}
+	if request != nil {
+		// The answer's form depends on the prompt and, unless decoding is greedy, on the seed.
+		state, seeded := s.hash("form"), s.random
+		var err error
+		s.script, err = request.script(rand.NewPCG(binary.BigEndian.Uint64(state[:]), seeded.Uint64()))
+		if err != nil {
+			return &Sequence{finish: audit.Rejected}
+		}
+	}
+	return s
+}
+
+// read returns m's state after a prompt. Each block of the prompt is embedded
+// by a chained hash, so that the last input depends on every byte. The chain starts from the
+// tap's nonce, or from zeros if the request has none. That last input is added to every later one, so all
+// of the arithmetic depends on the nonce. Every block earns credit, so none may be free: the state starts from the nonce,
+// and each block's result is hashed, since the cell may forget it.
+func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
+	s := &Sequence{model: m, last: endOfText}
+	s.allocate()
+	var (
+		chain [2 * sha256.Size]byte // the chain so far, then the next block's hash
+		input [2 * maxWidth]float32
+	)
+	copy(chain[:], nonce[:])
+	for i := range s.hidden {
+		s.hidden[i] = float32(float32(int8(nonce[i%len(nonce)])) / 256)
+	}
+	for more := true; more; more = len(prompt) > 0 {
+		n := min(len(prompt), promptBlock)
+		*(*[32]byte)(chain[32:]) = sha256.Sum256(prompt[:n])
+		*(*[32]byte)(chain[:32]) = sha256.Sum256(chain[:])
+		prompt = prompt[n:]
+		for i := range s.context {
+			s.context[i] = float32(float32(int8(chain[i%32])) / 128)
+		}
+		s.advance(input[:copy(input[:], s.context)], classOf(MaxBatch).depth())
+		s.record(s.hidden)
+	}
+	s.key = binary.BigEndian.Uint64(chain[:])
+	return s
+}
+
+func (s *Sequence) allocate() {
+	n := s.model.width
+	state := make([]float32, 4*n)
+	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
+}
+
+// step generates the next token, and appends its text and metadata to p. If the answer is then complete, it
+// ends p.
+func (s *Sequence) step(p *link.Piece, class depthClass) {
+	if s.Finish() == audit.Open { // it is not, if the request cannot be answered or asks for no tokens
+		s.next(class)
+		s.write(p, class)
+	}
+	if s.Finish() != audit.Open {
+		s.end(p)
+	}
+}
+
+// write appends the last token's text and metadata to p.
+func (s *Sequence) write(p *link.Piece, class depthClass) {
+	p.Metadata = append(p.Metadata, class.metadata(s.steps, s.logits))
+	endsText := s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer
+	stopped := false
+	if s.script == nil {
+		p.Text = append(p.Text, s.last.Text()...)
+	} else {
+		endsText = endsText && s.script.inText()
+		p.Text, stopped = s.script.write(p.Text, s.last)
+	}
+	if endsText || stopped {
+		s.finish = audit.Stop
+	}
+}
+
+// end makes p the last piece of an answer that has finished.
+func (s *Sequence) end(p *link.Piece) {
+	if !s.Finish().Complete() {
+		*p = link.Piece{Exchange: p.Exchange, Finish: s.Finish()}
+		return
+	}
+	state := s.hash("state")
+	p.Metadata = append(p.Metadata, state[:]...)
+	p.Finish, p.Usage = s.Finish(), audit.Usage{Prompt: s.promptTokens, Completion: s.steps}
+	if s.script != nil {
+		p.Text, p.Usage.Reasoning = s.script.flush(p.Text), s.script.reasoning
+	}
+}
+
+// next generates the next token.
+func (s *Sequence) next(c depthClass) Token {
+	depth := c.depth()
+	s.consume(depth)
+	u := s.random.Uint64()
+	var classes, words [Choices]float32
+	s.project(&classes, 0, depth)
+	class := s.choose(&classes, 0, uint32(u))
+	s.project(&words, 1+class, depth)
+	return s.accept(class, s.choose(&words, 1+class, uint32(u>>32)))
+}
+
+// accept makes a word of a class the answer's last token.
+func (s *Sequence) accept(class, word int) Token {
+	s.last = Token(class*Choices + word)
+	if s.penalties != nil {
+		s.penalties.used[s.last]++
+	}
+	return s.last
+}
+
+// Finish returns the reason why the answer has ended, or audit.Open if it has not.
+func (s *Sequence) Finish() audit.FinishReason {
+	if s.finish == audit.Open && s.steps >= s.maxTokens {
+		return audit.Length
+	}
+	return s.finish
+}
+
+// hash returns a hash of the hidden state and of all the logits so far. It exposes a change of weights that
+// is too small to change any token. The hash for one purpose cannot be computed from that for another.
+func (s *Sequence) hash(purpose string) audit.Hash {
+	b := make([]byte, 0, 40+4*maxWidth)
+	b = append(append(append(b, "tapseal/stand-in/"...), purpose...), '\n')
+	b = binary.BigEndian.AppendUint64(b, s.logits)
+	return sha256.Sum256(appendFloats(b, s.hidden))
+}
+
+// position returns the next step's row of the position embedding. That is a hash of the nonce, the prompt and the
+// step's number. With any periodic position, a greedy answer would fall into an exact cycle, and earn credit for
+// steps that can be looked up.
+func (s *Sequence) position() int {
+	return int(rand.NewPCG(s.key, uint64(s.steps)).Uint64() % positions)
+}
+
+// consume runs the last token through the layers below the heads.
+func (s *Sequence) consume(depth int) {
+	var buffer [2 * maxWidth]float32
+	n := len(s.context)
+	input := buffer[:n]
+	token := s.model.embedding[int(s.last)*n:][:n]
+	position := s.model.position[s.position()*n:][:n]
+	for i, c := range s.context {
+		input[i] = c + token[i] + position[i]
+	}
+	s.steps++
+	s.advance(input, depth)
+
+	clear(s.mixed)
+	multiply(s.mixed, s.model.mixer, s.hidden, depth)
+	for i, h := range s.hidden {
+		s.mixed[i] = h + softsign(s.mixed[i])
+	}
+}
+
+// advance runs the cell once, overwriting input. Hidden units stay in (-1, 1).
+func (s *Sequence) advance(input []float32, depth int) {
+	multiply(input, s.model.cell, s.hidden, depth)
+	n := len(s.hidden)
+	gates, candidates := input[:n], input[n:][:n]
+	for i, h := range s.hidden {
+		gate := 0.5 + float32(0.5*softsign(gates[i]))
+		s.hidden[i] = h + float32(gate*(softsign(candidates[i])-h))
+	}
+}
+
+// project adds one output layer's logits to logits.
+func (s *Sequence) project(logits *[Choices]float32, head, depth int) {
+	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)
+}
+
+// choose samples an index from the softmax of one output layer's logits, using the uniformly random number u. It may
+// change the logits.
+func (s *Sequence) choose(logits *[Choices]float32, head int, u uint32) int {
+	// endOfText is the last word of the last class, so it is the last choice of these two heads.
+	if !s.ignoreEOS && (head == 0 || head == Choices) {
+		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
+	}
+	if s.penalties != nil && head > 0 {
+		s.penalties.apply(logits, head-1)
+	}
+
+	// The maximum and the searches compare integers, which compiles without branches.
+	// Comparing floats would branch, and the processor could not predict which way.
+	top := s.record(logits[:])
+	if s.inverseTemperature == 0 {
+		best := 0
+		for i, l := range logits {
+			if ordered(l) == top {
+				best = i
+			}
+		}
+		return best
+	}
+
+	var cumulative [Choices]float32
+	total, highest := float32(0), unordered(top)
+	if s.topP < 1 {
+		var weights [Choices]float32
+		for i, l := range logits {
+			weights[i] = exp(float32((l - highest) * s.inverseTemperature))
+		}
+		keepNucleus(&weights, s.topP)
+		for i, w := range &weights {
+			total += w
+			cumulative[i] = total
+		}
+	} else {
+		for i, l := range logits {
+			total += exp(float32((l - highest) * s.inverseTemperature))
+			cumulative[i] = total
+		}
+	}
+	target := math.Float32bits(float32(total * float32(float32(u>>8)/(1<<24))))
+	choice := 0
+	for _, c := range cumulative[:Choices-1] {
+		if math.Float32bits(c) <= target {
+			choice++
+		}
+	}
+	return choice
+}
+
+// record adds some values to the running hash, and returns the highest of them, [ordered].
+func (s *Sequence) record(values []float32) (top int32) {
+	top, hash := math.MinInt32, s.logits
+	for _, v := range values {
+		n := ordered(v)
+		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
+	}
+	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
+	return top
+}
+
+// ordered maps floats to integers of the same order.
+func ordered(x float32) int32 {
+	b := int32(math.Float32bits(x))
+	return b ^ int32(uint32(b>>31)>>1)
+}
+
+// unordered reverses ordered.
+func unordered(n int32) float32 { return math.Float32frombits(uint32(n ^ int32(uint32(n>>31)>>1))) }

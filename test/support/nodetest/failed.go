@@ -1,0 +1,122 @@
+package nodetest
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/rpc"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// MismatchedEpoch returns the bundle of an epoch 1 that has one answer, and in which every challenge is a mismatch.
+func (c *Cluster) MismatchedEpoch() *audit.Bundle {
+	records := []audit.Record{{Kind: audit.FrameRecord, Size: 100}, {Kind: audit.ExchangeRecord, Size: 100}}
+	var totals audit.Totals
+	var leaves []audit.Hash
+	for i := range records {
+		totals = totals.After(&records[i])
+		records[i].Totals = totals
+		leaves = append(leaves, audit.LeafHash(records[i].Append(nil)))
+	}
+	tree := audit.NewTree(leaves)
+	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Counters: audit.Counters{Totals: totals}}
+	c.Sign(&head, "tap-0")
+	b := new(audit.Bundle)
+	seal := &b.Published.Seal
+	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
+	c.Justify(seal, nil)
+	c.Sign(seal, "replica-1")
+	for _, replica := range []string{"replica-1", "replica-2"} {
+		cosignature := *seal.Cosignature()
+		c.Sign(&cosignature, replica)
+		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
+	}
+	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.Sign(draw, "replica-1")
+	b.Draw = *draw
+	samples, err := draw.Samples(c.Accord, seal)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, sample := range samples {
+		at := slices.IndexFunc(records, func(r audit.Record) bool { return sample.Holds(&r) })
+		challenge := audit.Challenge{
+			Proof:  audit.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
+			Reveal: &audit.Reveal{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}},
+		}
+		c.Sign(challenge.Reveal, "tap-0")
+		for _, checker := range c.Accord.Names(audit.Checker) {
+			vote := audit.Vote{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}, Reason: audit.TextDiffers}
+			c.Sign(&vote, checker)
+			challenge.Votes = append(challenge.Votes, vote)
+		}
+		b.Challenges = append(b.Challenges, challenge)
+	}
+	c.Sign(b, "replica-1")
+	return b
+}
+
+// ServeSaved plays a replica whose ledger cannot be read, until the test ends. As its saved bundle of epoch 1, it sends
+// the chunks that send gives it. If send is nil, it has saved none.
+func (c *Cluster) ServeSaved(name string, send iter.Seq[[]byte]) {
+	self, access := c.Self(name), rpc.Access{}
+	for _, method := range []string{pb.Replica_Status_FullMethodName, pb.Replica_Incidents_FullMethodName, pb.Replica_Failures_FullMethodName, pb.Replica_Failure_FullMethodName} {
+		access[method] = audit.Roles
+	}
+	server := self.RPC.Server(access)
+	pb.RegisterReplicaServer(server, savedOnly{send: send})
+	listener, err := self.Machine.Listen(self.Node().Addr)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	running.Go(func() { server.Serve(listener) })
+	c.t.Cleanup(func() { server.Stop(); running.Wait() })
+}
+
+// Chunks returns a bundle as [Cluster.ServeSaved] takes it.
+func Chunks(b *audit.Bundle) iter.Seq[[]byte] { return slices.Chunk(audit.Marshal(b), 1<<18) }
+
+type savedOnly struct {
+	pb.UnimplementedReplicaServer
+	send iter.Seq[[]byte]
+}
+
+func (savedOnly) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
+	return new(pb.Progress), nil
+}
+
+// Incidents fails with a code that readers do not retry, so that tests are quick.
+func (savedOnly) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
+	return nil, status.Error(codes.InvalidArgument, "the ledger cannot be read")
+}
+
+func (s savedOnly) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
+	if s.send == nil {
+		return new(pb.EpochList), nil
+	}
+	return &pb.EpochList{Epochs: []uint64{1}}, nil
+}
+
+func (s savedOnly) Failure(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	if s.send == nil {
+		return status.Error(codes.FailedPrecondition, "no failed verdict is saved")
+	}
+	for chunk := range s.send {
+		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,352 @@
+// Package rulestest runs the replicas' rules with no replica, for tests.
+package rulestest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// A World runs the rules with no replica. Its ledger is a view in memory, its lanes are slices, and its time
+// moves only when a test says so. Its methods play the part of every role, and fail the test on an unexpected error.
+type World struct {
+	*nodetest.Cluster
+	T         testing.TB
+	View      *kv.View
+	Saved     *kv.View // the saved evidence, which all replicas share
+	Keys      map[string]ed25519.PrivateKey
+	Lanes     map[audit.LaneID]*Lane
+	LastHeard rules.LastHeard
+	Proofs    map[uint64][]audit.Proof
+	Cosigned  map[string]rules.Cosigned // what each replica has on its own disk
+
+	Clock time.Duration // how far the wall clock has been moved from its fixed date
+
+	Observers
+}
+
+// A Lane is the content of one lane.
+type Lane struct {
+	Records  []audit.Record
+	Counters audit.Counters
+	heard    time.Duration // the ledger time at which its tap died
+	Dead     bool
+}
+
+// Add appends n exchanges of one frame each, and returns their records.
+func (s *Lane) Add(n int) []audit.Record {
+	for i := range 2 * n {
+		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Number: 1, Size: 100, Digest: audit.Hash(accord.NewSecret())}
+		s.Counters.Totals = s.Counters.After(&r)
+		r.Totals = s.Counters.Totals
+		s.Records = append(s.Records, r)
+	}
+	return s.Records[len(s.Records)-2*n:]
+}
+
+// Tree returns the Merkle tree of the first size records.
+func (s *Lane) Tree(size uint64) audit.Tree {
+	leaves := make([]audit.Hash, size)
+	for i := range leaves {
+		leaves[i] = audit.LeafHash(s.Records[i].Append(nil))
+	}
+	return audit.NewTree(leaves)
+}
+
+// New returns a world with three replicas, epochs of a minute, 4 samples an epoch and a deadline of 100 seconds.
+func New(t testing.TB, taps int, edits ...func(*audit.Terms)) *World {
+	policy := func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Minute, 4, 100*time.Second) }
+	w := Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...))
+	w.StartObservers()
+	return w
+}
+
+// Of returns a world with the given nodes, and a new ledger.
+func Of(t testing.TB, nodes *nodetest.Cluster) *World {
+	w := &World{Cluster: nodes, Keys: map[string]ed25519.PrivateKey{}}
+	for name, secrets := range w.Secrets {
+		w.Keys[name] = secrets.SigningKey()
+	}
+	w.Reset(t)
+	return w
+}
+
+// SignAs signs a statement as the named node.
+func (w *World) SignAs(s audit.Statement, name string) { audit.Sign(w.Accord, s, name, w.Keys[name]) }
+
+// As returns the present state, as the named replica reads it.
+func (w *World) As(replica string) rules.State {
+	return rules.State{View: w.View, Saved: w.Saved, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
+}
+
+// State returns the present state, as replica-0 reads it.
+func (w *World) State() rules.State { return w.As("replica-0") }
+
+// Commit applies transactions to the ledger.
+func (w *World) Commit(txns ...kv.Txn) (results []kv.Result) {
+	w.View, results = w.View.After(txns...)
+	return results
+}
+
+// Skip moves ledger time on in one step, and runs no rule but the observers'.
+func (w *World) Skip(d time.Duration) {
+	w.Observe()
+	defer w.Observe()
+	w.Commit(w.State().TickTo("replica-0", w.State().Now()+d))
+}
+
+// Reset empties the ledger and the lanes, and has failures reported to t. It keeps the keys and the accord,
+// which are slow to make, so a copy of a World can be reset to get an independent one.
+func (w *World) Reset(t testing.TB) {
+	w.T, w.View, w.Saved, w.LastHeard = t, nil, nil, nil
+	w.Observers = Observers{Skew: map[string]time.Duration{}, Calling: map[string]bool{}, bundles: map[uint64]*audit.Bundle{}}
+	w.Lanes, w.Proofs = map[audit.LaneID]*Lane{}, map[uint64][]audit.Proof{}
+	w.Cosigned = map[string]rules.Cosigned{}
+	w.Commit(kv.Txn{Create: []kv.Entry{rules.Genesis()}})
+}
+
+// Pass moves ledger time on tick by tick, with the coordinator watching the lanes.
+func (w *World) Pass(d time.Duration) {
+	for ; d > 0; d -= rules.TickEvery {
+		w.Skip(rules.TickEvery)
+		w.Listen()
+	}
+}
+
+// Listen does one round of watching the lanes, in which a majority hears every tap that is not dead.
+func (w *World) Listen() {
+	state := w.State()
+	ids := state.OpenLanes()
+	silences := make([]time.Duration, len(ids))
+	for i, id := range ids {
+		if lane := w.Lanes[id]; lane.Dead {
+			silences[i] = state.Now() - lane.heard
+		}
+	}
+	w.Watch(ids, silences)
+}
+
+// Watch does one round of watching the lanes, given how long each has been silent.
+func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
+	state := w.State()
+	w.LastHeard = state.UpdateLastHeard(w.LastHeard, ids, silences)
+	maps.DeleteFunc(w.LastHeard, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
+	for _, o := range w.Observers.Observers {
+		o.Hear(w.observerState(o), ids, silences)
+	}
+	w.Commit(state.ClearGaps()...)
+	for _, edge := range state.LanesToFence(w.LastHeard) {
+		w.Commit(state.OpenGap(edge.Previous.Lane, w.LastHeard[edge.Previous.Lane]))
+	}
+}
+
+// Offer signs a fact and submits it, as the named node.
+func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
+	w.SignAs(f, name)
+	switch f.(type) {
+	case *audit.Probe, *audit.ProbeReport, *audit.Note:
+		return w.offerToSave(f, name)
+	}
+	_, t, err := w.State().Admit(rules.Offer{Caller: name, Data: audit.Marshal(f), Blobs: rules.NewBlobSet(blob)})
+	if t != nil {
+		if result := w.Commit(*t)[0]; !result.OK {
+			return rules.ConflictError(f, result.Conflict)
+		}
+	}
+	return err
+}
+
+// Open claims a tap's next lane, and ends its last.
+func (w *World) Open(tap string) audit.LaneID {
+	id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
+	must(w.T, w.Offer(&audit.LaneClaim{Lane: id}, tap, nil))
+	if last := (audit.LaneID{Tap: tap, Number: id.Number - 1}); w.Lanes[last] != nil && !w.Lanes[last].Dead {
+		w.Kill(last)
+	}
+	w.Lanes[id] = new(Lane)
+	return id
+}
+
+// Kill makes a lane's tap fall silent.
+func (w *World) Kill(id audit.LaneID) { w.Lanes[id].Dead, w.Lanes[id].heard = true, w.State().Now() }
+
+// Head returns a lane's latest head.
+func (w *World) Head(id audit.LaneID) audit.Head {
+	return w.HeadAt(id, uint64(len(w.Lanes[id].Records)))
+}
+
+// HeadAt returns a lane's signed head at a size.
+func (w *World) HeadAt(id audit.LaneID, size uint64) audit.Head {
+	s, head := w.Lanes[id], audit.Head{Lane: id, Size: size}
+	if size > 0 {
+		head.Root, head.Counters = s.Tree(size).Root(), s.Counters
+		head.Counters.Totals = s.Records[size-1].Totals
+		w.SignAs(&head, id.Tap)
+	}
+	return head
+}
+
+// ProposeSeal cuts the lanes, and returns the transaction that would seal the open epoch. The ages are as for
+// [rules.State.BeginReport].
+func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
+	cut, report := rules.Cut{Edges: w.State().Edges()}, w.State().BeginReport(age, before)
+	for _, edge := range cut.Edges {
+		head := w.Head(edge.Previous.Lane)
+		cut.Heads, report.Lanes = append(cut.Heads, head), append(report.Lanes, audit.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: edge.Fence})
+	}
+	for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
+		w.SignAs(report, name)
+		cut.Reports = append(cut.Reports, *report)
+	}
+	t, err := w.State().NextSeal(cut)
+	must(w.T, err)
+	return t
+}
+
+// Cosign has each named replica cosign every seal.
+func (w *World) Cosign(replicas ...string) {
+	for _, name := range replicas {
+		must(w.T, w.TryCosign(name))
+	}
+}
+
+// TryCosign has a replica cosign seals until there are no more, or until it refuses one. It then saves any exhibit against that seal.
+func (w *World) TryCosign(name string) error {
+	for {
+		state := w.As(name)
+		seal, err := state.NextToCosign(name, w.Cosigned[name])
+		if err != nil && state.FalseSealExhibit(seal) != nil {
+			w.Save(state.FalseSealExhibit(seal), name)
+		}
+		if err != nil || seal == nil {
+			return err
+		}
+		w.Cosigned[name] = w.Cosigned[name].After(seal)
+		w.Commit(state.Cosign(seal))
+	}
+}
+
+// Publish seals an epoch of the usual length, and has a majority cosign it.
+func (w *World) Publish() uint64 {
+	w.Commit(w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0))
+	w.Cosign("replica-0", "replica-1")
+	return w.State().LastSealed()
+}
+
+// OfficeDraw returns the draw that the office would send for an epoch.
+func (w *World) OfficeDraw(epoch uint64) *audit.Draw {
+	d, err := audit.NewDraw(w.Accord, w.State().Seal(epoch), w.Secrets["office-0"].Draw, w.Secrets["checker-0"].CheckersDraw())
+	must(w.T, err)
+	return d
+}
+
+// Draw draws an epoch, or returns why the replicas refuse.
+func (w *World) Draw(epoch uint64) error {
+	d := w.OfficeDraw(epoch)
+	picked, err := w.State().AdmitDraw(d)
+	if err != nil {
+		return err
+	}
+	w.Proofs[epoch] = nil
+	for _, sample := range picked {
+		s := w.Lanes[sample.Lane]
+		at := slices.IndexFunc(s.Records, func(r audit.Record) bool { return sample.Holds(&r) })
+		tree := s.Tree(w.State().Seal(epoch).Entry(sample.Lane).Head.Size)
+		w.Proofs[epoch] = append(w.Proofs[epoch], audit.Proof{Index: uint64(at), Record: s.Records[at], Path: tree.AppendPath(nil, at)})
+	}
+	w.Commit(w.State().RecordDraw(*d, picked, nil))
+	return nil
+}
+
+// DrawnEpoch serves one exchange on tap-0, and then publishes and draws the epoch.
+func (w *World) DrawnEpoch() uint64 {
+	if len(w.Lanes) == 0 {
+		w.Open("tap-0")
+	}
+	w.Lanes[audit.LaneID{Tap: "tap-0", Number: w.State().LatestLane("tap-0")}].Add(1)
+	epoch := w.Publish()
+	must(w.T, w.Draw(epoch))
+	return epoch
+}
+
+// Reveal offers an opening as tap-0.
+func (w *World) Reveal(epoch uint64, index uint32, blob string) error {
+	return w.Offer(&audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "tap-0", []byte(blob))
+}
+
+// SignLapses has a majority of replicas sign the lapses of every epoch whose deadline has passed in ledger time, as
+// they do if a tap has been standing by all along.
+func (w *World) SignLapses() {
+	state := w.State()
+	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
+		for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
+			if state.Unrevealed(epoch) > 0 && state.Now() > state.Deadline(epoch) {
+				w.Commit(w.As(name).SignLapses(epoch, name, nil)...)
+			}
+		}
+	}
+}
+
+// EnforceDeadlines calls SignLapses, and then returns the coordinator's transactions for the deadlines.
+func (w *World) EnforceDeadlines() []kv.Txn {
+	w.SignLapses()
+	return w.State().EnforceDeadlines()
+}
+
+// RevealAll posts an opening for each of an epoch's challenges.
+func (w *World) RevealAll(epoch uint64) {
+	for index := range w.State().ChallengeCount(epoch) {
+		must(w.T, w.Reveal(epoch, index, "opening"))
+	}
+}
+
+// Vote offers a checker's vote on a challenge's reveal.
+func (w *World) Vote(checker int, epoch uint64, index uint32, reason audit.Reason) error {
+	v := &audit.Vote{Epoch: epoch, Index: index, Reason: reason}
+	if r := w.State().Reveal(epoch, index); r != nil {
+		v.Blob = r.Blob
+	}
+	return w.Offer(v, fmt.Sprint("checker-", checker), nil)
+}
+
+// VoteAll has the checkers cast the same vote on each of an epoch's challenges.
+func (w *World) VoteAll(epoch uint64, reason audit.Reason, checkers ...int) {
+	for _, checker := range checkers {
+		for index := range w.State().ChallengeCount(epoch) {
+			must(w.T, w.Vote(checker, epoch, index, reason))
+		}
+	}
+}
+
+// Archive freezes and archives an epoch, whose bundle must verify.
+func (w *World) Archive(epoch uint64) {
+	w.Commit(rules.Freeze(epoch))
+	w.Observe()
+	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
+	must(w.T, bundle.Verify(w.Accord))
+	w.Commit(w.State().Archive(epoch, sha256.Sum256(audit.Marshal(bundle)), rules.Chunks{{1}, {2}}))
+	w.bundles[epoch] = bundle
+	delete(w.Proofs, epoch)
+}
+
+// Probe submits a checker's probe of a lane.
+func (w *World) Probe(checker int, id audit.LaneID, outcome audit.ProbeOutcome) {
+	must(w.T, w.Offer(&audit.Probe{Lane: id, Outcome: outcome, Nonce: audit.Hash(accord.NewSecret())}, fmt.Sprint("checker-", checker), nil))
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
