@@ -15,7 +15,7 @@ builds:
     goos: [linux]
     goarch: [amd64, arm64]
     env: [CGO_ENABLED=0]
-    flags: [-trimpath, -buildvcs=false]
+    flags: [-trimpath, -buildvcs=false, -tags=release]
     ldflags: [""] # the default would stamp in the date
     mod_timestamp: "{{ .CommitTimestamp }}"
     hooks:

@@ -20,7 +20,7 @@ programs=()
 for arch; do
   # The environment starts empty, so that no GOFLAGS, GOAMD64, GOEXPERIMENT or go.work can reach the compiler.
   env -i "${caches[@]}" GOENV=off GOWORK=off GOPROXY=off GOTOOLCHAIN=local CGO_ENABLED=0 GOOS=linux GOARCH="$arch" \
-    "$go" build -trimpath -buildvcs=false -o "bin/linux_$arch/" ./cmd/...
+    "$go" build -trimpath -buildvcs=false -tags release -o "bin/linux_$arch/" ./cmd/... ./core/cmd/...
   programs+=("linux_$arch"/{tapseal,tapseal-tap,tapseald})
 done
 cd bin

@@ -9,10 +9,9 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/engine"
-	"github.com/tapseal/tapseal/lab/model"
 )
 
-// EngineFlags say which outside servers run the declared models. The stand-in needs none.
+// EngineFlags say which outside servers run the declared models.
 type EngineFlags struct {
 	Engine              []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Gateway: serve the declared model NAME from this inference server. Repeat it for more models, or for more servers of one."`
 	EngineKeyFile       string           `type:"path" placeholder:"FILE" help:"Gateway: a file with its servers' API key, for checking them. Clients' requests carry their own."`
@@ -23,14 +22,14 @@ type EngineFlags struct {
 	EngineRestartTime   time.Duration    `default:"5m" help:"Gateway: how long a server may be down, perhaps by a client's doing, before refusals count against the operator."`
 }
 
-// Route returns an engine that sends the models of --engine to their servers, and all others to the stand-in.
-// It watches the servers until ctx ends.
-func (f EngineFlags) Route(ctx context.Context, self *node.Self, standIn link.Engine) (link.Engine, error) {
+// Route returns an engine that sends the models of --engine to their servers, and all others to builtIn.
+// If that is nil, it refuses them. It watches the servers until ctx ends.
+func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn link.Engine) (link.Engine, error) {
 	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
 	}
-	r := router{pools: map[string]*engine.Pool{}, standIn: standIn}
+	r := router{pools: map[string]*engine.Pool{}, builtIn: builtIn}
 	for name := range servers {
 		r.pools[name] = engine.NewPool(ctx, engine.PoolConfig{
 			Servers: servers[name], Unchecked: f.SkipEngineCheck, RestartTime: f.EngineRestartTime, Log: self.Log.With("model", name),
@@ -58,7 +57,7 @@ func modelToServe(a *audit.Accord, name string, epoch uint64) (*audit.Model, aud
 
 type router struct {
 	pools   map[string]*engine.Pool // by model name
-	standIn link.Engine             // it refuses the models that it does not have
+	builtIn link.Engine             // may be nil
 }
 
 func (r router) inService() (n int) {
@@ -72,14 +71,18 @@ func (r router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 	if pool := r.pools[x.Model]; pool != nil {
 		return pool.Start(x, emit)
 	}
-	return r.standIn.Start(x, emit)
+	if r.builtIn != nil {
+		return r.builtIn.Start(x, emit)
+	}
+	emit(&link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
+	return func() {}
 }
 
 // replayers returns the function by which a replayer finds the engine of a declared model.
 //
 // A replayer has one server for each model. If it spread its jobs over several, the known answers that it checks
 // after a difference could come from another server than the one that differed.
-func (f EngineFlags) replayers() (func(*audit.Model) link.Replayer, error) {
+func (f EngineFlags) replayers(builtIn func(*audit.Model) link.Replayer) (func(*audit.Model) link.Replayer, error) {
 	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
@@ -93,6 +96,9 @@ func (f EngineFlags) replayers() (func(*audit.Model) link.Replayer, error) {
 		if s := servers[m.Name]; s != nil && engine.Serves(&m.Profile) {
 			return s[0].Replayer(m)
 		}
-		return model.Replayer(m)
+		if builtIn == nil {
+			return nil
+		}
+		return builtIn(m)
 	}, nil
 }

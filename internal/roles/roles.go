@@ -3,14 +3,17 @@
 package roles
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
@@ -18,8 +21,6 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
-	"github.com/tapseal/tapseal/lab/model"
-	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // Flags are the command-line flags that only some roles use.
@@ -37,14 +38,18 @@ type Flags struct {
 	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR|URL" help:"Office: copy every epoch's evidence to this folder, or to s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
 	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
-	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 }
 
-// Hooks let the lab make a node cheat on purpose, to test that the audit catches it (see lab/cheat). A
-// deployed node passes the zero value.
+// Hooks let the lab give a node its stand-in model, and make the node cheat on purpose to test that the audit catches
+// it. A deployed node passes the zero value.
 type Hooks struct {
-	// WrapEngines may replace a gateway's engines. Whatever they compute must draw on the hardware, which may be nil.
-	WrapEngines func(gateway.Engines, *hardware.Pool) gateway.Engines
+	// Engine serves the models for which a gateway has no server, and Replayer finds their replayers.
+	Engine   link.Engine
+	Replayer func(*audit.Model) link.Replayer
+
+	Capacity    int           // the most exchanges that a link may keep open on a gateway, if not [gatewayCapacity]
+	IdleWorkers []idle.Worker // for a gateway that has no --idle-worker
+	WrapEngines func(gateway.Engines) gateway.Engines
 
 	Tap     func(*tap.Options) error
 	Vault   vault.Options
@@ -64,7 +69,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 	switch role {
 	case audit.Replayer:
-		engines, err := f.replayers()
+		engines, err := f.replayers(hooks.Replayer)
 		if err != nil {
 			return err
 		}
@@ -104,29 +109,23 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 }
 
-// runGateway runs a gateway with its outside engines, and with the stand-in, a small model that is built in.
+// gatewayCapacity is the most exchanges that one link may keep open on a gateway. It only bounds the gateway's memory,
+// since an engine that is full says so itself.
+const gatewayCapacity = 1 << 16
+
 func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) error {
-	accelerators, err := f.standInHardware(self.Accord())
-	if err != nil {
-		return err
+	if len(f.Engine) == 0 && hooks.Engine == nil {
+		return errors.New("a gateway needs an inference server: give it --engine NAME=URL")
 	}
-	links := 0 // Each gets room of its own, so that one which surges cannot have another's requests refused.
-	for _, n := range self.Accord().Nodes {
-		if slices.Contains(n.Gateways, self.Name) {
-			links++
-		}
-	}
-	standIn := model.NewEngine(model.Options{Pace: f.Pace, Links: links, Metrics: self.Metrics, Hardware: accelerators})
-	defer standIn.Close()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx)) // the gateway drains after ctx has ended
 	defer stop()
-	engine, err := f.Route(watching, self, standIn)
+	engine, err := f.Route(watching, self, hooks.Engine)
 	if err != nil {
 		return err
 	}
-	engines := gateway.Engines{Requests: engine, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, accelerators))}
+	engines := gateway.Engines{Requests: engine, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
 	if hooks.WrapEngines != nil {
-		engines = hooks.WrapEngines(engines, accelerators)
+		engines = hooks.WrapEngines(engines)
 	}
-	return gateway.Run(ctx, self, engines, standIn.Capacity())
+	return gateway.Run(ctx, self, engines, cmp.Or(hooks.Capacity, gatewayCapacity))
 }

@@ -9,8 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/lab/model"
-	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // This file has the flags that describe a new cluster. The commands "up", "rehearse" and "accord assemble"
@@ -24,31 +22,21 @@ type PlanFlags struct {
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion (default: they do not, so filler can dilute them)."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
-	Accelerators   uint32        `placeholder:"N" help:"Account for compute: declare this many imitated accelerators. Answers may explain 30% of their time, which is 100 reference requests a second on each. Spare capacity then runs idle work."`
 	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them (default: none)."`
 	Pace           float64       `placeholder:"TOKENS_PER_S" help:"The speed of each stream, for a release schedule (default: 50). \"tapseal up\" also holds the stand-in to it (default: no limit)."`
 	Policy         []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
-	Models         []string      `default:"nano,small" help:"The models to declare: each is the name of a built-in stand-in model, or a FILE.toml with a model's name and profile."`
 	HTTPS          bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
-func (f PlanFlags) Plan(hosts []Host) (Plan, error) {
-	plan := Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+// Plan returns the plan of an accord that declares these models and this capacity, which may be zero.
+func (f PlanFlags) Plan(hosts []Host, models []audit.Model, compute audit.Compute) (Plan, error) {
+	plan := Plan{Name: f.Name, Hosts: hosts, Models: models, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
-	for _, name := range f.Models {
-		declared, err := declare(name)
-		if err != nil {
-			return plan, err
-		}
-		plan.Models = append(plan.Models, declared)
-	}
-	if f.Accelerators > 0 {
-		plan.Policy.Compute = hardware.Declare(f.Accelerators)
-	}
+	plan.Policy.Compute = compute
 	if f.ReleaseTick != 0 {
 		plan.Policy.Schedule = accord.DefaultSchedule(f.ReleaseTick, cmp.Or(f.Pace, 50), f.Epoch)
 		plan.Policy.Schedule.Streams = accord.StreamsWithinCapacity(&plan.Policy, plan.Models, countTaps(hosts))
@@ -72,19 +60,6 @@ func countTaps(hosts []Host) (n int) {
 	return n
 }
 
-// declare returns the accord's entry for a model. The text is either the name of one of the small built-in
-// models, or the path of a file that holds a model's name and profile.
-func declare(text string) (audit.Model, error) {
-	if strings.HasSuffix(text, ".toml") {
-		return accord.LoadModel(text)
-	}
-	m := model.Named(text)
-	if m == nil {
-		return audit.Model{}, fmt.Errorf("this binary has no model named %q: give nano, small, or a profile's FILE.toml", text)
-	}
-	return m.Declaration(), nil
-}
-
 // DeploymentFlags describe a new cluster on several hosts.
 type DeploymentFlags struct {
 	Hosts     string `required:"" type:"existingfile" placeholder:"FILE" help:"One host a line: its address, then its nodes, as in \"10.0.0.1 replica-0 tap-0..15\"."`
@@ -92,12 +67,12 @@ type DeploymentFlags struct {
 	PlanFlags
 }
 
-func (f DeploymentFlags) Plan() (Plan, error) {
+func (f DeploymentFlags) Plan(models []audit.Model, compute audit.Compute) (Plan, error) {
 	hosts, err := readHosts(f.Hosts)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan, err := f.PlanFlags.Plan(hosts)
+	plan, err := f.PlanFlags.Plan(hosts, models, compute)
 	plan.FirstPort = int(f.FirstPort)
 	return plan, err
 }

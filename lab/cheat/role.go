@@ -1,30 +1,97 @@
 package cheat
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"runtime"
+	"slices"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/roles"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
-// Role returns a node's role, with these cheats. With none, it is what a deployed node runs.
-func (s Set) Role(flags roles.Flags) daemon.Role {
+// NodeFlags are the flags of a node in the lab: a deployed node's, and the stand-in model's.
+type NodeFlags struct {
+	roles.Flags
+	Pace                float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
+	StandInAccelerators float64 `placeholder:"N" help:"Gateway: how many accelerators the stand-in has (default: an equal part of those that the accord declares)."`
+	StandInHardware     string  `type:"path" placeholder:"FILE" help:"Gateway: share the stand-in's accelerators with this machine's other gateways that name this file."`
+}
+
+// Role returns a node's role, with the stand-in model and these cheats.
+func (s Set) Role(flags NodeFlags) daemon.Role {
 	return func(ctx context.Context, self *node.Self) error {
 		go s.Leak(ctx, self)
 		go s.Fill(ctx, self)
-		return flags.Run(ctx, self, roles.Hooks{
-			WrapEngines: func(honest gateway.Engines, pool *hardware.Pool) gateway.Engines {
+		hooks := roles.Hooks{
+			Replayer: model.Replayer,
+			Tap:      s.Tap(ctx, self, flags.Pace),
+			Vault:    vault.Options{Reveal: s.Reveal(self)},
+			Checker:  checker.Options{Vote: s.Vote, Skip: s.Skip},
+			Replica:  s.Replica(),
+		}
+		if self.Node().Role == audit.Gateway {
+			pool, err := flags.hardware(self.Accord())
+			if err != nil {
+				return err
+			}
+			standIn := model.NewEngine(model.Options{Pace: flags.Pace, Links: linksOf(self), Metrics: self.Metrics, Hardware: pool})
+			defer standIn.Close()
+			hooks.Engine, hooks.Capacity, hooks.IdleWorkers = standIn, standIn.Capacity(), idleWorkers(pool)
+			hooks.WrapEngines = func(honest gateway.Engines) gateway.Engines {
 				return s.Gateway(ctx, self, honest, pool, flags.Pace)
-			},
-			Tap:     s.Tap(ctx, self, flags.Pace),
-			Vault:   vault.Options{Reveal: s.Reveal(self)},
-			Checker: checker.Options{Vote: s.Vote, Skip: s.Skip},
-			Replica: s.Replica(),
-		})
+			}
+		}
+		return flags.Run(ctx, self, hooks)
 	}
+}
+
+// linksOf counts a gateway's links. Each gets room of its own in the stand-in, so that one which surges cannot have
+// another's requests refused.
+func linksOf(gateway *node.Self) (links int) {
+	for _, n := range gateway.Accord().Nodes {
+		if slices.Contains(n.Gateways, gateway.Name) {
+			links++
+		}
+	}
+	return links
+}
+
+// hardware returns the imitated accelerators that a gateway's stand-in runs on, or nil if only the CPU limits it. Like real
+// hardware, they do not change while the gateway runs, even if an amendment declares others.
+func (f NodeFlags) hardware(a *audit.Accord) (*hardware.Pool, error) {
+	terms := a.Policy.Compute
+	switch {
+	case f.StandInAccelerators < 0:
+		return nil, errors.New("--stand-in-accelerators must not be negative")
+	case !terms.Imitated:
+		return nil, nil
+	}
+	equalPart := float64(terms.Accelerators) / float64(len(a.Names(audit.Gateway)))
+	rate := cmp.Or(f.StandInAccelerators, equalPart) * float64(terms.Rate)
+	if f.StandInHardware == "" {
+		return hardware.New(rate), nil
+	}
+	return hardware.Open(f.StandInHardware, rate)
+}
+
+// acceleratorsPerGoroutine is how many of the stand-in's accelerators one goroutine can easily do the idle work of.
+const acceleratorsPerGoroutine = 4
+
+// idleWorkers returns a worker for each unit of idle work that should be in progress on a pool, which may be nil.
+func idleWorkers(pool *hardware.Pool) []idle.Worker {
+	if pool == nil {
+		return nil
+	}
+	goroutines := 1 + int(pool.Rate()/hardware.Rate/acceleratorsPerGoroutine)
+	return slices.Repeat([]idle.Worker{pool}, min(goroutines, runtime.GOMAXPROCS(0)))
 }

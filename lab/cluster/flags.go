@@ -9,8 +9,11 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
 // Flags are the flags of "tapseal up" that say what a cluster is, however it is then run.
@@ -30,11 +33,44 @@ type ShapeFlags struct {
 	Replayers int    `default:"1" help:"Replayers for each checker."`
 	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
 	site.PlanFlags
+	StandInFlags
+}
+
+// StandInFlags say what a trial's accord declares.
+type StandInFlags struct {
+	Models       []string `default:"nano,small" help:"The models to declare: each is the name of a stand-in model, or a FILE.toml with a model's name and profile."`
+	Accelerators uint32   `placeholder:"N" help:"Account for compute: declare this many imitated accelerators. Answers may explain 30% of their time, which is 100 reference requests a second on each. Spare capacity then runs idle work."`
+}
+
+// Declare returns the accord's models and its capacity.
+func (f StandInFlags) Declare() (models []audit.Model, compute audit.Compute, err error) {
+	for _, name := range f.Models {
+		var declared audit.Model
+		if strings.HasSuffix(name, ".toml") {
+			declared, err = accord.LoadModel(name)
+		} else if standIn := model.Named(name); standIn != nil {
+			declared = standIn.Declaration()
+		} else {
+			err = fmt.Errorf("this binary has no model named %q: give nano, small, or a profile's FILE.toml", name)
+		}
+		if err != nil {
+			return nil, compute, err
+		}
+		models = append(models, declared)
+	}
+	if f.Accelerators > 0 {
+		compute = hardware.Declare(f.Accelerators)
+	}
+	return models, compute, nil
 }
 
 func (f ShapeFlags) Plan() (site.Plan, error) {
+	models, compute, err := f.Declare()
+	if err != nil {
+		return site.Plan{}, err
+	}
 	if f.Hosts != "" {
-		return site.DeploymentFlags{Hosts: f.Hosts, PlanFlags: f.PlanFlags}.Plan()
+		return site.DeploymentFlags{Hosts: f.Hosts, PlanFlags: f.PlanFlags}.Plan(models, compute)
 	}
 	if f.Replayers < 1 {
 		return site.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
@@ -42,7 +78,7 @@ func (f ShapeFlags) Plan() (site.Plan, error) {
 	return f.PlanFlags.Plan(OneHost(map[string]int{
 		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, (f.Taps+3)/4)), "vault": f.Vaults, "replica": f.Replicas,
 		"office": 1, "checker": audit.Checkers, "replayer": audit.Checkers * f.Replayers,
-	}))
+	}), models, compute)
 }
 
 // Under the cheat filler, a new cluster declares this volume unless it is given one, so that the trial shows the defence.

@@ -10,10 +10,6 @@ import (
 // This file holds what only tests and drills need. A drill is a run in which the operator cheats on
 // purpose, to measure how often that is caught. The functions here read, change and train the weights,
 // and tamper with an answer. They are in this package because they need the model's layers.
-//
-// Everything here must be a function and not a method. The linker leaves unused functions out of
-// tapseald, but it keeps unused exported methods, since the command-line parser and the console's
-// templates look methods up by name. A test in test/privacy checks the binaries.
 
 // Weights returns m's weights, as big-endian float32 values.
 func Weights(m *Model) []byte { return appendFloats(nil, m.weights) }

@@ -25,7 +25,6 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
-	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -243,7 +242,7 @@ func (c *Cluster) hostsOf(who []string) (hosts []*host) {
 
 // nodeFlags are the flags of "tapseal node" that mean something here.
 type nodeFlags struct {
-	roles.Flags
+	cheat.NodeFlags
 	Cheat    []string
 	Drain    time.Duration `default:"5s"`
 	Linger   time.Duration
@@ -284,7 +283,7 @@ func (c *Cluster) start(h *host) {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
 		r.self.RPC.Hooks = h.hooks
 	}
-	work := cheats.Role(flags.Flags)
+	work := cheats.Role(flags.NodeFlags)
 	if h.wrap != nil {
 		work = h.wrap(work)
 	}

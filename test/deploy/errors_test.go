@@ -10,16 +10,19 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // followCeremony runs the shell blocks of the first three steps of docs/deployment.md, as one person who plays every party.
 // It changes only /etc/tapseal, and returns the accord's file.
-func followCeremony(t *testing.T) (accord string) {
+func followCeremony(t *testing.T) string {
 	guide, dir := string(must(os.ReadFile("../../docs/deployment.md"))), t.TempDir()
 	write(filepath.Join(dir, "hosts"), regexp.MustCompile("(?s)```\n(# address .*?)```").FindStringSubmatch(guide)[1])
+	check(accord.SaveModel(filepath.Join(dir, "model.toml"), model.Named("nano").Declaration()))
 	steps := guide[strings.Index(guide, "**1. Each party"):strings.Index(guide, "**4. Each party")]
 	script := "tapseal keys new --dir /etc/tapseal/keys replica-{1..3} tap-{0,1} checker-{0..2} office-0\n" // the guide's "likewise"
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(steps, -1) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -130,6 +131,7 @@ func (p pod) volume(name string) string {
 
 // argv returns the command that runs the pod. That is the program itself, with each mount's path replaced by the
 // folder behind it. But if $TAPSEAL_PODMAN_RUN is set, to "podman run" and any flags, it runs the real image.
+// Gateways and replayers always run the lab's "tapseal node", for its stand-in model.
 func (p pod) argv(t *testing.T) []string {
 	c := p.container()
 	var env, variables, paths, podmanFlags []string
@@ -150,14 +152,20 @@ func (p pod) argv(t *testing.T) []string {
 		paths, podmanFlags = append(paths, m.Path, source), append(podmanFlags, "--volume="+source+":"+m.Path+":"+mode)
 	}
 	args := replaceEach(expand, c.Args)
+	needsModel := slices.ContainsFunc(args, func(arg string) bool { return arg == "--replayer" || strings.Contains(arg, "gateway-") })
 
-	if run := strings.Fields(os.Getenv("TAPSEAL_PODMAN_RUN")); len(run) > 0 {
+	if run := strings.Fields(os.Getenv("TAPSEAL_PODMAN_RUN")); len(run) > 0 && !needsModel {
 		run = append(run, "--rm", "--network=host", "--read-only", "--read-only-tmpfs=false", "--cap-drop=all", "--security-opt=no-new-privileges")
 		return append(append(append(run, podmanFlags...), c.Image), args...)
 	}
 	program, _, _ := strings.Cut(path.Base(c.Image), ":")
 	mounted := strings.NewReplacer(paths...)
-	argv := append(append([]string{"env"}, replaceEach(mounted, env)...), harness.Program(t, program))
+	argv := append([]string{"env"}, replaceEach(mounted, env)...)
+	if needsModel {
+		argv = append(argv, harness.Binary(t), "node")
+	} else {
+		argv = append(argv, harness.Program(t, program))
+	}
 	return append(argv, replaceEach(mounted, args)...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -54,10 +55,12 @@ func wantRefused(t *testing.T, program, reason string, args ...string) {
 	}
 }
 
-// This test follows docs/deployment.md with the production binaries, and ends with a clean audit over HTTPS. Each
+// This test follows docs/deployment.md with the production binaries and a real engine, and ends with a clean audit over HTTPS. Each
 // party has its own folder, and only .pub files, opening.age and the accord pass between folders.
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()
+	engine, profile := enginetest.Start(t, enginetest.Config{}), filepath.Join(t.TempDir(), "nano.toml")
+	harness.Must(t, "engine", "profile", "nano="+engine.URL, "--out", profile)
 	c := harness.New(t) // its folder is the office's
 	parties := map[site.Dir][]string{site.Dir(c.Dir): {"office-0"}}
 	party := func(name string) site.Dir { return site.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
@@ -77,7 +80,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	hosts := write(filepath.Join(public, "hosts"), "127.0.0.1 replica-0..2 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	accordFile := filepath.Join(public, "accord.toml")
 	assemble := []string{"accord", "assemble", "--hosts", hosts, "--keys", public, "--out", accordFile,
-		"--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
+		"--models", profile, "--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
 	wantFailure(t, 2, "opening.pub", assemble...)
 	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))
 	harness.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
@@ -109,7 +112,11 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 				wantRefused(t, "tapseald", "tapseal keys replayer", append(files, "--replayer")...)
 				replayerKey := filepath.Join(t.TempDir(), "replayer.key")
 				harness.Must(t, "keys", "replayer", "--key", dir.Key(name), "--out", replayerKey)
-				c.StartByHand(name+"-replayer", []string{harness.Program(t, program), "--replayer", "--accord", dir.Accord(), "--key", replayerKey, "--data", dir.Data("replayer")})
+				c.StartByHand(name+"-replayer", []string{harness.Program(t, program), "--replayer", "--accord", dir.Accord(), "--key", replayerKey, "--data", dir.Data("replayer"),
+					"--replay-engine", "nano=" + engine.URL})
+			case "gateway":
+				wantRefused(t, program, "needs an inference server", files...)
+				argv = append(argv, "--engine", "nano="+engine.URL)
 			case "replica":
 				harness.Must(t, append([]string{"genesis"}, files...)...)
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)

@@ -120,7 +120,7 @@ func TestEngineBenchGetsTheSameAnswersWithAndWithoutTheAudit(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	server := fmt.Sprintf("'%s/serve.sh' '%s' $PORT 4", filepath.Dir(enginetest.Weights()), enginetest.Dir(t))
-	got := harness.Run(t, "engine", "bench", "--serve", server, "--replay", server, "--seed=1",
+	got := harness.Run(t, "bench-engine", "--serve", server, "--replay", server, "--seed=1",
 		"--turns=2", "--clients=4", "--requests=4", "--tokens=8", "--load=0.25", "--duration=100ms", "--", "--taps=1", "--epoch=2s", "--samples=2")
 	wantResult(t, got, 0, "the same on all sides", "all matches", "the audit takes", "ms at p99")
 }

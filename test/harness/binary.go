@@ -29,8 +29,13 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// commands is the prefix of the import paths of the module's programs.
-const commands = "github.com/tapseal/tapseal/cmd/"
+// importPath returns the package of one of the module's programs.
+func importPath(program string) string {
+	if program == "tapseal-tap" {
+		return "github.com/tapseal/tapseal/core/cmd/" + program
+	}
+	return "github.com/tapseal/tapseal/cmd/" + program
+}
 
 // builds maps a program's name to a function that builds it once.
 var builds sync.Map
@@ -62,7 +67,7 @@ func build(name string) (string, error) {
 	defer lock.Close()
 	var out []byte
 	for range 2 { // the first run may use a temporary copy, while it fills the cache
-		run := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", commands+name)
+		run := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", importPath(name))
 		run.Stderr = os.Stderr
 		out, err = run.Output()
 		if err != nil {
@@ -114,7 +119,7 @@ func race() bool {
 func BinaryWith(t testing.TB, texts map[string]string) string {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "tapseal")
-	out, err := exec.Command("go", "build", "-overlay", longtest.Overlay(t, texts), "-o", binary, commands+"tapseal").CombinedOutput()
+	out, err := exec.Command("go", "build", "-overlay", longtest.Overlay(t, texts), "-o", binary, importPath("tapseal")).CombinedOutput()
 	if err != nil && strings.Contains(string(out), "GOMODCACHE") {
 		t.Skip("a toolchain in the module cache cannot be overlaid")
 	} else if err != nil {

@@ -74,6 +74,15 @@ func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
 	}
 }
 
+func TestOnlyAReleaseOfTheCommandLeavesOutTheLab(t *testing.T) {
+	for tags, want := range map[string]bool{"": true, "release": false} {
+		out := must(exec.Command("go", "list", "-deps", "-tags="+tags, module+"cmd/tapseal").Output())
+		if got := strings.Contains(string(out), module+"lab/"); got != want {
+			t.Errorf("with the tags %q, tapseal links the lab: got %t, want %t", tags, got, want)
+		}
+	}
+}
+
 // Both parties must read and trust every package in the tap's binary, so a new one must be added to this list on
 // purpose.
 func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// This file has the commands that set up a new accord: "accord assemble", "accord check" and "genesis". The
+// accord is the file of terms on which the operator and the inspection office agree: every node's key and
+// address, the declared models, and the policy. amend.go has the commands that change an accord later.
+
+type accordCmd struct {
+	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
+	Check    accordCheckCmd    `cmd:"" aliases:"show" help:"Check an accord, and print its models and its identity (its hash) for the parties to compare."`
+	Terms    accordTermsCmd    `cmd:"" help:"Write the accord's current terms to a file, which you can edit to propose an amendment."`
+	Propose  accordProposeCmd  `cmd:"" help:"As the operator, agree to new terms from a stated epoch."`
+	Enact    accordEnactCmd    `cmd:"" help:"As the office, sign the operator's proposal and put it in the ledger."`
+	Fetch    accordFetchCmd    `cmd:"" help:"Add the ledger's amendments to your accord.toml."`
+}
+
+type accordAssembleCmd struct {
+	Keys   string   `required:"" type:"existingdir" placeholder:"DIR" help:"The folder of every party's .pub files."`
+	Out    string   `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
+	Models []string `required:"" type:"existingfile" placeholder:"FILE" help:"The models to declare. Each file has a model's name and profile, from \"tapseal engine profile\"."`
+	site.DeploymentFlags
+}
+
+func (c accordAssembleCmd) Run() error {
+	var models []audit.Model
+	for _, path := range c.Models {
+		m, err := accord.LoadModel(path)
+		if err != nil {
+			return err
+		}
+		models = append(models, m)
+	}
+	plan, err := c.Plan(models, audit.Compute{})
+	if err != nil {
+		return err
+	}
+	terms, _, err := plan.Resolve()
+	if err != nil {
+		return err
+	}
+	if err := accord.Assemble(&terms, c.Keys); err != nil {
+		return err
+	}
+	a, err := audit.NewAccord(terms)
+	if err != nil {
+		return err
+	}
+	if err := accord.Save(c.Out, terms); err != nil {
+		return err
+	}
+	describe(a)
+	return nil
+}
+
+type accordCheckCmd struct {
+	File string   `arg:"" type:"path" help:"The accord."`
+	Key  []string `type:"existingfile" placeholder:"FILE" help:"Also check that this secret key belongs to one of the accord's nodes."`
+}
+
+func (c accordCheckCmd) Run() error {
+	a, err := accord.Load(c.File)
+	if errors.As(err, new(*fs.PathError)) {
+		return err
+	} else if err != nil {
+		return Failed(err)
+	}
+	describe(a)
+	for _, path := range c.Key {
+		secrets, err := accord.LoadSecrets(path)
+		if err != nil {
+			return err
+		}
+		n, err := secrets.Identify(a)
+		if err != nil {
+			return Failed(fmt.Errorf("%s: %w", path, err))
+		}
+		if n.Role == audit.Replayer {
+			n.Name = "the replayers of " + n.Name
+		}
+		fmt.Printf("%s is the key of %s\n", path, n.Name)
+	}
+	return nil
+}
+
+// describe prints a summary of an accord, for the parties to compare.
+func describe(a *audit.Accord) {
+	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
+	fmt.Printf("policy    %d samples every %v, revealed within %v\n", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)
+	if p := a.Policy; p.DeclaresVolume() {
+		fmt.Printf("volume    %d requests and %d bytes an epoch; beyond that, up to %d samples\n", p.VolumeRequests, p.VolumeBytes, p.MaxSamples)
+	} else {
+		fmt.Println("volume    none is declared, so filler can dilute the samples; see --volume-requests")
+	}
+	if s := a.Policy.Schedule; s.On() {
+		fmt.Printf("schedule  %d bytes every %v; %d tokens a second are promised to %d streams a link, within a budget of %d bits an epoch\n", s.Bytes, s.Tick, s.Pace, s.Streams, s.Budget)
+	}
+	if c := a.Policy.Compute; c.Declared() {
+		fmt.Printf("compute   %d %ss of %.4g multiply-adds a second, of which answers may explain %.4g%%, and %.4g%% may stay unexplained\n",
+			c.Accelerators, c.Noun(), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
+		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
+			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
+	}
+	fmt.Print("nodes    ")
+	for _, role := range audit.Roles {
+		fmt.Printf(" %s:%d", role, len(a.Names(role)))
+	}
+	fmt.Println()
+	for _, m := range a.Models {
+		describeModel(&m)
+	}
+	if loss := a.Loss(); loss != nil {
+		describeLoss(loss)
+	}
+	for _, m := range a.Amendments() {
+		fmt.Printf("amended   number %d, from epoch %d\n", m.Number, m.From)
+	}
+}
+
+// describeModel prints a model's name and the digest of its profile, and then the profile.
+func describeModel(m *audit.Model) {
+	fmt.Printf("model     %s %s\n", m.Name, m.Digest())
+	for _, row := range [][2]string{
+		{"engine", m.Engine},
+		{"build", m.Build},
+		{"flags", m.Flags},
+		{"hardware", m.Hardware},
+		{"weights", m.Weights.String()},
+		{"tokenizer", m.Tokenizer.String()},
+		{"template", m.Template.String()},
+		{"context", fmt.Sprint(m.Context, " tokens")},
+		{"accepts", strings.Trim(fmt.Sprint(m.Accepts), "[]")},
+		{"metadata", fmt.Sprintf("up to %d bits a token, of which the operator may choose %d", 8*int(m.MetadataPerToken), m.SteeringBits)},
+		{"earns", earnings(m)},
+		{"tested by", fmt.Sprint(len(m.KnownAnswers), " known answers")},
+	} {
+		fmt.Printf("            %-10s %s\n", row[0], cmp.Or(row[1], "(none)"))
+	}
+}
+
+// earnings says what a model's answers are worth if the accord accounts for compute, or nothing if they earn no credit.
+func earnings(m *audit.Model) string {
+	if m.TokenWork == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d multiply-adds for each generated token, and %d for each of the prompt", m.TokenWork, m.PromptWork)
+}
+
+// genesisCmd writes a replica's first state, which a replica never creates by itself.
+type genesisCmd struct{ daemon.Files }
+
+func (c genesisCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	secrets, err := accord.LoadSecrets(c.Key)
+	if err != nil {
+		return err
+	}
+	return replica.Genesis(a, secrets, c.Data)
+}

@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// This file has the commands that amend the accord, the agreement between the operator and the office. The
+// operator writes out the current terms ("accord terms"), edits them, and signs them ("accord propose"). The
+// office adds its signature, and submits the amendment to the ledger, the replicas' shared store ("accord
+// enact"). Every party can then update its own accord.toml ("accord fetch").
+
+// current is like [ClientFlags.self], but the accord in its result includes every amendment in the ledger. It
+// also returns the ledger's status. The call that asks for the status fetches the amendments as a side
+// effect.
+func (f ClientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
+	self, err := f.anySelf()
+	if err != nil {
+		return nil, ledger.Status{}, err
+	}
+	status, err := ledger.New(self).Status(ctx)
+	return self, status, err
+}
+
+type accordFetchCmd struct{ ClientFlags }
+
+func (c accordFetchCmd) Run(ctx context.Context) error {
+	self, err := c.anySelf()
+	if err != nil {
+		return err
+	}
+	// Ask each replica directly first. That works even if the ledger has no quorum, or if the local accord
+	// is too old to name a majority of the current replicas.
+	replicaAnswered := self.RPC.LearnAmendments(ctx)
+	_, err = ledger.New(self).Status(ctx)
+	if errors.Is(err, ledger.ErrUnavailable) && replicaAnswered {
+		fmt.Fprintln(os.Stderr, "The ledger has no quorum. These are the amendments that the running replicas know, and it may hold later ones.")
+	} else if err != nil {
+		return err
+	}
+	describe(self.Accord())
+	return accord.Update(site.Dir(c.Dir).Accord(), self.Accord())
+}
+
+type accordTermsCmd struct {
+	ClientFlags
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the terms."`
+}
+
+func (c accordTermsCmd) Run(ctx context.Context) error {
+	self, _, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	return accord.Save(c.Out, self.Accord().Terms)
+}
+
+type accordProposeCmd struct {
+	ClientFlags
+	Terms string `arg:"" type:"existingfile" help:"A file with all of the new terms: see \"tapseal accord terms\"."`
+	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
+	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
+	Force bool   `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
+}
+
+func (c accordProposeCmd) Run(ctx context.Context) error {
+	self, status, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	a := self.Accord()
+	keyFile := site.Dir(c.Dir).Key(accord.OperatorName)
+	operator, err := accord.LoadSecrets(keyFile)
+	if err != nil {
+		return err
+	}
+	if operator.Public() != a.Operator {
+		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
+	}
+	m := &audit.Amendment{Number: status.Amendments + 1, From: c.From}
+	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
+		return err
+	}
+	if err := a.CheckChange(m.Terms); err != nil {
+		return fmt.Errorf("%s: %w", c.Terms, err)
+	}
+	if len(accord.Changes(a.Terms, m.Terms)) == 0 {
+		return fmt.Errorf("%s changes nothing: edit it first", c.Terms)
+	}
+	if err := review(a, m, status); err != nil {
+		return err
+	}
+	if !c.Force {
+		if err := c.checkVaults(ctx, a, m.Terms); err != nil {
+			return err
+		}
+	}
+	m.Agree(a, operator.SigningKey())
+	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
+}
+
+// checkVaults asks the vaults whether they can spare the one that the terms t take out of service, if there is one.
+func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t audit.Terms) error {
+	if len(a.Displaced(t, audit.Vault)) == 0 {
+		return nil
+	}
+	_, inside, _ := ClientFlags{Dir: c.Dir}.selves()
+	if inside == nil {
+		return errors.New("only the vaults can say whether one of them can be spared: run this inside the operator's site, with the key of a gateway or a vault in keys/")
+	}
+	inside.SetAccord(a)
+	return health.CheckVaultsToSpare(ctx, inside, t)
+}
+
+// review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
+// epoch must not have begun, and must come after the one from which the previous amendment applies.
+func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
+	earliest := a.Earliest(&m.Terms, status.Sealed)
+	if earlier := a.Amendments(); len(earlier) > 0 {
+		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
+			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
+		}
+	}
+	if m.From < earliest {
+		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
+	}
+	fmt.Printf("Amendment %d, from epoch %d:\n%s\n", m.Number, m.From, strings.Join(accord.Changes(a.Terms, m.Terms), "\n"))
+	return nil
+}
+
+type accordEnactCmd struct {
+	ClientFlags
+	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
+	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
+	Force    bool   `help:"Take a replica out of service even if that leaves the ledger without a majority, as when its key is stolen."`
+}
+
+func (c accordEnactCmd) Run(ctx context.Context) error {
+	self, status, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(c.Proposal)
+	if err != nil {
+		return err
+	}
+	m, err := accord.DecodeAmendment(string(text))
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Proposal, err)
+	}
+	a := self.Accord()
+	// Merge accepts only an amendment with both signatures, so sign now. Without --sign, this signature never
+	// leaves the process.
+	self.Sign(m)
+	amended, err := a.Merge([]audit.Amendment{*m})
+	if err != nil {
+		return err
+	}
+	if amended != a { // if they are the same, an earlier run has already put m in the ledger
+		if err := a.CheckChange(m.Terms); err != nil {
+			return err
+		}
+		if err := review(a, m, status); err != nil {
+			return err
+		}
+		if !c.Force {
+			if err := health.CheckReplicasToSpare(ctx, self, m.Terms); err != nil {
+				return err
+			}
+		}
+		if !c.Sign {
+			fmt.Println("Nothing was signed. To agree, run this again with --sign.")
+			return nil
+		}
+		results, err := ledger.New(self).Submit(ctx, m)
+		if err := errors.Join(append(results, err)...); err != nil {
+			return err
+		}
+	}
+	path := site.Dir(c.Dir).Accord()
+	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
+	return accord.Update(path, amended)
+}

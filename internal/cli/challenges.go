@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// challengesCmd lists an epoch's challenges. A challenge is one sampled request or byte, with the checkers'
+// votes on whether the declared model gives the same answer.
+type challengesCmd struct {
+	ClientFlags
+	Epoch uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
+	OutputFlags
+}
+
+type challengeRow struct {
+	Epoch   uint64            `json:"epoch"`
+	Index   int               `json:"index"`
+	By      string            `json:"by"` // whether it was drawn by request, by byte or by credit
+	Verdict string            `json:"verdict"`
+	Reason  string            `json:"reason"`
+	Votes   map[string]string `json:"votes"` // by checker
+}
+
+func (c challengesCmd) Run(ctx context.Context) error {
+	if c.Epoch == 0 {
+		return errEpochZero
+	}
+	self, err := c.Self()
+	if err != nil {
+		return err
+	}
+	client := ledger.New(self)
+	bundle, err := client.Bundle(ctx, c.Epoch)
+	if errors.Is(err, ledger.ErrNotYet) { // an epoch that is published but not drawn has no challenges yet
+		bundle = new(audit.Bundle)
+		_, err = client.Seal(ctx, c.Epoch)
+	}
+	if err != nil {
+		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
+	}
+	var rows []challengeRow
+	bases := bundle.Published.Seal.Bases(self.Accord())
+	for i, challenge := range bundle.Challenges {
+		verdict := challenge.Verdict()
+		row := challengeRow{c.Epoch, i, bases[i].String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
+		for _, vote := range challenge.Votes {
+			row.Votes[vote.Signer] = vote.Reason.Outcome().String()
+		}
+		rows = append(rows, row)
+	}
+	return PrintRows(c.OutputFlags, rows, "INDEX\tBY\tVERDICT\tREASON\tVOTES", func(r challengeRow) string {
+		var votes []string
+		for _, checker := range slices.Sorted(maps.Keys(r.Votes)) {
+			votes = append(votes, checker+": "+r.Votes[checker])
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", r.Index, r.By, r.Verdict, r.Reason, strings.Join(votes, ", "))
+	})
+}

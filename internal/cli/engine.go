@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/internal/engine/soak"
+)
+
+// engineCmd has the commands that prepare an outside inference server for the audit. See docs/engines.md.
+type engineCmd struct {
+	Check   engineCheckCmd   `cmd:"" help:"Soak a server with hostile requests, and replay each answer on another. Exits 1 unless all replay exactly, or 2 if they do but some request failed."`
+	Profile engineProfileCmd `cmd:"" help:"Write the profile of a running server, with which an accord can declare its model."`
+}
+
+// connect returns a client of the server at a URL, with the key that is in keyFile.
+func connect(url, keyFile string, timeout time.Duration) (*engine.Server, error) {
+	key, err := engine.ReadKey(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	return engine.NewServer(url, engine.Options{Key: key, Timeout: timeout})
+}
+
+type engineProfileCmd struct {
+	Engine    engine.Address `arg:"" name:"NAME=URL" help:"The name that clients will ask for, and the server's URL."`
+	Out       string         `type:"path" xor:"to" required:"" placeholder:"FILE.toml" help:"Write the profile to a new file, for the --models of a new accord."`
+	Terms     string         `type:"existingfile" xor:"to" required:"" placeholder:"FILE" help:"Instead, put it into this file from \"tapseal accord terms\", for an amendment."`
+	KeyFile   string         `type:"existingfile" placeholder:"FILE" help:"A file with the server's API key."`
+	Weights   string         `type:"existingfile" placeholder:"FILE" help:"The weights, or a list of their files' checksums (default: the file that a llama-server on this machine has loaded)."`
+	Tokenizer string         `type:"existingfile" placeholder:"FILE" help:"The tokenizer, if it is not in the weights' file."`
+	Template  string         `type:"existingfile" placeholder:"FILE" help:"The chat template (default: the one that a llama-server reports)."`
+	Build     string         `help:"The server's version, and how it was compiled (default: the version that it reports)."`
+	Flags     string         `help:"Those of the server's flags that change its arithmetic, as in --flags='-fa off -no-kvu'."`
+	Hardware  string         `help:"The class of processors that give the same bits, such as \"x86-64 with AVX2\"."`
+	Timeout   time.Duration  `default:"1m" help:"How long the server may take over a token."`
+
+	TokenWork  uint64 `placeholder:"N" help:"For an accord that accounts for compute: the fewest multiply-adds that a generated token needs. The tap's nonce then goes into the system message (default: answers earn no credit)."`
+	PromptWork uint64 `placeholder:"N" help:"The same for a token of the prompt. Give it only if the chat template puts the system message before the tools."`
+}
+
+func (c engineProfileCmd) Run(ctx context.Context) error {
+	server, err := connect(c.Engine.URL, c.KeyFile, c.Timeout)
+	if err != nil {
+		return err
+	}
+	m, err := server.Describe(ctx, c.Engine.Model)
+	if err != nil {
+		return err
+	}
+	if c.TokenWork > 0 || c.PromptWork > 0 {
+		err = server.DeclareWork(ctx, m, c.TokenWork, c.PromptWork)
+		if err != nil {
+			return err
+		}
+	}
+	if err := link.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, link.ErrWrongAnswer) {
+		return Failed(fmt.Errorf("the engine at %s does not even repeat its own answers; see docs/engines.md for its flags", server))
+	} else if err != nil {
+		return err
+	}
+	m.Build, m.Flags, m.Hardware = cmp.Or(c.Build, m.Build), c.Flags, c.Hardware
+	for hash, path := range map[*audit.Hash]string{&m.Weights: c.Weights, &m.Tokenizer: c.Tokenizer, &m.Template: c.Template} {
+		if path == "" {
+			continue
+		}
+		if *hash, err = engine.HashFile(path); err != nil {
+			return err
+		}
+	}
+	if c.Tokenizer == "" {
+		m.Tokenizer = m.Weights
+	}
+	if err := m.Check(); err != nil {
+		return err
+	}
+	if err := c.save(m); err != nil {
+		return err
+	}
+	fmt.Printf("model     %s %s\nengine    %s %s, with a context of %d tokens\naccepts   %s\n", m.Name, m.Digest(), m.Engine, m.Build, m.Context, m.Accepts)
+	if m.Weights == (audit.Hash{}) || m.Template == (audit.Hash{}) || m.Flags == "" || m.Hardware == "" {
+		fmt.Fprintln(os.Stderr, "The profile works, but does not tell checkers all that they must set up. --weights, --template, --flags and --hardware do.")
+	}
+	return nil
+}
+
+// save writes the model to its own file, or into a file of terms, where it replaces any model of the same name.
+func (c engineProfileCmd) save(m *audit.Model) error {
+	if c.Out != "" {
+		return accord.SaveModel(c.Out, *m)
+	}
+	terms, err := accord.LoadTerms(c.Terms)
+	if err != nil {
+		return err
+	}
+	terms.Models = append(slices.DeleteFunc(terms.Models, func(old audit.Model) bool { return old.Name == m.Name }), *m)
+	draft := c.Terms + ".new"
+	if err := accord.Save(draft, terms); err != nil {
+		return err
+	}
+	return os.Rename(draft, c.Terms)
+}
+
+type engineCheckCmd struct {
+	Serve         string        `required:"" placeholder:"URL" help:"The server to keep busy, set up as the operator's."`
+	Replay        string        `required:"" placeholder:"URL" help:"The server to replay on, set up as a checker's."`
+	Requests      int           `default:"1000" help:"How many requests to send. Send thousands before you rely on an engine."`
+	Concurrency   int           `default:"16" help:"How many to serve at once. It should fill the server's batches."`
+	Seed          *uint64       `help:"Chooses the prompts (default: at random)."`
+	ServeKeyFile  string        `type:"existingfile" placeholder:"FILE" help:"A file with the serving engine's API key."`
+	ReplayKeyFile string        `type:"existingfile" placeholder:"FILE" help:"A file with the replay engine's API key."`
+	Timeout       time.Duration `default:"1m" help:"How long a server may take over a token."`
+}
+
+// problemsShown is how many of a soak's problems are printed.
+const problemsShown = 10
+
+func (c engineCheckCmd) Run(ctx context.Context) (err error) {
+	if c.Requests < 1 || c.Concurrency < 1 {
+		return errors.New("--requests and --concurrency must be at least 1")
+	}
+	config := soak.Config{Requests: c.Requests, Concurrency: c.Concurrency, Seed: uint64(rand.Uint32())}
+	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if c.Seed != nil {
+		config.Seed = *c.Seed
+	}
+	if config.Serve, err = connect(c.Serve, c.ServeKeyFile, c.Timeout); err != nil {
+		return err
+	}
+	if config.Replay, err = connect(c.Replay, c.ReplayKeyFile, c.Timeout); err != nil {
+		return err
+	}
+	if config.Model, err = config.Replay.Describe(ctx, "the replay engine's model"); err != nil {
+		return err
+	}
+	m := config.Model
+	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, config.Seed)
+	wrongAnswer := link.CheckKnownAnswers(ctx, config.Serve.Replayer(m), m)
+	if errors.Is(wrongAnswer, link.ErrWrongAnswer) {
+		fmt.Printf("Even when idle, the serving engine differs: %v.\n", wrongAnswer)
+	} else if wrongAnswer != nil {
+		return fmt.Errorf("the serving engine: %w", engine.Explain(wrongAnswer))
+	}
+	report, err := soak.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := printSoak(report); err != nil {
+		return err
+	}
+	n := report.Count("")
+	switch {
+	case n[soak.Differed] > 0 || wrongAnswer != nil:
+		return Failed(fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator; docs/engines.md has the build and the flags that replay",
+			n[soak.Replayed], n[soak.Differed]))
+	case n[soak.Unreplayed] > 0:
+		return Failed(fmt.Errorf("FAILED: no answer differed, but the replay engine failed on %d, which would get no verdict; see its log", n[soak.Unreplayed]))
+	case !report.Passed():
+		return fmt.Errorf("INCOMPLETE: no answer differed, and %d replayed, but %d requests failed on the serving engine; that accuses nobody, but see its log",
+			n[soak.Replayed], n[soak.Failed])
+	}
+	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", n[soak.Replayed], n[soak.Refused])
+	return nil
+}
+
+func printSoak(report soak.Report) error {
+	err := PrintRows(OutputFlags{}, report.Kinds(), "KIND\tREPLAYED\tDECLINED\tDIFFERED\tREPLAY FAILED\tREQUEST FAILED", func(kind string) string {
+		n := report.Count(kind)
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d", kind, n[soak.Replayed], n[soak.Refused], n[soak.Differed], n[soak.Unreplayed], n[soak.Failed])
+	})
+	problems := report.Problems()
+	for _, r := range problems[:min(len(problems), problemsShown)] {
+		fmt.Printf("request %d (%s): %s\n", r.Number, r.Case.Kind, r.Detail)
+	}
+	if len(problems) > problemsShown {
+		fmt.Printf("and %d more\n", len(problems)-problemsShown)
+	}
+	return err
+}

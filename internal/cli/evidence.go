@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// This file has the commands "export" and "verify". Export writes an epoch's evidence bundle: one file with
+// the epoch's seal, the draw of its samples, and the checkers' signed votes. Verify checks such a file, or a
+// finding, against the accord, with no network.
+
+type exportCmd struct {
+	ClientFlags
+	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
+	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
+	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
+	Saved      bool   `help:"Write the evidence of a mismatch or missed reveal that the replicas have saved outside the ledger. It may lack some votes. For when the ledger cannot be read."`
+}
+
+var errEpochZero = errors.New(`there is no epoch 0: epochs count from 1, and "tapseal epochs" lists them`)
+
+func (c exportCmd) Run(ctx context.Context) error {
+	if c.Epoch == 0 {
+		return errEpochZero
+	}
+	data, err := c.evidence(ctx)
+	if err != nil {
+		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
+	}
+	return os.WriteFile(c.Out, data, 0o644)
+}
+
+func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
+	self, err := c.Self()
+	if err != nil {
+		return nil, err
+	}
+	if c.Checkpoint {
+		published, err := ledger.New(self).Seal(ctx, c.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		return published.Checkpoint(self.Accord())
+	}
+	if c.Saved {
+		bundle, err := ledger.New(self).Failure(ctx, c.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		return audit.Marshal(bundle), nil
+	}
+	bundle, err := ledger.New(self).Bundle(ctx, c.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if pending := outcomes(bundle)[audit.Pending]; pending > 0 {
+		return nil, fmt.Errorf("not closed yet: %d challenges have no verdict", pending)
+	}
+	return audit.Marshal(bundle), nil
+}
+
+// outcomes counts a bundle's challenges by their verdicts.
+func outcomes(b *audit.Bundle) map[audit.Outcome]int {
+	counts := map[audit.Outcome]int{}
+	for _, challenge := range b.Challenges {
+		counts[challenge.Verdict().Outcome()]++
+	}
+	return counts
+}
+
+type verifyCmd struct {
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
+	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
+}
+
+// Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
+// shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
+// FINDING, NOTHING CHECKED or ALL MATCH.
+func (c verifyCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	data, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	// An old bundle may well be sound, so it must not be called unsound. It starts with its kind and version.
+	if body, ok := bytes.CutPrefix(data, []byte("\x06bundle")); ok && len(body) > 0 && (body[0] == 1 || body[0] == 2) {
+		return fmt.Errorf("%s is a bundle of format version %d: verify it with the release that wrote it", c.File, body[0])
+	}
+	if bytes.HasPrefix(data, []byte("\x07finding")) {
+		return fmt.Errorf("%s is a finding that replicas signed, which is an older format: verify it with the release that wrote it", c.File)
+	}
+	// Nor must a download from the console.
+	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
+		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
+	}
+	var finding audit.Finding
+	if finding.Unmarshal(data) == nil {
+		return c.verifyFinding(a, &finding)
+	}
+	var bundle audit.Bundle
+	if err := audit.Unmarshal(data, &bundle); err != nil {
+		return c.unsound(err)
+	}
+	return c.verifyBundle(a, &bundle)
+}
+
+func (c verifyCmd) unsound(err error) error {
+	fmt.Println("UNSOUND: this file proves nothing, for or against the operator.")
+	return Failed(fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err))
+}
+
+func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
+	if err := f.Verify(a); err != nil {
+		// A finding may have few signatures, so damage cannot be told from another accord.
+		return c.unsound(fmt.Errorf("%w; before you suspect forgery, check that it is from the inspection %q, and that this accord file has the latest amendments", err, a.Name))
+	}
+	if f.Kind() == "concealment" {
+		fmt.Printf("VIOLATION: sound evidence of concealment on %s.\n%s\n", f.Subject, f.Detail())
+		return Failed(errors.New("the evidence is sound, and it shows concealment"))
+	}
+	fmt.Printf("FINDING: sound evidence of a finding of %s about %s.\n%s\n", f.Kind(), f.Subject, f.Detail())
+	return nil
+}
+
+// ofOtherAccord reports whether a bundle has nothing to do with an accord. Every signature covers its accord's identity.
+// So under another accord they all fail, whereas damage or tampering leaves some that are valid.
+func ofOtherAccord(a *audit.Accord, b *audit.Bundle) bool {
+	if len(b.Amendments) > 0 {
+		_, err := a.Merge(b.Amendments[:1])
+		if err == nil {
+			return false
+		}
+	}
+	cosignatures := b.Published.Cosignatures
+	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, func(co audit.Cosignature) bool { return co.Verify(a) == nil })
+}
+
+func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure error) {
+	seal, counts := &bundle.Published.Seal, outcomes(bundle)
+	verify := bundle.Verify
+	if counts[audit.Mismatch]+counts[audit.RevealMissed] > 0 {
+		verify = bundle.VerifySoFar // One failed verdict is a violation, even if other challenges never got theirs.
+	}
+	err := verify(a)
+	if err != nil && ofOtherAccord(a, bundle) {
+		fmt.Printf("OTHER ACCORD: this file was not signed under the accord %q, %s. Under that accord it proves nothing.\n", a.Name, a.ID())
+		return Failed(fmt.Errorf("%s and %s do not belong together: give --accord the accord of the inspection that the file is from", c.File, c.Accord))
+	}
+	if err != nil {
+		return c.unsound(err)
+	}
+	account, err := bundle.ComputeAccount(a)
+	if err != nil {
+		return c.unsound(err)
+	}
+	overBudget := account != nil && account.Closed && account.OverBudget()
+	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {
+	case mismatch+missed > 0:
+		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",
+			mismatch, missed, len(bundle.Challenges), seal.Epoch, a.Name)
+		failure = Failed(errors.New("the evidence is sound, and it holds a mismatch or a missed reveal"))
+	case overBudget: // the headline is below
+	case len(bundle.Challenges) == 0:
+		fmt.Printf("NOTHING CHECKED: epoch %d of %q had no traffic. The evidence is sound.\n", seal.Epoch, a.Name)
+	default:
+		fmt.Printf("ALL MATCH: %d challenges in epoch %d of %q. The evidence is sound. It covers only that epoch's recorded answers.\n",
+			len(bundle.Challenges), seal.Epoch, a.Name)
+	}
+	if overBudget {
+		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
+			percentAtMost(account.Unexplained), seal.Epoch, a.Name)
+	}
+	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
+	fmt.Printf("follows   %s\n", seal.Previous)
+	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
+	if account != nil {
+		fmt.Printf("compute   %s\n", account.Detail())
+	}
+	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
+	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
+		counts[audit.Match], counts[audit.Mismatch], counts[audit.RevealMissed])
+	return failure
+}

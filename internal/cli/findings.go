@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// findingsCmd lists the findings: things such as outages and concealment, which it derives from signed facts (see
+// docs/spec/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
+// which are counted from the checkers' votes.
+type findingsCmd struct {
+	ClientFlags
+	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
+	OutputFlags
+}
+
+type findingRow struct {
+	Kind       string    `json:"kind"`
+	Subject    string    `json:"subject"`
+	Detail     string    `json:"detail"`
+	Cause      string    `json:"cause"`
+	Epoch      uint64    `json:"epoch"`
+	Time       time.Time `json:"time"`
+	Number     uint64    `json:"number"`               // with the cause and the subject, the finding's stable name
+	Seconds    float64   `json:"seconds,omitempty"`    // the length that the detail gives, if any
+	Challenges uint32    `json:"challenges,omitempty"` // for the kinds mismatch and reveal-missed: how many challenges have that verdict so far
+}
+
+func (c findingsCmd) Run(ctx context.Context) error {
+	a, reading, err := c.read(ctx)
+	if err != nil {
+		return err
+	}
+	if c.Evidence != "" {
+		if err := writeFindings(c.Evidence, reading.Findings); err != nil {
+			return err
+		}
+	}
+	rows := failedVerdicts(reading.Epochs)
+	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
+		rows = append(rows, findingRow{audit.UnexplainedCompute, "operator", over.Detail(), audit.UnexplainedCompute, over.LastEpoch, over.Through, over.LastEpoch, 0, 0})
+	}
+	for _, f := range reading.Findings {
+		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, f.Number(), f.Length.Seconds(), 0})
+	}
+	err = PrintRows(c.OutputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
+		if r.Challenges > 0 {
+			r.Detail += fmt.Sprintf(" (%d of them)", r.Challenges)
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", r.Time.Format(time.RFC3339), r.Kind, r.Subject, r.Detail)
+	})
+	if err == nil && reading.Trouble != nil {
+		return fmt.Errorf("this list may be incomplete: %w", reading.Trouble)
+	}
+	if len(rows) == 0 && !c.JSON {
+		fmt.Println(`There are no findings. That alone is not a pass: "tapseal standing" says what has been checked.`)
+	}
+	return err
+}
+
+// failedVerdicts returns a row for each epoch that has mismatches, and a row for each that has missed
+// reveals. The count has a field of its own, so that a row's detail does not change as further verdicts
+// arrive.
+func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
+	for _, e := range epochs {
+		add := func(outcome audit.Outcome, n uint32, what string) {
+			if n > 0 {
+				detail := fmt.Sprintf("challenges of epoch %d %s", e.Epoch, what)
+				rows = append(rows, findingRow{outcome.String(), "operator", detail, outcome.String(), e.Epoch, e.Time, e.Epoch, 0, n})
+			}
+		}
+		add(audit.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
+		add(audit.RevealMissed, e.Verdicts().Missed, "were not revealed")
+	}
+	return rows
+}
+
+// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER.
+func writeFindings(dir string, findings []*audit.Finding) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, f := range findings {
+		name := strings.ReplaceAll(f.Key(), "/", "-")
+		if err := os.WriteFile(filepath.Join(dir, name), f.Marshal(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
+)
+
+// fsckCmd checks a stopped node's files. A vault has one part to check: its shards, which are erasure-coded
+// pieces of requests and answers. A replica has two: its lanes, which are the taps' logs of hashes, and its
+// copy of the ledger.
+type fsckCmd struct {
+	OutputFlags
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord, whose taps' keys must have signed the lanes."`
+	Data   string `arg:"" type:"existingdir" help:"The data folder of a replica or a vault that is not running."`
+}
+
+// A fsckRow is one part of a data folder.
+type fsckRow struct {
+	Part     string   `json:"part"`
+	Checked  string   `json:"checked"`
+	Problems []string `json:"problems"`
+}
+
+func (c fsckCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	rows, err := c.check(a)
+	if err != nil {
+		return err
+	}
+	problems := 0
+	err = PrintRows(c.OutputFlags, rows, "PART\tCHECKED\tPROBLEMS", func(r fsckRow) string {
+		text := fmt.Sprintf("%s\t%s\t%d", r.Part, r.Checked, len(r.Problems))
+		for _, problem := range r.Problems {
+			text += "\n\t\t" + problem
+		}
+		return text
+	})
+	for _, r := range rows {
+		problems += len(r.Problems)
+	}
+	if err == nil && problems > 0 {
+		err = Failed(errors.New("the folder is damaged; start the node, and it repairs itself from the others"))
+	}
+	return err
+}
+
+// check checks the folder as a vault's if it holds shards, and otherwise as a replica's.
+func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
+	if err := daemon.CheckFormat(c.Data); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {
+		r, err := store.Check(vault.Folder(c.Data))
+		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err
+	}
+	r, inLanes := lanes.Check(c.Data, a)
+	view, inLedger := raftkv.Check(c.Data)
+	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inLedger, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
+	}
+	facts := 0
+	if inLedger == nil {
+		facts = view.Count("")
+	}
+	return []fsckRow{
+		{"lanes", fmt.Sprintf("%d lanes, %d records, %d bytes of blobs", r.Lanes, r.Records, r.BlobBytes), texts(append(r.Problems, inLanes)...)},
+		{"ledger", fmt.Sprintf("%d facts", facts), texts(inLedger)},
+	}, nil
+}
+
+// texts returns the messages of the errors that are not nil. The result is never nil, so that its JSON is a
+// list.
+func texts(errs ...error) []string {
+	out := []string{}
+	for _, err := range errs {
+		if err != nil {
+			out = append(out, err.Error())
+		}
+	}
+	return out
+}

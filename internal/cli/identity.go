@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// ClientFlags say which cluster a command calls, and which node's key it calls with.
+type ClientFlags struct {
+	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
+	As  string `placeholder:"NAME" help:"Use this node's key (default: the office's, or else any usable key in keys/)."`
+}
+
+// Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
+// replica's own counts. It caches its counts under cache/ in the folder given by --dir.
+func (f ClientFlags) Reader(self *node.Self) *evidence.Reader {
+	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v2"))
+}
+
+// read reads the verdicts, findings and coverage of the inspection's whole life. It also returns the accord,
+// with any amendments that it learned of on the way.
+func (f ClientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
+	self, err := f.Self()
+	if err != nil {
+		return nil, nil, err
+	}
+	reading, err := f.Reader(self).Next(ctx, new(evidence.Reading))
+	return self.Accord(), reading, err
+}
+
+// Self returns the identity under which the command calls the replicas: the accord, and one node's key. A
+// command needs a key because replicas answer only callers whose key is in the accord, and is not the operator's.
+func (f ClientFlags) Self() (*node.Self, error) {
+	outside, inside, err := f.selves()
+	if err == nil && outside == nil {
+		return nil, fmt.Errorf("the replicas do not answer the operator's keys, such as that of %s: ask the office, or use its console", inside.Name)
+	}
+	return outside, err
+}
+
+// anySelf is like Self, but falls back on one of the operator's keys, with which the command calls the taps instead.
+func (f ClientFlags) anySelf() (*node.Self, error) {
+	outside, inside, err := f.selves()
+	return cmp.Or(outside, inside), err
+}
+
+// selves returns an identity for each side of the taps: outside the operator's site, and inside it. Either is nil if
+// the folder has no such key, but not both.
+func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
+	dir := site.Dir(f.Dir)
+	a, err := accord.Load(dir.Accord())
+	if err != nil {
+		return nil, nil, err
+	}
+	names := []string{f.As}
+	if f.As == "" {
+		names = append(a.Names(audit.Office), dir.KeyNames()...)
+	}
+	for _, name := range names {
+		var self *node.Self
+		self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
+		switch {
+		case err != nil:
+		case self.Node().Role == audit.Replayer:
+			err = fmt.Errorf("%s is a replayer's key, which only its checker answers", dir.Key(name))
+		case !self.Admits(self.Name):
+			err = fmt.Errorf("%s is the key of a retired node", dir.Key(name))
+		case self.Node().Role.Inside():
+			inside = cmp.Or(inside, self)
+		default:
+			outside = cmp.Or(outside, self)
+		}
+	}
+	if outside == nil && inside == nil {
+		return nil, nil, fmt.Errorf("no key to ask with: %w", err)
+	}
+	return outside, inside, nil
+}

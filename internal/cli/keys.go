@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// keysCmd makes one party's keys. The opening key is a key pair that the three checkers share. The operator
+// encrypts each sampled request and answer to it, so that only the checkers can read them. docs/deployment.md
+// gives the order of the steps.
+type keysCmd struct {
+	New      keysNewCmd      `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
+	Opening  keysOpeningCmd  `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
+	Accept   keysAcceptCmd   `cmd:"" help:"As a checker, add the opening key to your own key file."`
+	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
+
+	Retention keysRetentionCmd `cmd:"" help:"As the operator, rotate the key that encrypts what the vaults store."`
+}
+
+type keysNewCmd struct {
+	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the keys."`
+	Replacing string   `type:"existingdir" placeholder:"DIR" help:"When rotating keys: the folder of the old ones. The new key files keep their shared and earlier secrets."`
+	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults."`
+}
+
+func (c keysNewCmd) Run() error {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		var previous accord.Secrets
+		if c.Replacing != "" {
+			var err error
+			if previous, err = accord.LoadSecrets(filepath.Join(c.Replacing, name+".key")); err != nil {
+				return err
+			}
+		}
+		if err := accord.Keygen(c.Dir, name, previous); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("Hand over the .pub files in %s, and never the .key files.\n", c.Dir)
+	return nil
+}
+
+type keysOpeningCmd struct {
+	Dir      string   `required:"" type:"existingdir" placeholder:"DIR" help:"Where to write opening.pub and opening.age."`
+	Checkers []string `arg:"" type:"existingfile" help:"The three checkers' .pub files."`
+}
+
+func (c keysOpeningCmd) Run() error {
+	if err := accord.ShareOpeningKey(c.Dir, c.Checkers); err != nil {
+		return err
+	}
+	fmt.Println(`Hand over opening.pub. Each checker, you too, then runs "tapseal keys accept" on opening.age.`)
+	return nil
+}
+
+type keysAcceptCmd struct {
+	Key    string `required:"" type:"existingfile" placeholder:"FILE" help:"Your checker's .key file."`
+	Sealed string `arg:"" type:"existingfile" help:"The opening.age that you were sent."`
+}
+
+func (c keysAcceptCmd) Run() error { return accord.AcceptOpeningKey(c.Key, c.Sealed) }
+
+type keysReplayerCmd struct {
+	Key string `required:"" type:"existingfile" placeholder:"FILE" help:"Your checker's .key file."`
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the replayers' key."`
+}
+
+func (c keysReplayerCmd) Run() error {
+	if err := accord.WriteReplayerKey(c.Key, c.Out); err != nil {
+		return err
+	}
+	fmt.Printf("Give %s to each of your replayers, and never the checker's own key file.\n", c.Out)
+	return nil
+}

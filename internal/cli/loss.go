@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// This file has the commands for recovering after a majority of the replicas' disks is lost. Committed
+// records may then be gone, so the replicas refuse to serve. The only way on is a successor accord, which has
+// the same terms but a new identity, and starts an empty history. The office drafts and signs it ("loss
+// declare"), the operator signs it too ("loss accept"), and then every host switches to it ("loss resume").
+
+type lossCmd struct {
+	Declare lossDeclareCmd `cmd:"" help:"As the office, sign that the replicas' history is lost, and draft the successor accord."`
+	Accept  lossAcceptCmd  `cmd:"" help:"As the operator, add your signature to the office's."`
+	Resume  lossResumeCmd  `cmd:"" help:"On each host, with its nodes stopped, switch to the successor that both have signed."`
+}
+
+// lossFlags say where a party's files are.
+type lossFlags struct {
+	Dir  string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
+	Data string `type:"path" placeholder:"DIR" help:"The folder that holds each node's data folder, under the node's name (default: D/data)."`
+}
+
+// data returns the named node's data folder. For the name "", it returns the folder that holds them all.
+func (f lossFlags) data(name string) string {
+	if f.Data == "" {
+		return site.Dir(f.Dir).Data(name)
+	}
+	return filepath.Join(f.Data, name)
+}
+
+// accord returns the accord with every amendment that any of this host's nodes has saved. The ledger cannot
+// be asked for them, because its history is lost.
+func (f lossFlags) accord() (*audit.Accord, error) {
+	dir := site.Dir(f.Dir)
+	a, err := accord.Load(dir.Accord())
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range dir.KeyNames() {
+		a = ledger.WithSavedAmendments(a, f.data(name))
+	}
+	return a, nil
+}
+
+func (f lossFlags) identify(a *audit.Accord, name string) (*node.Self, error) {
+	return node.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
+}
+
+// lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros if there is
+// none. The office keeps that seal on its own disk, so it survives the loss of the replicas' disks.
+func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
+	seal, err := office.LastAccepted(self)
+	if seal == nil {
+		return 0, root, err
+	}
+	return seal.Epoch, seal.Root(), nil
+}
+
+// checkLost returns nil only if some replica reports that the history is lost. Replicas that are merely
+// unreachable are no reason to end an accord.
+func checkLost(ctx context.Context, self *node.Self) error {
+	for _, name := range self.Accord().Names(audit.Replica) {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		_, err := ledger.New(self).Pinned(name).Status(ctx)
+		cancel()
+		if errors.Is(err, ledger.ErrHistoryLost) {
+			return nil
+		}
+	}
+	return errors.New("no replica says that the history is lost, so nothing was signed; start every replica first, with an empty data folder if its disk is gone")
+}
+
+func describeLoss(l *audit.Loss) {
+	fmt.Printf("succeeds  %s, whose replicas lost its history\n", l.Predecessor)
+	fmt.Printf("          the office had accepted it up to epoch %d, with the root %s\n", l.Epoch, l.Root)
+}
+
+type lossDeclareCmd struct {
+	lossFlags
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the successor, for the operator to sign."`
+}
+
+func (c lossDeclareCmd) Run(ctx context.Context) error {
+	a, err := c.accord()
+	if err != nil {
+		return err
+	}
+	self, err := c.identify(a, a.Names(audit.Office)[0])
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	if err := checkLost(ctx, self); err != nil {
+		return err
+	}
+	loss := &audit.Loss{Predecessor: a.ID()}
+	if loss.Epoch, loss.Root, err = lastAccepted(self); err != nil {
+		return err
+	}
+	terms := a.Terms
+	terms.Nonce = audit.Hash(accord.NewSecret()) // gives the successor a new identity
+	successor, err := audit.NewAccord(terms)
+	if err != nil {
+		return err
+	}
+	loss.Office = loss.Sign(successor, self.Secrets.SigningKey())
+	if err := accord.SaveLoss(c.Out, successor, loss); err != nil {
+		return err
+	}
+	describe(successor)
+	describeLoss(loss)
+	fmt.Printf("Give %s to the operator, for \"tapseal loss accept\".\n", c.Out)
+	return nil
+}
+
+type lossAcceptCmd struct {
+	lossFlags
+	File string `arg:"" type:"existingfile" help:"The file from \"tapseal loss declare\". Your signature is added to it."`
+	Sign bool   `help:"Sign the declaration. Without this flag, only show what it says."`
+}
+
+func (c lossAcceptCmd) Run() error {
+	a, err := c.accord()
+	if err != nil {
+		return err
+	}
+	successor, loss, err := accord.LoadLoss(c.File)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(a.CheckSuccessor(successor, loss), loss.VerifyOffice(successor)); err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	describe(successor)
+	describeLoss(loss)
+	if !c.Sign {
+		fmt.Println("Nothing was signed. To agree, run this again with --sign.")
+		return nil
+	}
+	operator, err := accord.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
+	if err != nil {
+		return err
+	}
+	loss.Operator = loss.Sign(successor, operator.SigningKey())
+	if _, err := successor.WithLoss(loss); err != nil {
+		return fmt.Errorf("the key here is not the operator's key in the accord: %w", err)
+	}
+	if err := accord.SaveLoss(c.File, successor, loss); err != nil {
+		return err
+	}
+	fmt.Printf("Give %s to every party, for \"tapseal loss resume\".\n", c.File)
+	return nil
+}
+
+type lossResumeCmd struct {
+	lossFlags
+	File string `arg:"" type:"existingfile" help:"The successor, signed by the office and the operator."`
+}
+
+func (c lossResumeCmd) Run() error {
+	a, err := c.accord()
+	if err != nil {
+		return err
+	}
+	successor, loss, err := accord.LoadLoss(c.File)
+	if err != nil {
+		return err
+	}
+	if err = a.CheckSuccessor(successor, loss); err == nil {
+		successor, err = successor.WithLoss(loss)
+	}
+	if err == nil {
+		err = c.checkCurrent(a, loss)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	dir := site.Dir(c.Dir)
+	if err := dir.Succeed(a, successor, c.data("")); err != nil {
+		return err
+	}
+	describe(successor)
+	fmt.Println("Start this host's nodes again. Their old data folders were kept, under other names.")
+	return nil
+}
+
+// checkCurrent refuses a declaration of loss that is out of date. That happens if the disks were found
+// after all, and the office went on to accept later epochs. Only the office's host can tell, so elsewhere
+// it returns nil.
+func (c lossResumeCmd) checkCurrent(a *audit.Accord, loss *audit.Loss) error {
+	name := a.Names(audit.Office)[0]
+	if !slices.Contains(site.Dir(c.Dir).KeyNames(), name) {
+		return nil
+	}
+	self, err := c.identify(a, name)
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	epoch, _, err := lastAccepted(self)
+	if epoch > loss.Epoch {
+		return fmt.Errorf("it was signed at epoch %d, and the office has since accepted epoch %d: declare the loss again", loss.Epoch, epoch)
+	}
+	return err
+}

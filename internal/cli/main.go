@@ -1,0 +1,108 @@
+// Package cli has the commands of tapseal that inspectors and operators use. The lab's commands are in lab/commands.
+//
+// [Commands] lists them, and the kong library parses the command line into it. Most have a file of their own, in which
+// a struct declares the flags, and its Run method calls the package that does the work and prints the result.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
+
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// Commands are the subcommands of tapseal that every build has.
+type Commands struct {
+	Standing   standingCmd   `cmd:"" group:"Asking" help:"Say whether the operator is in compliance, and what was not checked."`
+	Report     reportCmd     `cmd:"" group:"Asking" help:"Write the report of a period, as one HTML page that prints."`
+	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
+	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
+	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
+	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
+	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, lazy checkers, and what is overdue or over budget."`
+	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
+
+	Export exportCmd `cmd:"" group:"Evidence" help:"Write the evidence bundle of a closed epoch."`
+	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check an evidence bundle, with no network. Exits 1 if it is unsound, or proves a violation."`
+
+	Keys    keysCmd    `cmd:"" group:"Deploying" help:"Make one party's keys."`
+	Accord  accordCmd  `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
+	Engine  engineCmd  `cmd:"" group:"Deploying" help:"Check that an inference server replays exactly, or make its profile."`
+	Genesis genesisCmd `cmd:"" group:"Deploying" help:"Write a replica's first state. Run it once, when the accord is new."`
+	Loss    lossCmd    `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
+	Fsck    fsckCmd    `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
+	Status  statusCmd  `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
+
+	Completion  completionCmd    `cmd:"" help:"Print the script that completes commands and flags in a shell."`
+	Version     versionCmd       `cmd:"" help:"Print the version of this binary."`
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this binary."`
+}
+
+// A verificationError means that a check was completed and the evidence failed it, as opposed to a check
+// that could not be made. It gives exit status 1.
+type verificationError struct{ error }
+
+// Failed marks err as the failure of a verification.
+func Failed(err error) error { return verificationError{err} }
+
+// Main runs the one of commands that the command line names, and exits. commands points to a struct that embeds [Commands].
+func Main(commands any) {
+	ctx := daemon.UntilSignal()
+	parser := kong.Must(commands,
+		kong.Name("tapseal"),
+		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": daemon.Version("tapseal")},
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	kongplete.Complete(parser) // exits if a shell is asking for completions
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		err = fmt.Errorf("%w; see %s --help", err, commandOf(err))
+	} else {
+		err = command.Run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "tapseal:", err)
+	}
+	if errors.Is(err, ledger.ErrUnavailable) {
+		fmt.Fprintln(os.Stderr, `Is the cluster running? "tapseal status" says what is down, and what to do.`)
+	}
+	os.Exit(exitStatus(err))
+}
+
+// commandOf returns as much of the command as was parsed before a usage error, such as "tapseal receipt verify".
+func commandOf(usage error) string {
+	command := "tapseal"
+	if parsing, ok := errors.AsType[*kong.ParseError](usage); ok && parsing.Context != nil {
+		for _, step := range parsing.Context.Path {
+			if step.Command != nil {
+				command += " " + step.Command.Name
+			}
+		}
+	}
+	return command
+}
+
+func exitStatus(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.As(err, new(verificationError)):
+		return 1
+	case errors.Is(err, node.ErrRetired):
+		return daemon.ExitRetired
+	default:
+		return 2
+	}
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/receipt"
+)
+
+// A history is what "receipt verify" has read from a file of saved exchanges.
+type history struct {
+	rows     []receiptRow    // one for each line that is not blank
+	releases []audit.Release // the distinct releases of the rows that have no status yet
+	lines    [][]byte        // the rows' lines, only if they are to be saved again
+	proofs   map[int][]byte  // the proofs that have just been fetched, by row
+}
+
+// maxHistoryLine is well above the largest request and answer, in base64.
+const maxHistoryLine = 256 << 20
+
+func openHistory(name string) (*os.File, error) {
+	if name == "-" {
+		return os.Stdin, nil
+	}
+	file, err := os.Open(name)
+	if err != nil && strings.HasPrefix(name, "ts2.") {
+		return nil, errors.New(`that is a receipt, and this command takes a file that also has the request and the response. ` +
+			`To ask about a receipt alone, run "tapseal receipt complain --console URL RECEIPT"`)
+	}
+	return file, err
+}
+
+// readHistory checks, without the network, that each line's receipt covers its exchange. Only the rows that are invalid,
+// cannot be checked, or have a proof get a status.
+func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*history, error) {
+	h, seen := &history{proofs: map[int][]byte{}}, map[audit.Release]int{}
+	lines := bufio.NewScanner(file)
+	lines.Buffer(nil, maxHistoryLine)
+	for number := 1; lines.Scan(); number++ {
+		line := bytes.TrimSpace(lines.Bytes())
+		if len(line) == 0 {
+			continue
+		}
+		if keepLines {
+			h.lines = append(h.lines, bytes.Clone(line))
+		}
+		row := receiptRow{Line: number}
+		switch result, err := checkLine(verifier, line); {
+		case errors.Is(err, errNoAccord):
+			row.Status, row.Detail = unproven, err.Error()
+		case err != nil:
+			row.Status, row.Detail = invalid, err.Error()
+		case result.Proof != nil:
+			row.Status, row.Epoch, row.Detail = receipt.Sealed, result.Proof.Epoch, describeProof(&result.Release)
+		default:
+			if _, ok := seen[result.Release]; !ok {
+				seen[result.Release] = len(h.releases)
+				h.releases = append(h.releases, result.Release)
+			}
+			row.release = seen[result.Release]
+		}
+		h.rows = append(h.rows, row)
+	}
+	return h, lines.Err()
+}
+
+// errNoAccord is for a line that cannot be judged either way, since only the accord's identity is known and not its keys.
+var errNoAccord = errors.New("not checked, since the line has neither a proof nor the accord: get both with --console and --save")
+
+func checkLine(verifier *receipt.Verifier, line []byte) (*receipt.Result, error) {
+	var e receipt.Exchange
+	if json.Unmarshal(line, &e) != nil || len(e.Request) == 0 {
+		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}`)
+	}
+	if verifier.Accord() == nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
+		return nil, errNoAccord
+	}
+	return verifier.Check(&e)
+}
+
+// describeProof says what the proof of a release's inclusion rests on.
+func describeProof(r *audit.Release) string {
+	if r.Masked() {
+		return "signed by the office; a release schedule allows no Merkle proof"
+	}
+	return "proved under a root that a majority of replicas cosigned"
+}
+
+// fillIn gives the remaining rows their statuses, from those of h.releases.
+func (h *history) fillIn(statuses []receipt.Status) {
+	for i := range h.rows {
+		row := &h.rows[i]
+		if row.Status != "" {
+			continue
+		}
+		status := statuses[row.release]
+		row.Status, row.Epoch = status.State, status.Epoch
+		switch {
+		case status.Proof != nil:
+			h.proofs[i], row.Detail = status.Proof, describeProof(&h.releases[row.release])
+		case status.State == unproven:
+			row.Detail = "the receipt is valid, but has no proof: get one with --console and --save"
+		case status.State == receipt.Committed && h.lines != nil:
+			row.Detail = "no proof yet: run this again once its epoch is published"
+		case status.State == receipt.Missing:
+			row.Detail = `not on record: report it with "tapseal receipt complain"`
+		}
+	}
+}
+
+// save writes every line to a file that only its owner can read, and adds the new proofs. It replaces the file
+// atomically, because that may be the one that was read.
+func (h *history) save(path string, a *audit.Accord) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(h.write(file, a.Marshal()), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+func (h *history) write(w io.Writer, accord []byte) (err error) {
+	for i, line := range h.lines {
+		if h.proofs[i] != nil {
+			if line, err = withFields(line, map[string][]byte{"proof": h.proofs[i], "accord": accord}); err != nil {
+				return err
+			}
+		}
+		if _, err := w.Write(append(line, '\n')); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withFields sets some fields of a JSON object, and keeps whatever else its writer put there.
+func withFields(object []byte, set map[string][]byte) (_ []byte, err error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(object, &fields); err != nil {
+		return nil, err
+	}
+	for name, value := range set {
+		if fields[name], err = json.Marshal(value); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(fields)
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// keysRetentionCmd rotates the retention key in three steps, between which the operator restarts its nodes.
+type keysRetentionCmd struct {
+	Add  retentionAddCmd  `cmd:"" help:"Step 1: add a new key to the key files. Then restart the vaults."`
+	Use  retentionUseCmd  `cmd:"" help:"Step 2: once every vault has the new key, encrypt with it. Then restart the gateways."`
+	Drop retentionDropCmd `cmd:"" help:"Step 3: once the data under the old key is pruned, delete that key. Then restart the vaults."`
+}
+
+type retentionFlags struct {
+	Dir string `required:"" type:"existingdir" placeholder:"D" help:"The folder that holds accord.toml, and in keys/ the key files of the operator and of all its nodes."`
+}
+
+// A rotationCheck returns nil if a step is safe. self is a vault, and operator is what operator.key holds.
+type rotationCheck func(ctx context.Context, self *node.Self, operator accord.Secrets) error
+
+// rotate takes one step if check, which may be nil, allows it. It then says which nodes to restart.
+func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step func(*accord.Secrets), restart audit.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	dir := site.Dir(f.Dir)
+	operator, err := accord.LoadSecrets(dir.Key(accord.OperatorName))
+	if err != nil {
+		return err
+	}
+	a, err := accord.Load(dir.Accord())
+	if err != nil {
+		return err
+	}
+	self, err := dir.As(a.Names(audit.Vault)[0])
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	// This also fetches amendments, which may have added nodes. It retries, since a tap that is briefly out of touch
+	// with the replicas does not answer.
+	asking, stop := context.WithTimeout(ctx, time.Minute)
+	defer stop()
+	if _, err := ledger.New(self).Await(asking, func(ledger.Status) bool { return true }); err != nil {
+		return fmt.Errorf("cannot learn from the taps which nodes the accord has now: %w", err)
+	}
+	if check != nil {
+		if err := check(ctx, self, operator); err != nil {
+			return fmt.Errorf("nothing was changed:\n%w", err)
+		}
+	}
+	keys := filepath.Dir(dir.Key(accord.OperatorName))
+	nodes := slices.Concat(self.Accord().Names(audit.Vault), self.Accord().Names(audit.Gateway))
+	if err := accord.ChangeRetentionKeys(keys, nodes, step); err != nil {
+		return err
+	}
+	fmt.Printf("Copy each gateway's and vault's key file from %s to its host. Then restart the %ss, one at a time.\n", keys, restart)
+	return nil
+}
+
+type retentionAddCmd struct{ retentionFlags }
+
+func (c retentionAddCmd) Run(ctx context.Context) error {
+	return c.rotate(ctx, nil, (*accord.Secrets).AddRetentionKey, audit.Vault)
+}
+
+type retentionUseCmd struct{ retentionFlags }
+
+func (c retentionUseCmd) Run(ctx context.Context) error {
+	check := func(ctx context.Context, self *node.Self, operator accord.Secrets) error {
+		if len(operator.RetentionKeys()) == 1 {
+			return errors.New(`there is no new key: run "tapseal keys retention add" first`)
+		}
+		operator.UseNextRetentionKey()
+		return retention.CheckVaultsHave(ctx, self, operator.Retention)
+	}
+	return c.rotate(ctx, check, (*accord.Secrets).UseNextRetentionKey, audit.Gateway)
+}
+
+type retentionDropCmd struct{ retentionFlags }
+
+func (c retentionDropCmd) Run(ctx context.Context) error {
+	check := func(ctx context.Context, self *node.Self, operator accord.Secrets) error {
+		if operator.NextRetention != (audit.Key{}) {
+			return errors.New(`the new key is not in use yet: run "tapseal keys retention use" first`)
+		}
+		return retention.CheckOnlyKey(ctx, self, operator.Retention)
+	}
+	return c.rotate(ctx, check, (*accord.Secrets).DropOldRetentionKeys, audit.Vault)
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tapseal/tapseal/internal/health"
+)
+
+type statusCmd struct {
+	ClientFlags
+	All bool `help:"Also list the healthy nodes. With --json they are always listed."`
+	OutputFlags
+}
+
+func (c statusCmd) Run(ctx context.Context) error {
+	outside, inside, err := c.selves()
+	if err != nil {
+		return err
+	}
+	lines := health.Survey(ctx, outside, inside)
+	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Nodes), 0, 0
+	for _, l := range lines {
+		if l.State == health.NotChecked {
+			unchecked++
+		} else if l.State != health.OK {
+			unwell++
+		}
+	}
+	if !c.All && !c.JSON {
+		lines = slices.DeleteFunc(lines, func(l health.Line) bool {
+			return (l.State == health.OK || l.State == health.NotChecked) && l.Detail == ""
+		})
+	}
+	err = PrintRows(c.OutputFlags, lines, "NAME\tSTATE\tDETAIL\tWHAT TO DO", func(l health.Line) string {
+		return fmt.Sprintf("%s\t%s\t%s\t%s", l.Name, l.State, l.Detail, l.Advice)
+	})
+	switch {
+	case err != nil:
+		return err
+	case unwell > 0:
+		return Failed(fmt.Errorf("down, not ready, behind, incompatible, degraded or lost: %d; see docs/runbook.md", unwell))
+	case c.JSON:
+	case unchecked == 0:
+		fmt.Printf("All %d nodes are well.\n", nodes)
+	case inside == nil:
+		fmt.Println("The nodes outside the operator's site are well. Its gateways and vaults were NOT checked: only it can do that, inside its site.")
+	default:
+		fmt.Println("The operator's nodes and the taps are well. The other parties' nodes were NOT checked: the operator's keys cannot reach them.")
+	}
+	return nil
+}
