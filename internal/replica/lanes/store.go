@@ -129,6 +129,15 @@ func (s *Store) Full() error {
 	return nil
 }
 
+// HasRoom returns nil if this replica has caught up and would take some more of an epoch's blobs. It asks no other replica.
+func (s *Store) HasRoom(epoch uint64) error {
+	inc, err := s.ready()
+	if err == nil && !inc.hasRoomForBlobs(epoch, 0) {
+		return ErrFull
+	}
+	return err
+}
+
 // Cut finds the heads at which an epoch can end. Each [Edge] asks about one lane, and gets one head, in the same order.
 // A majority of replicas holds that head's records. The head is not below the edge's Previous, and covers every record
 // that was committed before the call. If the edge asks for a fence, the head covers every record that ever will be committed.

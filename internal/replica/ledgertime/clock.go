@@ -1,0 +1,165 @@
+package ledgertime
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/proto/tickpb"
+)
+
+// Access lets only replicas call a clock.
+var Access = rpc.Access{tickpb.Clock_Tell_FullMethodName: {audit.Replica}}
+
+// A Clock is one replica's ledger time. Its methods may be called from any goroutine, even before Run.
+type Clock struct {
+	self    *node.Self
+	fit     func() error
+	started time.Time
+	heard   chan struct{} // wakes Run
+
+	mu      sync.Mutex
+	counter counter
+	synced  counter       // as of the last sync; its field told is not used
+	changed chan struct{} // closed and replaced at each sync
+}
+
+// New returns a replica's clock. While fit returns an error, the replica follows the others' time and does not count
+// towards their majority.
+func New(self *node.Self, fit func() error) *Clock {
+	return &Clock{
+		self: self, fit: fit, started: time.Now(), heard: make(chan struct{}, 1),
+		counter: counter{replicas: len(self.Accord().Names(audit.Replica)), told: map[string]uint64{}}, changed: make(chan struct{}),
+	}
+}
+
+// Now returns ledger time. It goes back only if this replica's disk does. After a start or an outage it is out of date for a
+// moment, and then jumps.
+func (c *Clock) Now() time.Duration {
+	now, _ := c.Running()
+	return now
+}
+
+// Running is like Now, and also reports whether the time is advancing and up to date. If it is, it is no earlier than where
+// any honest replica stood during the last outage.
+func (c *Clock) Running() (time.Duration, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Duration(c.synced.count) * Tick, c.synced.running(time.Since(c.started))
+}
+
+// Changed returns a channel that is closed when the time next advances.
+func (c *Clock) Changed() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.changed
+}
+
+// Register adds the clock's service to a server.
+func (c *Clock) Register(srv *rpc.Server) { tickpb.RegisterClockServer(srv, service{clock: c}) }
+
+type service struct {
+	tickpb.UnimplementedClockServer
+	clock *Clock
+}
+
+func (s service) Tell(ctx context.Context, tick *tickpb.Tick) (*tickpb.Told, error) {
+	s.clock.hear(rpc.Caller(ctx).Name, tick.Number)
+	return &tickpb.Told{}, nil
+}
+
+func (c *Clock) hear(replica string, count uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.counter.hear(replica, count)
+	select {
+	case c.heard <- struct{}{}:
+	default:
+	}
+}
+
+// Run keeps the time until ctx ends. A disk that fails only stops this replica's clock until it works again.
+func (c *Clock) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, name := range c.self.Accord().Names(audit.Replica) {
+		wg.Go(func() { c.keepTelling(ctx, name) })
+	}
+	f := &file{disk: nodedisk.Of(c.self), accord: c.self.Accord().ID()}
+	defer f.close()
+	for failing := false; ctx.Err() == nil; {
+		wait, err := c.step(f)
+		if err != nil && !failing {
+			c.self.Log.Warn("this replica cannot keep ledger time", "reason", err)
+		}
+		failing = err != nil
+		select {
+		case <-c.heard:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// step applies the rules, and syncs the count if it has risen. It returns how long to wait if nothing is heard.
+func (c *Clock) step(f *file) (wait time.Duration, err error) {
+	stored, err := f.load()
+	if err != nil {
+		return Tick, err
+	}
+	now := time.Since(c.started)
+	c.mu.Lock()
+	c.counter.count = max(c.counter.count, stored)
+	c.counter.advance(now)
+	next, synced := c.counter, c.synced.count
+	c.mu.Unlock()
+	if next.count > synced {
+		// A count that was only read is synced too, since the last process may have died before it did so.
+		if err := f.store(next.count); err != nil {
+			return Tick, err
+		}
+		c.mu.Lock()
+		close(c.changed)
+		c.synced, c.changed = next, make(chan struct{})
+		c.mu.Unlock()
+	}
+	if now >= next.due() {
+		return Tick, nil // The rules await a majority, and hearing from one ends this wait.
+	}
+	return next.due() - time.Since(c.started), nil
+}
+
+// keepTelling tells a replica, which may be this one, of each synced count. It repeats itself, in case the other has restarted.
+func (c *Clock) keepTelling(ctx context.Context, name string) {
+	for ctx.Err() == nil {
+		changed := c.Changed()
+		if err := c.tell(ctx, name, uint64(c.Now()/Tick)); err != nil {
+			sleep.For(ctx, Tick/2)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(2 * Tick):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Clock) tell(ctx context.Context, name string, count uint64) error {
+	if err := c.fit(); err != nil {
+		return err
+	}
+	if name == c.self.Name {
+		c.hear(name, count)
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, Stall)
+	defer cancel()
+	_, err := tickpb.NewClockClient(c.self.RPC.Dial(name)).Tell(ctx, &tickpb.Tick{Number: count})
+	return err
+}
