@@ -13,10 +13,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/openai"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // FollowAttestations calls changed with all the checkers' attestations, first as soon as the ledger answers and then

@@ -37,8 +37,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // This file has the calls that write facts, and those by which taps and checkers exchange openings. An opening is a

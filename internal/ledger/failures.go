@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // Each replica saves the bundle of every epoch that has a mismatch or a missed reveal, and gives it out whatever has become

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // A Link is what the replicas know of one tap.

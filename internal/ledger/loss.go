@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // ErrHistoryLost is joined to [ErrUnavailable] when a replica reports that a majority of the replicas'

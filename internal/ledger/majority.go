@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file has the calls that must not rest on one replica, because it could drop or leave out evidence.

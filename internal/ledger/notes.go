@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // Inspectors' notes are not in the ledger, where a liar could erase them. Each replica saves them for itself, and a

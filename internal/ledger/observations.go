@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // Observations are the evidence for coverage, which is the share of real time in which each link's tap was recording.

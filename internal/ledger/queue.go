@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 )
 
 // This file has the calls by which the operator's nodes take part in the audit through the taps: first the one that a

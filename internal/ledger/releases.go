@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // A release is the signed part of a client's receipt. In it, a tap states that a certain record is at a certain index

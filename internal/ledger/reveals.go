@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file asks each replica which reveals it has seen for itself. A lying replica can show any node a ledger of its own

@@ -16,6 +16,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
@@ -24,8 +26,6 @@ import (
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
-	"github.com/tapseal/tapseal/proto/lanepb"
-	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file takes and lists the facts that need no order, and so are only in the saved evidence (rules/saved.go).

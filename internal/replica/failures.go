@@ -9,11 +9,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // The saved evidence can be read only while a majority of replicas runs, and a liar can stop that. So as soon as an

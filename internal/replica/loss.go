@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // Once a majority of the replicas' disks is lost, nobody knows which epochs were published, or with which roots. The

@@ -13,14 +13,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/proto/lanepb"
-	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 

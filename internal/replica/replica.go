@@ -30,6 +30,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -38,7 +39,6 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // Create writes the genesis, which is a replica's first state, into self's data folder. It is called once for each

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // outside lists the roles that may read hashes and counts. The operator's nodes cannot even connect (see rpc.MayTalk).
@@ -59,7 +59,7 @@ var access = rpc.Access{
 	pb.Replica_Notes_FullMethodName: {audit.Office},
 }
 
-// A service answers the calls in proto/replicapb/replica.proto, which documents them.
+// A service answers the calls in core/proto/replicapb/replica.proto, which documents them.
 type service struct {
 	pb.UnimplementedReplicaServer
 	*replica

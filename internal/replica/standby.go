@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // StandBy runs this replica's stopwatch for the reveal deadlines (see rules/lapse.go), and tells the tap what this

@@ -15,9 +15,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file has the cheat in which gateways and vaults try to send a secret out of the site with the audit's own

@@ -16,12 +16,12 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/proto/checkerpb"
-	"github.com/tapseal/tapseal/proto/lanepb"
-	"github.com/tapseal/tapseal/proto/linkpb"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
-	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/bubble"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )

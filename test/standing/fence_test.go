@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/drill"
 	"github.com/tapseal/tapseal/lab/load"
-	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 const (
@@ -190,7 +190,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*audit.RecordSize : (b.size-s.base)*audit.RecordSize]}
 }
 
-// Ack processes replica i's answer to the oldest batch in flight to it. proto/lanepb/lane.proto defines
+// Ack processes replica i's answer to the oldest batch in flight to it. core/proto/lanepb/lane.proto defines
 // the statuses.
 func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status

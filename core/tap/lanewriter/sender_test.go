@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 // A clock is simulated time, with the events that are scheduled in it.

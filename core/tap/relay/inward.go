@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file answers the operator's nodes, from memory only. If the tap asked a replica on their behalf, they could
@@ -33,7 +33,7 @@ var (
 	errSettled    = status.Error(codes.OutOfRange, "the epoch is settled")
 )
 
-// A service answers the calls in access. The files in proto/replicapb document them.
+// A service answers the calls in access. The files in core/proto/replicapb document them.
 type service struct {
 	pb.UnimplementedReplicaServer
 	pb.UnimplementedRelayServer

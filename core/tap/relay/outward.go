@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/internal/ledger"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // This file takes openings from the vaults, and posts them to the replicas.

@@ -22,9 +22,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // A Relay holds what a tap knows of the audit, and the openings that it has yet to see recorded. It keeps nothing on

@@ -13,9 +13,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )

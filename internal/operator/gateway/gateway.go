@@ -21,9 +21,9 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/operator/retention"
-	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
 var errStopping = errors.New("the gateway is stopping")

@@ -7,14 +7,14 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file is the receiving side of the protocol. appendBatch handles a tap's batch of records, and answer handles
 // another replica's question. Both only prepare a reply. Their callers (append.go and service.go) must then call
-// syncBeforeReply, so that nothing is reported before it is durable. proto/lanepb describes each question and each status.
+// syncBeforeReply, so that nothing is reported before it is durable. core/proto/lanepb describes each question and each status.
 
 // appendBatch applies a tap's batch, and returns the acknowledgement. That may be sent only
 // after syncBeforeReply has succeeded. An error means that the batch is invalid.

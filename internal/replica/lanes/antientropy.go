@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file copies lanes from other replicas. Anti-entropy does that in the background: it asks each replica for its

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file is a replica's part of a request's path. Each tap's stream has a goroutine, which checks batches and applies

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 // This file stores blobs on a majority, fetches them, and copies those that this replica lacks. A blob is named by

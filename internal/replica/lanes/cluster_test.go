@@ -15,9 +15,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/liar"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file finds an epoch's cut: the list of heads, one for each lane, at which the epoch ends. It uses two questions.

@@ -15,7 +15,7 @@
 // docs/glossary.md defines lane, head, tile, fence, cut, blob and the project's other terms. This package adds:
 //
 //   - A batch is one message from a tap: some records, and the signed head that they lead to.
-//   - A question is a request from one replica to another, or to itself. proto/lanepb lists the kinds.
+//   - A question is a request from one replica to another, or to itself. core/proto/lanepb lists the kinds.
 //   - An incarnation is one period in which a replica is in service. Each has a higher number than the last.
 //   - An incarnation is ready once it may count in quorums. Until then its replica is starting.
 //   - An inventory is a replica's list of all the lanes and blobs that it holds.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // A fence loses no records, but it ends a lane, which counts as an outage and a restart against the operator. So one of

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )

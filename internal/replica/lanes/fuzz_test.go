@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 

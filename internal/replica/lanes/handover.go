@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/handover"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // An incarnation that stops cleanly can be resumed by the next start, under the same number, as if the replica

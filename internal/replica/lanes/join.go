@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file is how a starting replica catches up. It cannot tell whether its disk is current, so it copies from other

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/liar"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )

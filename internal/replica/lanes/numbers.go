@@ -3,7 +3,7 @@ package lanes
 import (
 	"slices"
 
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 // This file keeps a replica's list of incarnation numbers, which goes out with each of its replies (rule 3 in doc.go).

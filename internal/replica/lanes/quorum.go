@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 // This file sends questions, which are one replica's requests to the others, and decides which replies count towards

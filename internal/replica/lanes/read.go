@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file finds one record of a lane and proves that it is under a given head, for Store.Record and Store.Find.

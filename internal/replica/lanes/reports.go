@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file takes a cut that others can check. It is the cut of cut.go, except that each replica signs its answer to the

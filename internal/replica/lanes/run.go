@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file drives the store in production. It opens one incarnation after another (see incarnation.go), and gives each

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )

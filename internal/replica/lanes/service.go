@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // This file connects the store to the network. service receives other replicas' questions, and taps' batches

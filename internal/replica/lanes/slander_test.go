@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 

@@ -2,11 +2,11 @@ package lanes
 
 import (
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// This file converts between the package's types and the messages in proto/lanepb.
+// This file converts between the package's types and the messages in core/proto/lanepb.
 // The functions named wire... make a message, and those named parse... read one.
 
 // parseHead decodes a head, without verifying its signature.

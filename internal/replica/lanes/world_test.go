@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/tapseal/tapseal/proto/lanepb"
+	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 )
 
 // A world is simulated time and a simulated network. Everything in it happens on one thread, in an

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
-	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // MismatchedEpoch returns the bundle of an epoch 1 that has one answer, and in which every challenge is a mismatch.

@@ -8,7 +8,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: proto/lanepb/lane.proto
+// source: core/proto/lanepb/lane.proto
 
 package lanepb
 
@@ -61,11 +61,11 @@ func (x HeadStatus) String() string {
 }
 
 func (HeadStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_lanepb_lane_proto_enumTypes[0].Descriptor()
+	return file_core_proto_lanepb_lane_proto_enumTypes[0].Descriptor()
 }
 
 func (HeadStatus) Type() protoreflect.EnumType {
-	return &file_proto_lanepb_lane_proto_enumTypes[0]
+	return &file_core_proto_lanepb_lane_proto_enumTypes[0]
 }
 
 func (x HeadStatus) Number() protoreflect.EnumNumber {
@@ -74,7 +74,7 @@ func (x HeadStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeadStatus.Descriptor instead.
 func (HeadStatus) EnumDescriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{0}
 }
 
 type Ack_Status int32
@@ -116,11 +116,11 @@ func (x Ack_Status) String() string {
 }
 
 func (Ack_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_lanepb_lane_proto_enumTypes[1].Descriptor()
+	return file_core_proto_lanepb_lane_proto_enumTypes[1].Descriptor()
 }
 
 func (Ack_Status) Type() protoreflect.EnumType {
-	return &file_proto_lanepb_lane_proto_enumTypes[1]
+	return &file_core_proto_lanepb_lane_proto_enumTypes[1]
 }
 
 func (x Ack_Status) Number() protoreflect.EnumNumber {
@@ -129,7 +129,7 @@ func (x Ack_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ack_Status.Descriptor instead.
 func (Ack_Status) EnumDescriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{1, 0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{1, 0}
 }
 
 type Prove_By int32
@@ -168,11 +168,11 @@ func (x Prove_By) String() string {
 }
 
 func (Prove_By) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_lanepb_lane_proto_enumTypes[2].Descriptor()
+	return file_core_proto_lanepb_lane_proto_enumTypes[2].Descriptor()
 }
 
 func (Prove_By) Type() protoreflect.EnumType {
-	return &file_proto_lanepb_lane_proto_enumTypes[2]
+	return &file_core_proto_lanepb_lane_proto_enumTypes[2]
 }
 
 func (x Prove_By) Number() protoreflect.EnumNumber {
@@ -181,7 +181,7 @@ func (x Prove_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Prove_By.Descriptor instead.
 func (Prove_By) EnumDescriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{9, 0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // A Batch is a lane's records from an index up to a signed head.
@@ -197,7 +197,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[0]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +209,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[0]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +222,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Batch) GetHead() []byte {
@@ -257,7 +257,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[1]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +269,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[1]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +282,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Ack) GetStatus() Ack_Status {
@@ -330,7 +330,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[2]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +342,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[2]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +355,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{2}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Question) GetStarting() bool {
@@ -551,7 +551,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[3]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +563,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[3]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +576,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{3}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetIncarnations() []uint64 {
@@ -596,7 +596,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[4]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +608,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[4]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +621,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{4}
 }
 
 // Survey asks for the state of some lanes, and may fence them first. It is answered with lanes, one for each item.
@@ -635,7 +635,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[5]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +647,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[5]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +660,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survey) GetItems() []*Survey_Item {
@@ -688,7 +688,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[6]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +700,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[6]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +713,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetItems() []*Hold_Item {
@@ -733,7 +733,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[7]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +745,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[7]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +758,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copy) GetItems() []*Copy_Item {
@@ -779,7 +779,7 @@ type Tile struct {
 
 func (x *Tile) Reset() {
 	*x = Tile{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[8]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +791,7 @@ func (x *Tile) String() string {
 func (*Tile) ProtoMessage() {}
 
 func (x *Tile) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[8]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +804,7 @@ func (x *Tile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tile.ProtoReflect.Descriptor instead.
 func (*Tile) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tile) GetLane() *LaneID {
@@ -834,7 +834,7 @@ type Prove struct {
 
 func (x *Prove) Reset() {
 	*x = Prove{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[9]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +846,7 @@ func (x *Prove) String() string {
 func (*Prove) ProtoMessage() {}
 
 func (x *Prove) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[9]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +859,7 @@ func (x *Prove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prove.ProtoReflect.Descriptor instead.
 func (*Prove) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prove) GetHead() []byte {
@@ -895,7 +895,7 @@ type PutBlobs struct {
 
 func (x *PutBlobs) Reset() {
 	*x = PutBlobs{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[10]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +907,7 @@ func (x *PutBlobs) String() string {
 func (*PutBlobs) ProtoMessage() {}
 
 func (x *PutBlobs) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[10]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +920,7 @@ func (x *PutBlobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBlobs.ProtoReflect.Descriptor instead.
 func (*PutBlobs) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutBlobs) GetEpoch() uint64 {
@@ -948,7 +948,7 @@ type GetBlobs struct {
 
 func (x *GetBlobs) Reset() {
 	*x = GetBlobs{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[11]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +960,7 @@ func (x *GetBlobs) String() string {
 func (*GetBlobs) ProtoMessage() {}
 
 func (x *GetBlobs) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[11]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +973,7 @@ func (x *GetBlobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobs.ProtoReflect.Descriptor instead.
 func (*GetBlobs) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBlobs) GetEpoch() uint64 {
@@ -1000,7 +1000,7 @@ type ListBlobs struct {
 
 func (x *ListBlobs) Reset() {
 	*x = ListBlobs{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[12]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1012,7 @@ func (x *ListBlobs) String() string {
 func (*ListBlobs) ProtoMessage() {}
 
 func (x *ListBlobs) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[12]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1025,7 @@ func (x *ListBlobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlobs.ProtoReflect.Descriptor instead.
 func (*ListBlobs) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListBlobs) GetEpoch() uint64 {
@@ -1047,7 +1047,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1059,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1072,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Handover) GetReplica() uint32 {
@@ -1124,7 +1124,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1136,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1149,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetIncarnations() []uint64 {
@@ -1288,7 +1288,7 @@ type LaneID struct {
 
 func (x *LaneID) Reset() {
 	*x = LaneID{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1300,7 @@ func (x *LaneID) String() string {
 func (*LaneID) ProtoMessage() {}
 
 func (x *LaneID) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1313,7 @@ func (x *LaneID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneID.ProtoReflect.Descriptor instead.
 func (*LaneID) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LaneID) GetTap() string {
@@ -1344,7 +1344,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1356,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1369,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lane) GetHead() []byte {
@@ -1420,7 +1420,7 @@ type RecordRange struct {
 
 func (x *RecordRange) Reset() {
 	*x = RecordRange{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1432,7 @@ func (x *RecordRange) String() string {
 func (*RecordRange) ProtoMessage() {}
 
 func (x *RecordRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1445,7 @@ func (x *RecordRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRange.ProtoReflect.Descriptor instead.
 func (*RecordRange) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordRange) GetFrom() uint64 {
@@ -1487,7 +1487,7 @@ type BlobSummary struct {
 
 func (x *BlobSummary) Reset() {
 	*x = BlobSummary{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1499,7 @@ func (x *BlobSummary) String() string {
 func (*BlobSummary) ProtoMessage() {}
 
 func (x *BlobSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1512,7 @@ func (x *BlobSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobSummary.ProtoReflect.Descriptor instead.
 func (*BlobSummary) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlobSummary) GetEpoch() uint64 {
@@ -1540,7 +1540,7 @@ type Survey_Item struct {
 
 func (x *Survey_Item) Reset() {
 	*x = Survey_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1552,7 @@ func (x *Survey_Item) String() string {
 func (*Survey_Item) ProtoMessage() {}
 
 func (x *Survey_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1565,7 @@ func (x *Survey_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey_Item.ProtoReflect.Descriptor instead.
 func (*Survey_Item) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{5, 0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Survey_Item) GetLane() *LaneID {
@@ -1600,7 +1600,7 @@ type Hold_Item struct {
 
 func (x *Hold_Item) Reset() {
 	*x = Hold_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1612,7 @@ func (x *Hold_Item) String() string {
 func (*Hold_Item) ProtoMessage() {}
 
 func (x *Hold_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1625,7 @@ func (x *Hold_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold_Item.ProtoReflect.Descriptor instead.
 func (*Hold_Item) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{6, 0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Hold_Item) GetHead() []byte {
@@ -1660,7 +1660,7 @@ type Copy_Item struct {
 
 func (x *Copy_Item) Reset() {
 	*x = Copy_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[21]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1672,7 @@ func (x *Copy_Item) String() string {
 func (*Copy_Item) ProtoMessage() {}
 
 func (x *Copy_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[21]
+	mi := &file_core_proto_lanepb_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1685,7 @@ func (x *Copy_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy_Item.ProtoReflect.Descriptor instead.
 func (*Copy_Item) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{7, 0}
+	return file_core_proto_lanepb_lane_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Copy_Item) GetHead() []byte {
@@ -1709,11 +1709,11 @@ func (x *Copy_Item) GetOwn() []byte {
 	return nil
 }
 
-var File_proto_lanepb_lane_proto protoreflect.FileDescriptor
+var File_core_proto_lanepb_lane_proto protoreflect.FileDescriptor
 
-const file_proto_lanepb_lane_proto_rawDesc = "" +
+const file_core_proto_lanepb_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x17proto/lanepb/lane.proto\x12\ftapseal.lane\"I\n" +
+	"\x1ccore/proto/lanepb/lane.proto\x12\ftapseal.lane\"I\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
@@ -1837,23 +1837,23 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bDIVERGED\x10\x022r\n" +
 	"\x05Lanes\x124\n" +
 	"\x06Append\x12\x13.tapseal.lane.Batch\x1a\x11.tapseal.lane.Ack(\x010\x01\x123\n" +
-	"\x03Ask\x12\x16.tapseal.lane.Question\x1a\x14.tapseal.lane.AnswerB)Z'github.com/tapseal/tapseal/proto/lanepbb\x06proto3"
+	"\x03Ask\x12\x16.tapseal.lane.Question\x1a\x14.tapseal.lane.AnswerB.Z,github.com/tapseal/tapseal/core/proto/lanepbb\x06proto3"
 
 var (
-	file_proto_lanepb_lane_proto_rawDescOnce sync.Once
-	file_proto_lanepb_lane_proto_rawDescData []byte
+	file_core_proto_lanepb_lane_proto_rawDescOnce sync.Once
+	file_core_proto_lanepb_lane_proto_rawDescData []byte
 )
 
-func file_proto_lanepb_lane_proto_rawDescGZIP() []byte {
-	file_proto_lanepb_lane_proto_rawDescOnce.Do(func() {
-		file_proto_lanepb_lane_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_lanepb_lane_proto_rawDesc), len(file_proto_lanepb_lane_proto_rawDesc)))
+func file_core_proto_lanepb_lane_proto_rawDescGZIP() []byte {
+	file_core_proto_lanepb_lane_proto_rawDescOnce.Do(func() {
+		file_core_proto_lanepb_lane_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_core_proto_lanepb_lane_proto_rawDesc), len(file_core_proto_lanepb_lane_proto_rawDesc)))
 	})
-	return file_proto_lanepb_lane_proto_rawDescData
+	return file_core_proto_lanepb_lane_proto_rawDescData
 }
 
-var file_proto_lanepb_lane_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-var file_proto_lanepb_lane_proto_goTypes = []any{
+var file_core_proto_lanepb_lane_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_core_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_core_proto_lanepb_lane_proto_goTypes = []any{
 	(HeadStatus)(0),     // 0: tapseal.lane.HeadStatus
 	(Ack_Status)(0),     // 1: tapseal.lane.Ack.Status
 	(Prove_By)(0),       // 2: tapseal.lane.Prove.By
@@ -1880,7 +1880,7 @@ var file_proto_lanepb_lane_proto_goTypes = []any{
 	(*Hold_Item)(nil),   // 23: tapseal.lane.Hold.Item
 	(*Copy_Item)(nil),   // 24: tapseal.lane.Copy.Item
 }
-var file_proto_lanepb_lane_proto_depIdxs = []int32{
+var file_core_proto_lanepb_lane_proto_depIdxs = []int32{
 	1,  // 0: tapseal.lane.Ack.status:type_name -> tapseal.lane.Ack.Status
 	6,  // 1: tapseal.lane.Question.hello:type_name -> tapseal.lane.Hello
 	7,  // 2: tapseal.lane.Question.inventory:type_name -> tapseal.lane.Inventory
@@ -1915,12 +1915,12 @@ var file_proto_lanepb_lane_proto_depIdxs = []int32{
 	0,  // [0:23] is the sub-list for field type_name
 }
 
-func init() { file_proto_lanepb_lane_proto_init() }
-func file_proto_lanepb_lane_proto_init() {
-	if File_proto_lanepb_lane_proto != nil {
+func init() { file_core_proto_lanepb_lane_proto_init() }
+func file_core_proto_lanepb_lane_proto_init() {
+	if File_core_proto_lanepb_lane_proto != nil {
 		return
 	}
-	file_proto_lanepb_lane_proto_msgTypes[2].OneofWrappers = []any{
+	file_core_proto_lanepb_lane_proto_msgTypes[2].OneofWrappers = []any{
 		(*Question_Hello)(nil),
 		(*Question_Inventory)(nil),
 		(*Question_Survey)(nil),
@@ -1937,18 +1937,18 @@ func file_proto_lanepb_lane_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_lanepb_lane_proto_rawDesc), len(file_proto_lanepb_lane_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_lanepb_lane_proto_rawDesc), len(file_core_proto_lanepb_lane_proto_rawDesc)),
 			NumEnums:      3,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_proto_lanepb_lane_proto_goTypes,
-		DependencyIndexes: file_proto_lanepb_lane_proto_depIdxs,
-		EnumInfos:         file_proto_lanepb_lane_proto_enumTypes,
-		MessageInfos:      file_proto_lanepb_lane_proto_msgTypes,
+		GoTypes:           file_core_proto_lanepb_lane_proto_goTypes,
+		DependencyIndexes: file_core_proto_lanepb_lane_proto_depIdxs,
+		EnumInfos:         file_core_proto_lanepb_lane_proto_enumTypes,
+		MessageInfos:      file_core_proto_lanepb_lane_proto_msgTypes,
 	}.Build()
-	File_proto_lanepb_lane_proto = out.File
-	file_proto_lanepb_lane_proto_goTypes = nil
-	file_proto_lanepb_lane_proto_depIdxs = nil
+	File_core_proto_lanepb_lane_proto = out.File
+	file_core_proto_lanepb_lane_proto_goTypes = nil
+	file_core_proto_lanepb_lane_proto_depIdxs = nil
 }

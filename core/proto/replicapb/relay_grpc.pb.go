@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: proto/replicapb/relay.proto
+// source: core/proto/replicapb/relay.proto
 
 package replicapb
 
@@ -207,5 +207,5 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
-	Metadata: "proto/replicapb/relay.proto",
+	Metadata: "core/proto/replicapb/relay.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: proto/linkpb/link.proto
+// source: core/proto/linkpb/link.proto
 
 package linkpb
 
@@ -121,5 +121,5 @@ var Link_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "proto/linkpb/link.proto",
+	Metadata: "core/proto/linkpb/link.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: proto/replicapb/relay.proto
+// source: core/proto/replicapb/relay.proto
 
 package replicapb
 
@@ -31,7 +31,7 @@ type SettledSeal struct {
 
 func (x *SettledSeal) Reset() {
 	*x = SettledSeal{}
-	mi := &file_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +43,7 @@ func (x *SettledSeal) String() string {
 func (*SettledSeal) ProtoMessage() {}
 
 func (x *SettledSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +56,7 @@ func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
 func (*SettledSeal) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SettledSeal) GetEpoch() uint64 {
@@ -83,7 +83,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +95,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +108,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Openings) GetEpoch() uint64 {
@@ -125,11 +125,11 @@ func (x *Openings) GetOpenings() [][]byte {
 	return nil
 }
 
-var File_proto_replicapb_relay_proto protoreflect.FileDescriptor
+var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
-const file_proto_replicapb_relay_proto_rawDesc = "" +
+const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\x1dproto/replicapb/replica.proto\"O\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"O\n" +
 	"\vSettledSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
@@ -139,22 +139,22 @@ const file_proto_replicapb_relay_proto_rawDesc = "" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x129\n" +
 	"\bRevealed\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x129\n" +
-	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.EmptyB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
+	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.EmptyB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
-	file_proto_replicapb_relay_proto_rawDescOnce sync.Once
-	file_proto_replicapb_relay_proto_rawDescData []byte
+	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
+	file_core_proto_replicapb_relay_proto_rawDescData []byte
 )
 
-func file_proto_replicapb_relay_proto_rawDescGZIP() []byte {
-	file_proto_replicapb_relay_proto_rawDescOnce.Do(func() {
-		file_proto_replicapb_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_replicapb_relay_proto_rawDesc), len(file_proto_replicapb_relay_proto_rawDesc)))
+func file_core_proto_replicapb_relay_proto_rawDescGZIP() []byte {
+	file_core_proto_replicapb_relay_proto_rawDescOnce.Do(func() {
+		file_core_proto_replicapb_relay_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)))
 	})
-	return file_proto_replicapb_relay_proto_rawDescData
+	return file_core_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_proto_replicapb_relay_proto_goTypes = []any{
+var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_core_proto_replicapb_relay_proto_goTypes = []any{
 	(*SettledSeal)(nil), // 0: tapseal.replica.SettledSeal
 	(*Openings)(nil),    // 1: tapseal.replica.Openings
 	(*Facts)(nil),       // 2: tapseal.replica.Facts
@@ -162,7 +162,7 @@ var file_proto_replicapb_relay_proto_goTypes = []any{
 	(*Data)(nil),        // 4: tapseal.replica.Data
 	(*Empty)(nil),       // 5: tapseal.replica.Empty
 }
-var file_proto_replicapb_relay_proto_depIdxs = []int32{
+var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
 	2, // 0: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
 	3, // 1: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
 	3, // 2: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
@@ -177,27 +177,27 @@ var file_proto_replicapb_relay_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_proto_replicapb_relay_proto_init() }
-func file_proto_replicapb_relay_proto_init() {
-	if File_proto_replicapb_relay_proto != nil {
+func init() { file_core_proto_replicapb_relay_proto_init() }
+func file_core_proto_replicapb_relay_proto_init() {
+	if File_core_proto_replicapb_relay_proto != nil {
 		return
 	}
-	file_proto_replicapb_replica_proto_init()
+	file_core_proto_replicapb_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_relay_proto_rawDesc), len(file_proto_replicapb_relay_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_proto_replicapb_relay_proto_goTypes,
-		DependencyIndexes: file_proto_replicapb_relay_proto_depIdxs,
-		MessageInfos:      file_proto_replicapb_relay_proto_msgTypes,
+		GoTypes:           file_core_proto_replicapb_relay_proto_goTypes,
+		DependencyIndexes: file_core_proto_replicapb_relay_proto_depIdxs,
+		MessageInfos:      file_core_proto_replicapb_relay_proto_msgTypes,
 	}.Build()
-	File_proto_replicapb_relay_proto = out.File
-	file_proto_replicapb_relay_proto_goTypes = nil
-	file_proto_replicapb_relay_proto_depIdxs = nil
+	File_core_proto_replicapb_relay_proto = out.File
+	file_core_proto_replicapb_relay_proto_goTypes = nil
+	file_core_proto_replicapb_relay_proto_depIdxs = nil
 }

@@ -8,7 +8,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: proto/lanepb/lane.proto
+// source: core/proto/lanepb/lane.proto
 
 package lanepb
 
@@ -160,5 +160,5 @@ var Lanes_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "proto/lanepb/lane.proto",
+	Metadata: "core/proto/lanepb/lane.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: proto/linkpb/link.proto
+// source: core/proto/linkpb/link.proto
 
 package linkpb
 
@@ -33,7 +33,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_proto_linkpb_link_proto_msgTypes[0]
+	mi := &file_core_proto_linkpb_link_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_linkpb_link_proto_msgTypes[0]
+	mi := &file_core_proto_linkpb_link_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_proto_linkpb_link_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_linkpb_link_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Message) GetData() []byte {
@@ -89,36 +89,36 @@ func (x *Message) GetBehind() bool {
 	return false
 }
 
-var File_proto_linkpb_link_proto protoreflect.FileDescriptor
+var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
-const file_proto_linkpb_link_proto_rawDesc = "" +
+const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17proto/linkpb/link.proto\x12\ftapseal.link\"m\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"m\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
 	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind2C\n" +
 	"\x04Link\x12;\n" +
-	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B)Z'github.com/tapseal/tapseal/proto/linkpbb\x06proto3"
+	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 
 var (
-	file_proto_linkpb_link_proto_rawDescOnce sync.Once
-	file_proto_linkpb_link_proto_rawDescData []byte
+	file_core_proto_linkpb_link_proto_rawDescOnce sync.Once
+	file_core_proto_linkpb_link_proto_rawDescData []byte
 )
 
-func file_proto_linkpb_link_proto_rawDescGZIP() []byte {
-	file_proto_linkpb_link_proto_rawDescOnce.Do(func() {
-		file_proto_linkpb_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_linkpb_link_proto_rawDesc), len(file_proto_linkpb_link_proto_rawDesc)))
+func file_core_proto_linkpb_link_proto_rawDescGZIP() []byte {
+	file_core_proto_linkpb_link_proto_rawDescOnce.Do(func() {
+		file_core_proto_linkpb_link_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_core_proto_linkpb_link_proto_rawDesc), len(file_core_proto_linkpb_link_proto_rawDesc)))
 	})
-	return file_proto_linkpb_link_proto_rawDescData
+	return file_core_proto_linkpb_link_proto_rawDescData
 }
 
-var file_proto_linkpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
-var file_proto_linkpb_link_proto_goTypes = []any{
+var file_core_proto_linkpb_link_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_core_proto_linkpb_link_proto_goTypes = []any{
 	(*Message)(nil), // 0: tapseal.link.Message
 }
-var file_proto_linkpb_link_proto_depIdxs = []int32{
+var file_core_proto_linkpb_link_proto_depIdxs = []int32{
 	0, // 0: tapseal.link.Link.Connect:input_type -> tapseal.link.Message
 	0, // 1: tapseal.link.Link.Connect:output_type -> tapseal.link.Message
 	1, // [1:2] is the sub-list for method output_type
@@ -128,26 +128,26 @@ var file_proto_linkpb_link_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_proto_linkpb_link_proto_init() }
-func file_proto_linkpb_link_proto_init() {
-	if File_proto_linkpb_link_proto != nil {
+func init() { file_core_proto_linkpb_link_proto_init() }
+func file_core_proto_linkpb_link_proto_init() {
+	if File_core_proto_linkpb_link_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_linkpb_link_proto_rawDesc), len(file_proto_linkpb_link_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_linkpb_link_proto_rawDesc), len(file_core_proto_linkpb_link_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_proto_linkpb_link_proto_goTypes,
-		DependencyIndexes: file_proto_linkpb_link_proto_depIdxs,
-		MessageInfos:      file_proto_linkpb_link_proto_msgTypes,
+		GoTypes:           file_core_proto_linkpb_link_proto_goTypes,
+		DependencyIndexes: file_core_proto_linkpb_link_proto_depIdxs,
+		MessageInfos:      file_core_proto_linkpb_link_proto_msgTypes,
 	}.Build()
-	File_proto_linkpb_link_proto = out.File
-	file_proto_linkpb_link_proto_goTypes = nil
-	file_proto_linkpb_link_proto_depIdxs = nil
+	File_core_proto_linkpb_link_proto = out.File
+	file_core_proto_linkpb_link_proto_goTypes = nil
+	file_core_proto_linkpb_link_proto_depIdxs = nil
 }

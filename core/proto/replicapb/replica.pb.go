@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: proto/replicapb/replica.proto
+// source: core/proto/replicapb/replica.proto
 
 package replicapb
 
@@ -60,11 +60,11 @@ func (x Result_Code) String() string {
 }
 
 func (Result_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_replicapb_replica_proto_enumTypes[0].Descriptor()
+	return file_core_proto_replicapb_replica_proto_enumTypes[0].Descriptor()
 }
 
 func (Result_Code) Type() protoreflect.EnumType {
-	return &file_proto_replicapb_replica_proto_enumTypes[0]
+	return &file_core_proto_replicapb_replica_proto_enumTypes[0]
 }
 
 func (x Result_Code) Number() protoreflect.EnumNumber {
@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ReleaseStatus_State int32
@@ -115,11 +115,11 @@ func (x ReleaseStatus_State) String() string {
 }
 
 func (ReleaseStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_replicapb_replica_proto_enumTypes[1].Descriptor()
+	return file_core_proto_replicapb_replica_proto_enumTypes[1].Descriptor()
 }
 
 func (ReleaseStatus_State) Type() protoreflect.EnumType {
-	return &file_proto_replicapb_replica_proto_enumTypes[1]
+	return &file_core_proto_replicapb_replica_proto_enumTypes[1]
 }
 
 func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Empty struct {
@@ -139,7 +139,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +151,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +164,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{0}
 }
 
 type Data struct {
@@ -176,7 +176,7 @@ type Data struct {
 
 func (x *Data) Reset() {
 	*x = Data{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +188,7 @@ func (x *Data) String() string {
 func (*Data) ProtoMessage() {}
 
 func (x *Data) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +201,7 @@ func (x *Data) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Data.ProtoReflect.Descriptor instead.
 func (*Data) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Data) GetData() []byte {
@@ -220,7 +220,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +232,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +245,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Epoch) GetEpoch() uint64 {
@@ -264,7 +264,7 @@ type EpochList struct {
 
 func (x *EpochList) Reset() {
 	*x = EpochList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +276,7 @@ func (x *EpochList) String() string {
 func (*EpochList) ProtoMessage() {}
 
 func (x *EpochList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +289,7 @@ func (x *EpochList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochList.ProtoReflect.Descriptor instead.
 func (*EpochList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EpochList) GetEpochs() []uint64 {
@@ -312,7 +312,7 @@ type StandByReply struct {
 
 func (x *StandByReply) Reset() {
 	*x = StandByReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +324,7 @@ func (x *StandByReply) String() string {
 func (*StandByReply) ProtoMessage() {}
 
 func (x *StandByReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +337,7 @@ func (x *StandByReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandByReply.ProtoReflect.Descriptor instead.
 func (*StandByReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StandByReply) GetProgress() *Progress {
@@ -388,7 +388,7 @@ type RevealsReply struct {
 
 func (x *RevealsReply) Reset() {
 	*x = RevealsReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +400,7 @@ func (x *RevealsReply) String() string {
 func (*RevealsReply) ProtoMessage() {}
 
 func (x *RevealsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +413,7 @@ func (x *RevealsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealsReply.ProtoReflect.Descriptor instead.
 func (*RevealsReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevealsReply) GetArchived() uint64 {
@@ -457,7 +457,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +469,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +482,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -526,7 +526,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +538,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +551,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -605,7 +605,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +617,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +630,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -691,7 +691,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +703,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +716,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -738,7 +738,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +750,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +763,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetTap() string {
@@ -803,7 +803,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +815,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +828,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -848,7 +848,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +860,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +873,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -900,7 +900,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +912,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +925,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -951,7 +951,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +963,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +976,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -998,7 +998,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1010,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1023,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -1064,7 +1064,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1076,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1089,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1117,7 +1117,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1129,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1142,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1177,7 +1177,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1189,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1202,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1235,7 +1235,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1247,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1260,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1270,11 +1270,11 @@ func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
 	return nil
 }
 
-var File_proto_replicapb_replica_proto protoreflect.FileDescriptor
+var File_core_proto_replicapb_replica_proto protoreflect.FileDescriptor
 
-const file_proto_replicapb_replica_proto_rawDesc = "" +
+const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/replicapb/replica.proto\x12\x0ftapseal.replica\"\a\n" +
+	"\"core/proto/replicapb/replica.proto\x12\x0ftapseal.replica\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Data\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
@@ -1402,23 +1402,23 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x128\n" +
-	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.FactsB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
+	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.FactsB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
-	file_proto_replicapb_replica_proto_rawDescOnce sync.Once
-	file_proto_replicapb_replica_proto_rawDescData []byte
+	file_core_proto_replicapb_replica_proto_rawDescOnce sync.Once
+	file_core_proto_replicapb_replica_proto_rawDescData []byte
 )
 
-func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
-	file_proto_replicapb_replica_proto_rawDescOnce.Do(func() {
-		file_proto_replicapb_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)))
+func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
+	file_core_proto_replicapb_replica_proto_rawDescOnce.Do(func() {
+		file_core_proto_replicapb_replica_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)))
 	})
-	return file_proto_replicapb_replica_proto_rawDescData
+	return file_core_proto_replicapb_replica_proto_rawDescData
 }
 
-var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
-var file_proto_replicapb_replica_proto_goTypes = []any{
+var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
 	(*Empty)(nil),            // 2: tapseal.replica.Empty
@@ -1445,7 +1445,7 @@ var file_proto_replicapb_replica_proto_goTypes = []any{
 	nil,                      // 23: tapseal.replica.RevealsReply.LaterEntry
 	nil,                      // 24: tapseal.replica.RevealsReply.MissedEntry
 }
-var file_proto_replicapb_replica_proto_depIdxs = []int32{
+var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	10, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
 	22, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
 	23, // 2: tapseal.replica.RevealsReply.later:type_name -> tapseal.replica.RevealsReply.LaterEntry
@@ -1511,27 +1511,27 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	0,  // [0:10] is the sub-list for field type_name
 }
 
-func init() { file_proto_replicapb_replica_proto_init() }
-func file_proto_replicapb_replica_proto_init() {
-	if File_proto_replicapb_replica_proto != nil {
+func init() { file_core_proto_replicapb_replica_proto_init() }
+func file_core_proto_replicapb_replica_proto_init() {
+	if File_core_proto_replicapb_replica_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_proto_replicapb_replica_proto_goTypes,
-		DependencyIndexes: file_proto_replicapb_replica_proto_depIdxs,
-		EnumInfos:         file_proto_replicapb_replica_proto_enumTypes,
-		MessageInfos:      file_proto_replicapb_replica_proto_msgTypes,
+		GoTypes:           file_core_proto_replicapb_replica_proto_goTypes,
+		DependencyIndexes: file_core_proto_replicapb_replica_proto_depIdxs,
+		EnumInfos:         file_core_proto_replicapb_replica_proto_enumTypes,
+		MessageInfos:      file_core_proto_replicapb_replica_proto_msgTypes,
 	}.Build()
-	File_proto_replicapb_replica_proto = out.File
-	file_proto_replicapb_replica_proto_goTypes = nil
-	file_proto_replicapb_replica_proto_depIdxs = nil
+	File_core_proto_replicapb_replica_proto = out.File
+	file_core_proto_replicapb_replica_proto_goTypes = nil
+	file_core_proto_replicapb_replica_proto_depIdxs = nil
 }

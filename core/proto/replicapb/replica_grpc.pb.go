@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             v3.21.12
-// source: proto/replicapb/replica.proto
+// source: core/proto/replicapb/replica.proto
 
 package replicapb
 
@@ -1077,5 +1077,5 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "proto/replicapb/replica.proto",
+	Metadata: "core/proto/replicapb/replica.proto",
 }
