@@ -78,7 +78,7 @@ func TestAnAmendmentCannotLoseWhatTheVaultsHold(t *testing.T) {
 		{"a", "x", "not the only one"},
 		{"abcdefghij", "acegibdfhj", "order"},
 	} {
-		err := must(audit.NewAccord(with(c.was))).CheckChange(with(c.is))
+		err := audit.CheckChange(must(audit.NewAccord(with(c.was))), with(c.is))
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("from vaults %s to %s: got %v, want %q", c.was, c.is, err, c.refusal)
 		}
@@ -106,13 +106,13 @@ func TestRetiringAModelWaitsOutItsLongestAnswer(t *testing.T) {
 	p := newParties(t)
 	a := p.Accord
 	const sealed = 10
-	if got := a.Earliest(&a.Terms, sealed); got != sealed+2 {
+	if got := audit.EarliestEpoch(a, &a.Terms, sealed); got != sealed+2 {
 		t.Errorf("terms that withdraw nothing can start at %d", got)
 	}
 	enough := func(about string) {
 		a := p.Accord
 		var notice time.Duration // epoch 11 may be at its very end, so only those from 12 count
-		for epoch, from := uint64(sealed+2), a.Earliest(new(audit.Terms), sealed); epoch < from; epoch++ {
+		for epoch, from := uint64(sealed+2), audit.EarliestEpoch(a, new(audit.Terms), sealed); epoch < from; epoch++ {
 			notice += a.At(epoch).Policy.Epoch.Duration
 		}
 		if longest := a.Policy.MaxAge.Duration + audit.CancelTime + a.Policy.Silence.Duration; notice <= longest {
@@ -164,7 +164,7 @@ func TestAnUnsafeAmendmentIsRefusedWithARemedy(t *testing.T) {
 		{"remove a link's gateway", "is not a gateway", func(t *audit.Terms) { remove(t, "gateway-0") }},
 		{"leave a link with no gateway", "needs a public URL and a gateway", func(t *audit.Terms) { entryOf(t, "tap-9").Gateways = nil }},
 	} {
-		err := p.Accord.CheckChange(p.amendment(8, c.edit).Terms)
+		err := audit.CheckChange(p.Accord, p.amendment(8, c.edit).Terms)
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("to %s: got %v, want %q", c.what, err, c.refusal)
 		}

@@ -19,7 +19,7 @@ type Sampled struct {
 // Sampled returns the statistics for the epoch's samples that were drawn on the given basis.
 func (s *Summary) Sampled(by Basis) Sampled {
 	v := s.by(by)
-	return Sampled{by.population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
+	return Sampled{by.Population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
 }
 
 // An Assurance is an upper confidence bound on bad output, which is output that a replay would not match.

@@ -28,15 +28,15 @@ type ModelCount struct {
 	Verdicts
 }
 
-// Breakdown returns each link's traffic in an epoch that has not been drawn. The seal must have been verified.
-func (s *Seal) Breakdown() *Breakdown {
+// BreakdownOf returns each link's traffic in an epoch that has not been drawn. The seal must have been verified.
+func BreakdownOf(s *Seal) *Breakdown {
 	d := new(Breakdown)
 	for i := range s.Cut { // A tap's lanes are next to each other.
 		if tap := s.Cut[i].Head.Lane.Tap; i == 0 || s.Cut[i-1].Head.Lane.Tap != tap {
 			d.Links = append(d.Links, LinkCount{Tap: tap})
 		}
 		link := &d.Links[len(d.Links)-1]
-		link.Totals = link.Totals.plus(s.Cut[i].Added())
+		link.Totals = link.Totals.Plus(s.Cut[i].Added())
 	}
 	return d
 }
@@ -48,7 +48,7 @@ func (b *Bundle) Breakdown(a *Accord) (*Breakdown, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := seal.Breakdown()
+	d := BreakdownOf(seal)
 	for _, m := range a.At(seal.Epoch).Models {
 		d.Models = append(d.Models, ModelCount{Model: m.Name})
 	}
@@ -73,7 +73,7 @@ func (b *Bundle) Breakdown(a *Accord) (*Breakdown, error) {
 func (d *Breakdown) Code(c *canon.Coder) {
 	canon.List(c, &d.Links, func(l *LinkCount, c *canon.Coder) {
 		c.Name(&l.Tap)
-		l.Totals.code(c)
+		l.Totals.Code(c)
 		l.Verdicts.code(c)
 	})
 	canon.List(c, &d.Models, func(m *ModelCount, c *canon.Coder) {

@@ -78,7 +78,7 @@ func TestALinksTrafficIsThatOfAllItsLanes(t *testing.T) {
 		head := audit.Head{Lane: audit.LaneID{Tap: tap, Number: number}, Counters: audit.Counters{Totals: audit.Totals{Exchanges: to}}}
 		return audit.Entry{Head: head, From: audit.Totals{Exchanges: from}}
 	}
-	links := (&audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 7, 10), lane("tap-0", 2, 0, 4), lane("tap-1", 1, 5, 6)}}).Breakdown().Links
+	links := audit.BreakdownOf((&audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 7, 10), lane("tap-0", 2, 0, 4), lane("tap-1", 1, 5, 6)}})).Links
 	if len(links) != 2 || links[0].Totals.Exchanges != 7 || links[1].Totals.Exchanges != 1 {
 		t.Errorf("got %+v", links)
 	}

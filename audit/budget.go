@@ -5,12 +5,14 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the findings that follow from one epoch's own evidence, with no replica's word: budgets from two
 // seals, and dissent and laziness from the votes.
 
-// Findings returns a finding for each budget that a link exceeded in the epoch. previous is the epoch before, or nil for the
+// BudgetFindings returns a finding for each budget that a link exceeded in the epoch. previous is the epoch before, or nil for the
 // first. Both must have been verified, and the one must follow the other.
 //
 // The policy has budgets for each link and epoch: for the number of lanes that ended, and for the number and size of the
@@ -20,7 +22,7 @@ import (
 // operator's own stalls and cuts, which can be signals.
 //
 // A lane with no records is no restart, because a lying replica can get a tap to claim lanes that it never uses.
-func (p *Published) Findings(a *Accord, previous *Published) (found []*Finding) {
+func BudgetFindings(p *Published, a *Accord, previous *Published) (found []*Finding) {
 	type usage struct {
 		unserved                       time.Duration
 		restarts                       uint64
@@ -41,11 +43,11 @@ func (p *Published) Findings(a *Accord, previous *Published) (found []*Finding) 
 			u.restarts++
 		}
 		for by := range Parties {
-			u.unanswered[by] += growth(from.Unanswered[by], to.Unanswered[by])
+			u.unanswered[by] += wire.Growth(from.Unanswered[by], to.Unanswered[by])
 		}
-		u.refused += growth(from.Refused[ByOperator], to.Refused[ByOperator])
-		u.aborted += growth(from.CutShort[ByOperator], to.CutShort[ByOperator])
-		u.abortedBytes += growth(from.AbortedBytes, to.AbortedBytes)
+		u.refused += wire.Growth(from.Refused[ByOperator], to.Refused[ByOperator])
+		u.aborted += wire.Growth(from.CutShort[ByOperator], to.CutShort[ByOperator])
+		u.abortedBytes += wire.Growth(from.AbortedBytes, to.AbortedBytes)
 		u.unserved = saturatingAdd(u.unserved, max(0, to.Unserved-from.Unserved))
 		used[e.Head.Lane.Tap] = u
 	}
@@ -72,9 +74,9 @@ func (p *Published) Findings(a *Accord, previous *Published) (found []*Finding) 
 // Findings returns those of the bundle's seal, and one for each checker that was outvoted or skipped a replay, with the first
 // challenge that shows it. The bundle must have been verified.
 func (b *Bundle) Findings(a *Accord) []*Finding {
-	found := b.Published.Findings(a, b.Previous)
+	found := BudgetFindings(&b.Published, a, b.Previous)
 	for i := range b.Challenges {
-		for _, f := range b.Published.voteFindings(b.Challenges[i].Votes) {
+		for _, f := range voteFindings(&b.Published, b.Challenges[i].Votes) {
 			if !slices.ContainsFunc(found, func(earlier *Finding) bool { return earlier.Topic() == f.Topic() }) {
 				found = append(found, f)
 			}
@@ -85,7 +87,7 @@ func (b *Bundle) Findings(a *Accord) []*Finding {
 
 // voteFindings returns what the votes on one of the epoch's challenges show against a checker. They must be in the order of
 // their signers' names.
-func (p *Published) voteFindings(votes []Vote) (found []*Finding) {
+func voteFindings(p *Published, votes []Vote) (found []*Finding) {
 	verdict := Verdict(votes)
 	for _, v := range votes {
 		if verdict != Undecided && v.Reason != verdict {
@@ -129,11 +131,11 @@ func (f *Finding) verifyInEpoch(a *Accord) ([]*Finding, error) {
 	}
 	switch {
 	case len(f.Votes) > 0:
-		return p.voteFindings(f.Votes), nil
+		return voteFindings(p, f.Votes), nil
 	case p.Seal.Epoch == 1:
-		return p.Findings(a, nil), nil
+		return BudgetFindings(p, a, nil), nil
 	case p.Seal.Previous != f.Seals[0].Seal.Root():
 		return nil, errors.New("it lacks the seal before its epoch's")
 	}
-	return p.Findings(a, &f.Seals[0]), nil
+	return BudgetFindings(p, a, &f.Seals[0]), nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Bundle is all the evidence for one epoch, in a form that can be verified offline.
@@ -21,19 +22,19 @@ type Bundle struct {
 	Signed
 }
 
-func (*Bundle) kind() string { return "bundle" }
+func (*Bundle) Kind() string { return "bundle" }
 
 // bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
 const bundleVersion = 3
 
-func (b *Bundle) body(c *canon.Coder) {
+func (b *Bundle) Body(c *canon.Coder) {
 	version := uint8(bundleVersion)
 	c.U8(&version)
 	c.Require(version == bundleVersion, fmt.Sprintf("a bundle of format version %d, which only a release of that version can verify", version))
-	canon.List(c, &b.Amendments, codeSigned)
-	canon.Optional(c, &b.Previous, (*Published).code)
-	b.Published.code(c)
-	codeSigned(&b.Draw, c)
+	canon.List(c, &b.Amendments, wire.CodeSigned)
+	canon.Optional(c, &b.Previous, (*Published).Code)
+	b.Published.Code(c)
+	wire.CodeSigned(&b.Draw, c)
 	canon.List(c, &b.Challenges, (*Challenge).code)
 }
 
@@ -66,7 +67,7 @@ func (b *Bundle) verify(a *Accord, needVerdicts bool) error {
 		return fmt.Errorf("the link to the previous root: %w", err)
 	}
 	samples, err := b.Draw.Samples(a, seal)
-	if err = errors.Join(err, a.checkSigned(&b.Draw, seal.Epoch, Replica)); err != nil {
+	if err = errors.Join(err, a.CheckSigned(&b.Draw, seal.Epoch, Replica)); err != nil {
 		return fmt.Errorf("the draw: %w", err)
 	}
 	if len(b.Challenges) != len(samples) {
@@ -80,7 +81,7 @@ func (b *Bundle) verify(a *Accord, needVerdicts bool) error {
 			return fmt.Errorf("challenge %d: no two votes agree", i)
 		}
 	}
-	return a.checkSigned(b, seal.Epoch, Replica)
+	return a.CheckSigned(b, seal.Epoch, Replica)
 }
 
 // verifyLink checks that the bundle's seal continues from the previous epoch's seal.

@@ -3,6 +3,8 @@ package audit
 import (
 	"fmt"
 	"math"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file makes the channels claim, from the choices that taps count under a release schedule (schedule.go).
@@ -43,7 +45,7 @@ func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 			break
 		}
 		s, n := a.At(epoch.Epoch).Policy.Schedule, epoch.Service.Choices
-		chosen, steered := s.Bits(n), float64(n.SteeringBits)
+		chosen, steered := ChoiceBits(s, n), float64(n.SteeringBits)
 		choices += chosen
 		steering += steered
 		own += float64(n.OwnBits)
@@ -70,3 +72,24 @@ func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 
 // roundUpBits rounds up. It caps the result, so that counters at their end still convert to an integer.
 func roundUpBits(bits float64) uint64 { return uint64(min(math.Ceil(bits), 1<<62)) }
+
+// addGrowth adds what a lane counted between two of its heads. It saturates, so that an overflow cannot lower a bound.
+func addGrowth(n *Choices, from, to Choices) {
+	before, after := from.Counts(), to.Counts()
+	for i, sum := range n.Counts() {
+		*sum += min(wire.Growth(*before[i], *after[i]), math.MaxUint64-*sum)
+	}
+}
+
+// ChoiceBits returns the price of the choices, without the steering.
+//
+// At each choice, the probabilities of all that a client could see add up to at most 1. So at most 2^b different runs
+// of choices cost b bits or less (Kraft's inequality), and no code can carry more bits than it is charged.
+func ChoiceBits(s Schedule, n Choices) float64 {
+	usual := func(unusual uint8) float64 {
+		return -math.Log2(1 - math.Ldexp(1, -int(unusual)) - math.Ldexp(1, -int(s.ErrorBits)))
+	}
+	return float64(n.Begins)*usual(s.WaitBits) + float64(n.Waits)*float64(s.WaitBits) +
+		float64(n.OnTime)*usual(s.StallBits) + float64(n.Stalls)*float64(s.StallBits) +
+		float64(n.Errors)*float64(s.ErrorBits+ErrorKindBits)
+}

@@ -70,7 +70,7 @@ func TestALinksLanesShareItsBudget(t *testing.T) {
 	}
 	prev := &audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 100, false)}}
 	next := &audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 130, true), lane("tap-0", 2, 30, false), lane("tap-1", 1, 50, false)}}
-	if got := next.Service(prev); got.MostOwnBits != 60 || got.Choices != (audit.Choices{Errors: 1, OwnBits: 110}) {
+	if got := audit.ServiceOf(next, prev); got.MostOwnBits != 60 || got.Choices != (audit.Choices{Errors: 1, OwnBits: 110}) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -87,7 +87,7 @@ func TestAnAmendmentMayChangeOnlyASchedulesBudgets(t *testing.T) {
 	} {
 		terms := a.Terms
 		edit(&terms.Policy.Schedule)
-		if err := a.CheckChange(terms); !strings.Contains(fmt.Sprint(err), want) {
+		if err := audit.CheckChange(a, terms); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file computes the compute claim, one of the four claims in a [Standing]: how much of the declared capacity can have
@@ -26,7 +28,7 @@ import (
 
 // IdleHold returns for how long an honest gateway gathers results of idle work before it returns them. A longer time would
 // move more credit from one epoch to the next, and a shorter one would make more frames.
-func (p *Policy) IdleHold() time.Duration {
+func IdleHold(p *Policy) time.Duration {
 	return min(p.Compute.Expiry.Duration/10, p.Epoch.Duration/100)
 }
 
@@ -114,7 +116,7 @@ func (b *Bundle) ComputeAccount(a *Accord) (*ComputeAccount, error) {
 	if err != nil || b.Previous == nil {
 		return nil, err
 	}
-	accounts := ComputeAccounts(a, []*Summary{b.Previous.Summary(), b.Count(a)})
+	accounts := ComputeAccounts(a, []*Summary{SummaryOf(b.Previous), b.Count(a)})
 	if len(accounts) == 0 {
 		return nil, nil
 	}
@@ -136,7 +138,7 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 			continue
 		}
 		if c.FirstEpoch == 0 {
-			c.FirstEpoch, heldHours = e.Epoch, float64(terms.Accelerators)*policy.IdleHold().Hours()
+			c.FirstEpoch, heldHours = e.Epoch, float64(terms.Accelerators)*IdleHold(policy).Hours()
 		}
 		c.LastEpoch, c.Through, c.Closed = e.Epoch, e.Time.UTC(), c.Closed && e.Closed()
 		capacity := float64(terms.Accelerators) * length.Hours()
@@ -144,7 +146,7 @@ func account(a *Accord, before *Summary, epochs []*Summary) ComputeAccount {
 		toleratedHours += terms.Budget * capacity
 		c.ClaimedHours += float64(e.Totals.Credit) / microsecondsPerHour
 		if e.ByCredit.Challenges > 0 { // before the draw a reader cannot tell the two kinds apart, and all credit counts as bad
-			served := float64(growth(e.Service.IdleCredit, e.Totals.Credit)) / microsecondsPerHour
+			served := float64(wire.Growth(e.Service.IdleCredit, e.Totals.Credit)) / microsecondsPerHour
 			c.ServedHours += served
 			c.OverCapHours += max(served-terms.ServedCap*capacity, 0)
 		}
@@ -258,4 +260,19 @@ func otherWorkHours(a *Accord, c, sinceStart ComputeAccount) float64 {
 		bound = max(c.UnprovedHours, sinceStart.UnprovedHours)
 	}
 	return min(bound, c.CapacityHours)
+}
+
+// AcceleratorNoun returns what to call one of the accelerators, wherever their figures are shown.
+func AcceleratorNoun(c Compute) string { return acceleratorNoun(c.Imitated) }
+
+func acceleratorNoun(imitated bool) string {
+	if imitated {
+		return "imitated accelerator"
+	}
+	return "accelerator"
+}
+
+// AccountsForCompute reports whether these terms or any earlier ones declare a capacity.
+func AccountsForCompute(a *Accord) bool {
+	return a != nil && (a.Policy.Compute.Declared() || AccountsForCompute(a.Previous()))
 }

@@ -414,7 +414,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concealed, doubts []string) {
 	explained, concealedLater := map[LaneID]bool{}, map[LaneID]bool{}
 	for _, f := range findings {
-		lane := LaneID{f.Subject, f.Lane}
+		lane := LaneID{Tap: f.Subject, Number: f.Lane}
 		if f.Kind() == "outage" || f.Kind() == "concealment" {
 			explained[lane] = true
 		}
@@ -425,7 +425,7 @@ func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concea
 	subjects := map[Cause][]string{}
 	for _, f := range findings {
 		n, _ := a.At(f.Epoch).Node(f.Subject)
-		lane := LaneID{f.Subject, f.Lane}
+		lane := LaneID{Tap: f.Subject, Number: f.Lane}
 		switch {
 		case !c.Includes(f.Epoch, f.Time):
 		case f.Kind() == "concealment":

@@ -89,7 +89,7 @@ func TestOnlyTheAccordsKeysDraw(t *testing.T) {
 	}
 	terms = p.Accord.Terms
 	_, terms.OpeningKey, _ = accord.NewOpeningKey()
-	if p.Accord.CheckChange(terms) == nil {
+	if audit.CheckChange(p.Accord, terms) == nil {
 		t.Error("an amendment replaced the opening key, and kept the draw key that its old secret gives")
 	}
 }

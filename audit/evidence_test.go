@@ -235,11 +235,11 @@ func TestBundlesVerifyAcrossAnAmendment(t *testing.T) {
 func TestStockVerifiersAcceptCheckpointsAndProofs(t *testing.T) {
 	p := newParties(t)
 	b := p.secondEpoch()
-	checkpoint, root := must(b.Published.Checkpoint(p.Accord)), b.Published.Seal.LogRoot()
+	checkpoint, root := must(audit.Checkpoint(&b.Published, p.Accord)), b.Published.Seal.LogRoot()
 	var verifiers []note.Verifier
 	for i := range 3 {
 		replica, _ := p.Accord.Node(fmt.Sprint("replica-", i))
-		verifiers = append(verifiers, must(note.NewVerifier(must(replica.VerifierKey()))))
+		verifiers = append(verifiers, must(note.NewVerifier(must(audit.VerifierKey(replica)))))
 	}
 
 	if opened, err := note.Open(checkpoint, note.VerifierList(verifiers...)); err != nil || len(opened.Sigs) != 2 {

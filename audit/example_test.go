@@ -72,15 +72,15 @@ func ExampleDraw_Samples() {
 }
 
 // An epoch's checkpoint is a signed note, which stock transparency tools can check.
-func ExamplePublished_Checkpoint() {
+func ExampleCheckpoint() {
 	accord, bundle := exampleAccord(), readExampleBundle()
 	var replicas []note.Verifier
 	for _, node := range accord.Nodes {
 		if node.Role == audit.Replica {
-			replicas = append(replicas, must(note.NewVerifier(must(node.VerifierKey()))))
+			replicas = append(replicas, must(note.NewVerifier(must(audit.VerifierKey(node)))))
 		}
 	}
-	checkpoint := must(note.Open(must(bundle.Published.Checkpoint(accord)), note.VerifierList(replicas...)))
+	checkpoint := must(note.Open(must(audit.Checkpoint(&bundle.Published, accord)), note.VerifierList(replicas...)))
 	for _, signature := range checkpoint.Sigs {
 		fmt.Println("cosigned by", signature.Name)
 	}

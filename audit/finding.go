@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Cause is why there is a [Finding]. It fixes the finding's kind, and which of the finding's fields are
@@ -194,15 +195,15 @@ func (f *Finding) Code(c *canon.Coder) {
 	c.U64(&f.Lane)
 	c.U64(&f.Epoch)
 	codeTime(c, &f.Time)
-	codeDuration(c, &f.Length)
+	wire.CodeDuration(c, &f.Length)
 	c.U64(&f.Count)
 	for i := range f.Unanswered {
 		c.U64(&f.Unanswered[i])
 	}
-	canon.List(c, &f.Measurements, codeSigned)
-	canon.Optional(c, &f.Exhibit, codeSigned)
-	canon.ListUpTo(c, 2, &f.Seals, (*Published).code)
-	canon.ListUpTo(c, Checkers, &f.Votes, codeSigned)
+	canon.List(c, &f.Measurements, wire.CodeSigned)
+	canon.Optional(c, &f.Exhibit, wire.CodeSigned)
+	canon.ListUpTo(c, 2, &f.Seals, (*Published).Code)
+	canon.ListUpTo(c, Checkers, &f.Votes, wire.CodeSigned)
 }
 
 // Marshal returns the finding as a file, which anybody can check with only the accord.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the facts that replicas sign when something goes wrong, and [Findings], by which each reader works out
@@ -27,14 +28,14 @@ type Measurement struct {
 	Signed
 }
 
-func (*Measurement) kind() string  { return "measurement" }
+func (*Measurement) Kind() string  { return "measurement" }
 func (m *Measurement) Key() string { return "measurement/" + m.Topic.String() + "/" + m.Signer }
 
-func (m *Measurement) body(c *canon.Coder) {
+func (m *Measurement) Body(c *canon.Coder) {
 	m.Topic.code(c)
 	c.U64(&m.Epoch)
 	codeTime(c, &m.Time)
-	codeDuration(c, &m.Length)
+	wire.CodeDuration(c, &m.Length)
 	c.U64(&m.Count)
 }
 
@@ -42,7 +43,7 @@ func (m *Measurement) Verify(a *Accord) error {
 	if causes[m.Cause].basis == fromEpoch || strings.Contains(m.Subject, "/") || m.Epoch == 0 || !m.Cause.isAboutLane() && m.Epoch != m.Number {
 		return fmt.Errorf("%s cannot be measured in epoch %d", m.Topic, m.Epoch)
 	}
-	return a.checkSigned(m, m.Epoch, Replica)
+	return a.CheckSigned(m, m.Epoch, Replica)
 }
 
 // Replaces reports whether m is fuller than other, a version of the same measurement. The order is total, so that every
@@ -64,23 +65,23 @@ type Exhibit struct {
 	Signed
 }
 
-func (*Exhibit) kind() string  { return "exhibit" }
+func (*Exhibit) Kind() string  { return "exhibit" }
 func (e *Exhibit) Key() string { return "exhibit/" + e.Topic.String() }
 
-func (e *Exhibit) body(c *canon.Coder) {
+func (e *Exhibit) Body(c *canon.Coder) {
 	e.Topic.code(c)
 	switch e.Cause {
 	case Bypassed, BypassUnproven:
-		canon.List(c, &e.Probes, codeSigned)
+		canon.List(c, &e.Probes, wire.CodeSigned)
 	case ReceiptMissing, ReceiptUnproven:
 		canon.Optional(c, &e.NonInclusion, (*NonInclusionProof).code)
 	case LaneForked:
-		canon.Optional(c, &e.Fork, (*Fork).code)
+		canon.Optional(c, &e.Fork, (*Fork).Code)
 	case FalseSeal:
-		canon.List(c, &e.Seals, codeSigned)
+		canon.List(c, &e.Seals, wire.CodeSigned)
 	case Miscounted:
-		canon.Optional(c, &e.Summary, codeSigned)
-		canon.List(c, &e.Votes, codeSigned)
+		canon.Optional(c, &e.Summary, wire.CodeSigned)
+		canon.List(c, &e.Votes, wire.CodeSigned)
 	}
 }
 
@@ -89,11 +90,11 @@ func (e *Exhibit) Verify(a *Accord) error {
 	if err := e.checkProof(a); err != nil {
 		return fmt.Errorf("%s: %w", e.Topic, err)
 	}
-	return a.checkSigned(e, anyEpoch, Replica)
+	return a.CheckSigned(e, wire.AnyEpoch, Replica)
 }
 
 func (e *Exhibit) checkProof(a *Accord) error {
-	lane := LaneID{e.Subject, e.Number}
+	lane := LaneID{Tap: e.Subject, Number: e.Number}
 	switch e.Cause {
 	case Bypassed:
 		return checkBypass(a, lane, e.Probes, ProbeBypass)

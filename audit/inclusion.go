@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file defines what a user keeps. The replicas delete an epoch's records when its receipt window ends, and
@@ -35,34 +36,34 @@ type InclusionPath struct {
 	Cosignatures []Cosignature
 }
 
-func (*Inclusion) kind() string { return "inclusion" }
+func (*Inclusion) Kind() string { return "inclusion" }
 
-func (n *Inclusion) body(c *canon.Coder) {
-	codeSigned(&n.Release, c)
+func (n *Inclusion) Body(c *canon.Coder) {
+	wire.CodeSigned(&n.Release, c)
 	c.U64(&n.Epoch)
 	canon.Optional(c, &n.Path, (*InclusionPath).code)
 }
 
 func (p *InclusionPath) code(c *canon.Coder) {
-	p.Record.code(c)
-	p.Entry.code(c)
+	p.Record.Code(c)
+	p.Entry.Code(c)
 	c.U32(&p.Leaf)
 	c.U32(&p.Leaves)
-	canon.List(c, &p.ToEpochRoot, (*Hash).code)
-	p.EpochRoot.code(c)
-	p.Earlier.code(c)
-	canon.List(c, &p.Cosignatures, codeSigned)
+	canon.List(c, &p.ToEpochRoot, (*Hash).Code)
+	p.EpochRoot.Code(c)
+	p.Earlier.Code(c)
+	canon.List(c, &p.Cosignatures, wire.CodeSigned)
 }
 
-// InclusionPath extends the proof of a lane's record up to the epoch's cosignatures. It fails unless the record is
+// NewInclusionPath extends the proof of a lane's record up to the epoch's cosignatures. It fails unless the record is
 // the one that the release promised, and is in this epoch. p must have been verified.
-func (p *Published) InclusionPath(r *Release, record Proof) (*InclusionPath, error) {
+func NewInclusionPath(p *Published, r *Release, record Proof) (*InclusionPath, error) {
 	s := &p.Seal
 	for i, entry := range s.Cut {
 		if entry.Head.Lane != r.Lane {
 			continue
 		}
-		tree := s.tree()
+		tree := s.Tree()
 		path := &InclusionPath{
 			Record: record, Entry: entry, Leaf: uint32(1 + i), Leaves: uint32(1 + len(s.Cut)), ToEpochRoot: tree.AppendPath(nil, 1+i),
 			EpochRoot: tree.Root(), Earlier: s.Earlier, Cosignatures: p.Cosignatures,
@@ -84,7 +85,7 @@ func (p *InclusionPath) checkHolds(r *Release) error {
 	if err := CheckPath(LeafHash(record.Record.Append(nil)), record.Index, head.Size, record.Path, head.Root); err != nil {
 		return fmt.Errorf("the record is not in lane %s: %w", r.Lane, err)
 	}
-	if err := CheckPath(LeafHash(canon.Encode(p.Entry.code)), uint64(p.Leaf), uint64(p.Leaves), p.ToEpochRoot, p.EpochRoot); err != nil {
+	if err := CheckPath(LeafHash(canon.Encode(p.Entry.Code)), uint64(p.Leaf), uint64(p.Leaves), p.ToEpochRoot, p.EpochRoot); err != nil {
 		return fmt.Errorf("the lane is not under the epoch's root: %w", err)
 	}
 	return nil
@@ -92,7 +93,7 @@ func (p *InclusionPath) checkHolds(r *Release) error {
 
 // Verify checks the release, the office's signature and the path.
 func (n *Inclusion) Verify(a *Accord) error {
-	if err := errors.Join(n.Release.Verify(a), a.checkSigned(n, n.Epoch, Office)); err != nil {
+	if err := errors.Join(n.Release.Verify(a), a.CheckSigned(n, n.Epoch, Office)); err != nil {
 		return err
 	}
 	if n.Release.Masked() != (n.Path == nil) {
@@ -101,8 +102,8 @@ func (n *Inclusion) Verify(a *Accord) error {
 	if n.Path == nil {
 		return nil
 	}
-	if err := errors.Join(n.Path.checkHolds(&n.Release), n.Path.Earlier.checkPrecedes(n.Epoch)); err != nil {
+	if err := errors.Join(n.Path.checkHolds(&n.Release), n.Path.Earlier.CheckPrecedes(n.Epoch)); err != nil {
 		return err
 	}
-	return a.checkCosigned(n.Epoch, n.Path.Earlier.logRoot(n.Path.EpochRoot), n.Path.Cosignatures)
+	return a.CheckCosigned(n.Epoch, n.Path.Earlier.LogRoot(n.Path.EpochRoot), n.Path.Cosignatures)
 }

@@ -37,7 +37,7 @@ func checkFalseSeal(a *Accord, replica string, epoch uint64, seals []Seal) error
 	if falseSealReason(a, seals) == nil {
 		return errors.New("nothing is wrong with the seal")
 	}
-	return a.checkSigned(seal, epoch, Replica)
+	return a.CheckSigned(seal, epoch, Replica)
 }
 
 func falseSealReason(a *Accord, seals []Seal) error {

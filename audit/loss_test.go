@@ -25,7 +25,7 @@ func TestALossEndsOneAccordAndStartsOneSuccessor(t *testing.T) {
 	loss := audit.Loss{Predecessor: c.Accord.ID(), Epoch: 7, Root: audit.Hash{7}}
 	loss.Office = loss.Sign(successor, c.Secrets["office-0"].SigningKey())
 	loss.Operator = loss.Sign(successor, c.Secrets[accord.OperatorName].SigningKey())
-	if signed, err := successor.WithLoss(&loss); err != nil || *signed.Loss() != loss || c.Accord.CheckSuccessor(signed, &loss) != nil {
+	if signed, err := successor.WithLoss(&loss); err != nil || *signed.Loss() != loss || audit.CheckSuccessor(c.Accord, signed, &loss) != nil {
 		t.Fatalf("a loss that both signed was refused: %v", err)
 	}
 
@@ -45,13 +45,13 @@ func TestALossEndsOneAccordAndStartsOneSuccessor(t *testing.T) {
 	if _, err := follow(c.Accord, unchanged).WithLoss(&loss); err == nil {
 		t.Error("the signatures started a second successor")
 	}
-	if successor.CheckSuccessor(follow(successor, unchanged), &loss) == nil {
+	if audit.CheckSuccessor(successor, follow(successor, unchanged), &loss) == nil {
 		t.Error("the loss ended the successor too")
 	}
-	if c.Accord.CheckSuccessor(c.Accord, &loss) == nil {
+	if audit.CheckSuccessor(c.Accord, c.Accord, &loss) == nil {
 		t.Error("an accord succeeded itself")
 	}
-	if c.Accord.CheckSuccessor(follow(c.Accord, func(t *audit.Terms) { t.Policy.Samples++ }), &loss) == nil {
+	if audit.CheckSuccessor(c.Accord, follow(c.Accord, func(t *audit.Terms) { t.Policy.Samples++ }), &loss) == nil {
 		t.Error("a successor changed the terms")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A NonInclusionProof shows that a tap's key signed a [Release], the signed part of a receipt, for a
@@ -28,15 +29,15 @@ type NonInclusionProof struct {
 }
 
 func (l *NonInclusionProof) code(c *canon.Coder) {
-	codeSigned(&l.Release, c)
-	canon.Optional(c, &l.Claim, codeSigned)
-	canon.Optional(c, &l.Head, codeSigned)
+	wire.CodeSigned(&l.Release, c)
+	canon.Optional(c, &l.Claim, wire.CodeSigned)
+	canon.Optional(c, &l.Head, wire.CodeSigned)
 	if l.Head != nil {
-		l.Record.code(c)
-		canon.List(c, &l.Path, (*Hash).code)
+		l.Record.Code(c)
+		canon.List(c, &l.Path, (*Hash).Code)
 	}
-	canon.Optional(c, &l.Closing, (*Published).code)
-	canon.List(c, &l.Fences, codeSigned)
+	canon.Optional(c, &l.Closing, (*Published).Code)
+	canon.List(c, &l.Fences, wire.CodeSigned)
 }
 
 // Index returns the index of the record that the release names, unmasked if the proof has the claim.
@@ -48,7 +49,7 @@ func (l *NonInclusionProof) Cause(a *Accord) Cause {
 	if l.Closing != nil {
 		reports = l.Closing.Seal.Reports
 	}
-	if l.Head == nil && countSigners(reports) < a.ConclusiveReports() {
+	if l.Head == nil && wire.CountSigners(reports) < a.ConclusiveReports() {
 		return ReceiptUnproven
 	}
 	return ReceiptMissing
@@ -66,7 +67,7 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 		index = 0
 	}
 	if l.Claim != nil {
-		if !r.Masked() || l.Claim.Lane != r.Lane || !a.signedWithOneKey(l.Claim, r, Tap) {
+		if !r.Masked() || l.Claim.Lane != r.Lane || !a.SignedWithOneKey(l.Claim, r, Tap) {
 			return errors.New("the claim does not unmask the release")
 		}
 		index = r.IndexWith(l.Claim)
@@ -89,7 +90,7 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 		return l.Closing.Verify(a)
 	case l.Closing != nil || l.Head != nil:
 		return errors.New("a missing receipt has one proof, not two")
-	case countSigners(l.Fences) < a.Majority():
+	case wire.CountSigners(l.Fences) < a.Majority():
 		return errors.New("no majority of replicas has fenced the lane")
 	}
 	for i := range l.Fences {

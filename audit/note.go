@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Limits on notes, which bound what the office can make a replica store.
@@ -20,15 +21,15 @@ type Note struct {
 	Signed
 }
 
-func (*Note) kind() string { return "note" }
+func (*Note) Kind() string { return "note" }
 
 // Key returns the note's key, which follows from its content.
 func (n *Note) Key() string { return fmt.Sprintf("note/%x", sha256.Sum256(n.Ciphertext)) }
 
-func (n *Note) body(c *canon.Coder) {
+func (n *Note) Body(c *canon.Coder) {
 	c.Bytes(&n.Ciphertext)
 	c.Require(len(n.Ciphertext) <= MaxNoteSize, "the note is too long")
 }
 
 // Verify checks that the office signed the note, with any key that it has had.
-func (n *Note) Verify(a *Accord) error { return a.checkSigned(n, anyEpoch, Office) }
+func (n *Note) Verify(a *Accord) error { return a.CheckSigned(n, wire.AnyEpoch, Office) }

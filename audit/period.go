@@ -3,6 +3,8 @@ package audit
 import (
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file gives a period an end, so that a [Standing] can be about the past, such as last March.
@@ -68,7 +70,7 @@ func (c *CoverageClaim) isAfter(epoch uint64) bool { return c.ended && epoch > c
 // epochsToEnd returns the given epochs, less those beyond the end of the claim's period.
 func (c *CoverageClaim) epochsToEnd(epochs []*Summary) []*Summary {
 	if c.isAfter(lastOf(epochs)) {
-		return epochs[:growth(skippedBefore(epochs), c.lastEpoch)]
+		return epochs[:wire.Growth(skippedBefore(epochs), c.lastEpoch)]
 	}
 	return epochs
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A probe is a request that a checker sends to a link as an ordinary client, to test whether the link's
@@ -34,7 +35,7 @@ type Probe struct {
 	Signed
 }
 
-func (*Probe) kind() string { return "probe" }
+func (*Probe) Kind() string { return "probe" }
 
 // Key returns the probe's key. For each lane and checker, replicas keep one bypass and one unproven probe, which are
 // evidence. Dark probes are only counted.
@@ -42,19 +43,19 @@ func (p *Probe) Key() string {
 	return fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
 }
 
-func (p *Probe) body(c *canon.Coder) {
-	p.Lane.code(c)
+func (p *Probe) Body(c *canon.Coder) {
+	p.Lane.Code(c)
 	canon.Enum(c, &p.Outcome, ProbeUnproven)
-	p.Nonce.code(c)
-	p.Request.code(c)
-	p.Response.code(c)
+	p.Nonce.Code(c)
+	p.Request.Code(c)
+	p.Response.Code(c)
 }
 
 // Verify checks that a checker signed the probe, and that it names a present or former tap.
 func (p *Probe) Verify(a *Accord) error {
-	for terms := a; terms != nil; terms = terms.previous {
+	for terms := a; terms != nil; terms = terms.Previous() {
 		if n, ok := terms.Node(p.Lane.Tap); ok && n.Role == Tap {
-			return a.checkSigned(p, anyEpoch, Checker)
+			return a.CheckSigned(p, wire.AnyEpoch, Checker)
 		}
 	}
 	return errors.New("the probe names no tap of the accord")

@@ -72,7 +72,7 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 		doubts = append(doubts, "Probes failed to get receipts from "+listNames(failing)+" although the tap was running, so a bypass could have gone unseen. The checkers' logs give the error.")
 	}
 	var slowest time.Duration
-	for terms := a; terms != nil; terms = terms.previous {
+	for terms := a; terms != nil; terms = terms.Previous() {
 		slowest = max(slowest, terms.Policy.Probe.Duration)
 	}
 	var seldom []string

@@ -1,177 +1,22 @@
 package audit
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file defines a client's proof that its text was recorded. A gateway sends output to the tap in
-// frames, and a frame holds one piece of new output for each of many exchanges. The tap builds a Merkle
-// tree with a [Leaf] for each piece, and signs the root once, in a [Release]. Each client's [Receipt] is
-// that release, with the path from the client's own leaf to the root.
-
-// A Salt is random bytes that the tap mixes into a hash, so that nobody can confirm a guess of the text
-// from the hash.
-type Salt [32]byte
-
-// A Nonce is random bytes that a tap draws for a frame, once that frame has arrived. Every hash that the
-// tap then publishes about the frame depends on it. Without it, the operator could try variations of a
-// frame until a receipt spelled out some bits of its choosing.
-type Nonce [16]byte
-
-// Blind mixes a tap's nonce into the hash of an exchange's metadata. The metadata is what a replay must
-// use or reproduce, besides the text.
-func Blind(nonce Nonce, metadata Hash) Hash {
-	const tag = "blind\n" // short, so that the input is a single block of SHA-256
-	var b [len(tag) + len(nonce) + len(metadata)]byte
-	copy(b[:], tag)
-	copy(b[len(tag):], nonce[:])
-	copy(b[len(tag)+len(nonce):], metadata[:])
-	return sha256.Sum256(b[:])
-}
-
-// Digest returns the hash that a tap commits for an exchange, given the hash of its text and the result of
-// [Blind]. The text is the request and the answer. The digest is an RFC 6962 leaf hash, so that it goes
-// into a frame's tree as it is.
-func Digest(text, blinded Hash) Hash {
-	var b [1 + 2*len(text)]byte
-	copy(b[1:], text[:])
-	copy(b[1+len(text):], blinded[:])
-	return sha256.Sum256(b[:])
-}
-
-// MaxPieces is the most pieces that a tap takes in one frame.
-const MaxPieces = 1 << 17
-
-// A Leaf represents one piece in the Merkle tree of its frame.
-type Leaf struct {
-	Digest Hash   // of the exchange up to and including the piece
-	Size   uint32 // the piece's share of the frame's padded size
-}
-
-// FrameTree builds the tree over a frame's leaves. One more leaf comes after them, with the nonce and all
-// their sizes. The root therefore fixes which piece holds each byte of the frame, and yet a receipt shows
-// no size.
-//
-// The tree reuses the memory of spare, which may be nil.
-func FrameTree(nonce Nonce, leaves []Leaf, spare Tree) Tree {
-	const tag = "\x00" + tagPrefix + "sizes\n" // the zero makes it a leaf hash
-	hashes := slices.Grow(spare.nodes[:0], 2*len(leaves)+20)
-	sizes := append(append(make([]byte, 0, len(tag)+len(nonce)+4*len(leaves)), tag...), nonce[:]...)
-	for i := range leaves {
-		hashes, sizes = append(hashes, leaves[i].Digest), binary.BigEndian.AppendUint32(sizes, leaves[i].Size)
-	}
-	return NewTree(append(hashes, sha256.Sum256(sizes)))
-}
-
-// A Release is a tap's signed statement that a majority of replicas has stored one frame's record. An
-// honest tap signs it only after that has happened. A release reveals nothing about anyone's text, so a
-// user can safely give it to the office to be looked up.
-//
-// Under a release schedule it is for a [TickRecord] instead, and its index is masked.
-type Release struct {
-	Lane   LaneID
-	Index  uint64 // of the record in the lane; read it with IndexWith
-	Pieces uint32
-	Root   Hash // over the frame's leaves
-	Signed
-}
-
-func (*Release) kind() string             { return "release" }
-func (r *Release) Verify(a *Accord) error { return r.Lane.checkWriter(a, r) }
-
-// VerifyIn is like Verify, but refuses a tap's key that an amendment had retired by the given epoch.
+// VerifyReleaseIn is like Verify, but refuses a tap's key that an amendment had retired by the given epoch.
 // Otherwise whoever stole such a key could go on signing releases that are in no lane, and each would be
 // taken as proof that the operator concealed traffic.
-func (r *Release) VerifyIn(a *Accord, epoch uint64) error {
-	if err := a.checkSigned(r, epoch, Tap); err != nil {
+func VerifyReleaseIn(r *Release, a *Accord, epoch uint64) error {
+	if err := a.CheckSigned(r, epoch, Tap); err != nil {
 		return fmt.Errorf("%w, with a key that is in force in epoch %d", err, epoch)
 	}
 	return r.Verify(a)
-}
-
-func (r *Release) body(c *canon.Coder) {
-	r.Lane.code(c)
-	c.U64(&r.Index)
-	c.U32(&r.Pieces)
-	r.Root.code(c)
-}
-
-// maskedBit is set in the Index of a masked release. No lane is that long.
-const maskedBit = 1 << 63
-
-// MaskIndex hides the release's index from whoever lacks its lane's [LaneClaim.Mask]. A client could otherwise tell from two
-// receipts how many frames the operator had sent between them. Call it once Root is set, and before signing.
-func (r *Release) MaskIndex(mask Hash) { r.Index = (r.Index ^ r.pad(mask)) | maskedBit }
-
-// Masked reports whether the release's index is hidden.
-func (r *Release) Masked() bool { return r.Index&maskedBit != 0 }
-
-// IndexWith returns the index of the release's record, given its lane's claim. If that is nil, a masked release gets an
-// index beyond the end of any lane.
-func (r *Release) IndexWith(claim *LaneClaim) uint64 {
-	if !r.Masked() || claim == nil {
-		return r.Index
-	}
-	return (r.Index ^ r.pad(claim.Mask)) &^ maskedBit
-}
-
-// pad returns what the index is masked with. No two records have the same root, so no pad is used twice.
-func (r *Release) pad(mask Hash) uint64 {
-	h := sha256.Sum256(slices.Concat([]byte(tagPrefix+"mask\n"), mask[:], r.Root[:]))
-	return binary.BigEndian.Uint64(h[:])
-}
-
-// Matches reports whether rec, the lane's record at the release's index, is the one that r promised.
-func (r *Release) Matches(rec *Record) bool {
-	return (rec.Kind == FrameRecord || rec.Kind == TickRecord) && rec.Number == uint64(r.Pieces) && rec.Digest == r.Root
-}
-
-// A Receipt proves that the text which a client has received so far was committed. To check one, verify
-// its Release and call [Receipt.Covers].
-type Receipt struct {
-	Release  Release
-	Leaf     uint32 // the position of the client's piece in the frame's tree
-	Path     []Hash // the inclusion path from there to Release.Root
-	Salt     Salt   // needed to compute the hash of the text
-	Metadata Hash   // the blinded hash of the exchange's metadata, which the client does not see
-
-	// The hash of the text includes how the answer ended. A stream need not show all of that, so the receipt
-	// does. A client should check that it agrees with whatever the response did show.
-	Finish FinishReason // Open, unless the piece was the answer's last
-	Usage  Usage        // zero unless Finish is complete
-}
-
-const receiptPrefix = "ts2."
-
-var receiptEncoding = base64.RawURLEncoding.Strict()
-
-func (r *Receipt) code(c *canon.Coder) {
-	codeSigned(&r.Release, c)
-	c.U32(&r.Leaf)
-	canon.List(c, &r.Path, (*Hash).code)
-	c.Fixed(r.Salt[:])
-	r.Metadata.code(c)
-	canon.Enum(c, &r.Finish, LastPieceReason)
-	if r.Finish.Complete() {
-		r.Usage.Code(c)
-	}
-}
-
-// Append appends the receipt as one line of printable ASCII.
-func (r *Receipt) Append(dst []byte) []byte {
-	start := len(dst)
-	dst = canon.Append(dst, r.code) // scratch, which the text then replaces
-	end := len(dst)
-	dst = receiptEncoding.AppendEncode(append(dst, receiptPrefix...), dst[start:end])
-	return append(dst[:start], dst[end:]...)
 }
 
 // ParseReceipt decodes a receipt, which it does not verify.
@@ -179,18 +24,18 @@ func ParseReceipt(text string) (*Receipt, error) {
 	if strings.HasPrefix(text, "ts1.") {
 		return nil, fmt.Errorf("%w: a receipt of format version 1, which only a release of that version can check", canon.ErrMalformed)
 	}
-	rest, ok := strings.CutPrefix(text, receiptPrefix)
-	data, err := receiptEncoding.DecodeString(rest)
-	if !ok || err != nil || receiptEncoding.EncodedLen(len(data)) != len(rest) {
+	rest, ok := strings.CutPrefix(text, wire.ReceiptPrefix)
+	data, err := wire.ReceiptEncoding.DecodeString(rest)
+	if !ok || err != nil || wire.ReceiptEncoding.EncodedLen(len(data)) != len(rest) {
 		return nil, fmt.Errorf("%w: not a receipt", canon.ErrMalformed)
 	}
 	r := new(Receipt)
-	return r, canon.Decode(data, r.code)
+	return r, canon.Decode(data, r.Code)
 }
 
-// Covers checks that the released frame includes an exchange with the given text hash. A client
+// CheckReceipt checks that the released frame includes an exchange with the given text hash. A client
 // computes that hash from its request and the answer, with TextHash in package link.
-func (r *Receipt) Covers(text Hash) error {
+func CheckReceipt(r *Receipt, text Hash) error {
 	if r.Leaf >= r.Release.Pieces {
 		return errors.New("the receipt is for no piece of its frame")
 	}

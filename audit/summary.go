@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Verdicts counts challenges by how they ended. Missed counts those whose outcome is [RevealMissed].
@@ -53,11 +54,11 @@ type Unfinished struct {
 	Open    uint64 // in the other lanes, whichever epoch they began in
 }
 
-// Unfinished returns the answers that had begun at the cut, and had not ended.
-func (s *Seal) Unfinished() (u Unfinished) {
+// UnfinishedAt returns the answers that had begun at the cut, and had not ended.
+func UnfinishedAt(s *Seal) (u Unfinished) {
 	for i := range s.Cut {
 		e := &s.Cut[i]
-		n := growth(e.Head.Counters.Exchanges, e.Head.Counters.Begun)
+		n := wire.Growth(e.Head.Counters.Exchanges, e.Head.Counters.Begun)
 		if e.Closed {
 			u.Unended += n
 		} else {
@@ -83,25 +84,25 @@ type Service struct {
 	MostOwnBits uint64  // the highest [Choices.OwnBits] of any one link
 }
 
-// Service returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
-func (s *Seal) Service(prev *Seal) (v Service) {
+// ServiceOf returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
+func ServiceOf(s *Seal, prev *Seal) (v Service) {
 	for i := range s.Cut {
 		from, to := new(Counters), &s.Cut[i].Head.Counters
 		if prev != nil && prev.Entry(s.Cut[i].Head.Lane) != nil {
 			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
 		}
-		v.Delivered += growth(from.Delivered, to.Delivered)
-		v.IdleCredit += min(growth(from.IdleCredit, to.IdleCredit), s.Cut[i].Added().Credit)
-		v.Choices.addGrowth(from.Choices, to.Choices)
+		v.Delivered += wire.Growth(from.Delivered, to.Delivered)
+		v.IdleCredit += min(wire.Growth(from.IdleCredit, to.IdleCredit), s.Cut[i].Added().Credit)
+		addGrowth(&v.Choices, from.Choices, to.Choices)
 		if s.Cut[i].Closed && to.Choices != (Choices{}) { // the operator can choose the tick at which a tap loses its power
-			v.Choices.addGrowth(Choices{}, Choices{Errors: 1})
+			addGrowth(&v.Choices, Choices{}, Choices{Errors: 1})
 		}
-		v.OverAge += growth(from.OverAge, to.OverAge)
+		v.OverAge += wire.Growth(from.OverAge, to.OverAge)
 		v.Unserved = saturatingAdd(v.Unserved, max(0, to.Unserved-from.Unserved))
 		for by := range Parties {
-			v.TurnedAway[by] += growth(from.TurnedAway[by], to.TurnedAway[by])
-			v.Refused[by] += growth(from.Refused[by], to.Refused[by])
-			v.CutShort[by] += growth(from.CutShort[by], to.CutShort[by])
+			v.TurnedAway[by] += wire.Growth(from.TurnedAway[by], to.TurnedAway[by])
+			v.Refused[by] += wire.Growth(from.Refused[by], to.Refused[by])
+			v.CutShort[by] += wire.Growth(from.CutShort[by], to.CutShort[by])
 		}
 	}
 	for _, bits := range s.OwnBits(prev) {
@@ -109,9 +110,6 @@ func (s *Seal) Service(prev *Seal) (v Service) {
 	}
 	return v
 }
-
-// growth returns to - from, or 0 if that would be negative, which it never is for an honest tap's counters.
-func growth(from, to uint64) uint64 { return to - min(from, to) }
 
 // A Summary is a published epoch's root, with one replica's count of its verdicts.
 //
@@ -159,14 +157,14 @@ type Summary struct {
 	Elapsed, Skew time.Duration
 }
 
-func (*Summary) kind() string  { return "summary" }
+func (*Summary) Kind() string  { return "summary" }
 func (s *Summary) Key() string { return fmt.Sprintf("archive/%010d", s.Epoch) }
 
-func (s *Summary) body(c *canon.Coder) {
+func (s *Summary) Body(c *canon.Coder) {
 	c.U64(&s.Epoch)
-	s.Root.code(c)
-	s.Previous.code(c)
-	s.Earlier.code(c)
+	s.Root.Code(c)
+	s.Previous.Code(c)
+	s.Earlier.Code(c)
 	// Summaries are kept for ever, so a cosignature's body is left out. It follows from the fields above.
 	canon.List(c, &s.Cosignatures, func(co *Cosignature, c *canon.Coder) {
 		c.Name(&co.Signer)
@@ -176,8 +174,8 @@ func (s *Summary) body(c *canon.Coder) {
 		}
 	})
 	codeTime(c, &s.Time)
-	codeDuration(c, &s.Length)
-	s.Totals.code(c)
+	wire.CodeDuration(c, &s.Length)
+	s.Totals.Code(c)
 	codeCount(c, &s.Unfinished.Unended)
 	codeCount(c, &s.Unfinished.Open)
 	codeCount(c, &s.Service.Delivered)
@@ -190,11 +188,11 @@ func (s *Summary) body(c *canon.Coder) {
 	for i := range s.Service.TurnedAway {
 		codeCount(c, &s.Service.TurnedAway[i])
 	}
-	codeDuration(c, &s.Service.Unserved)
+	wire.CodeDuration(c, &s.Service.Unserved)
 	if s.Totals.Credit > 0 {
 		codeCount(c, &s.Service.IdleCredit)
 	}
-	s.Service.Choices.code(c)
+	s.Service.Choices.Code(c)
 	if s.Service.Choices != (Choices{}) {
 		c.U64(&s.Service.MostOwnBits)
 	}
@@ -208,7 +206,7 @@ func (s *Summary) body(c *canon.Coder) {
 		c.U32(&t.Votes)
 		c.U32(&t.Dissents)
 	})
-	s.Bundle.code(c)
+	s.Bundle.Code(c)
 }
 
 // codeCount encodes or decodes a number that is usually small: a byte that gives its length, and then its big-endian bytes
@@ -237,24 +235,24 @@ func codeTime(c *canon.Coder, t *time.Time) {
 	}
 }
 
-// Summary returns the unsigned summary of a published epoch that has not been drawn.
-func (p *Published) Summary() *Summary {
+// SummaryOf returns the unsigned summary of a published epoch that has not been drawn.
+func SummaryOf(p *Published) *Summary {
 	return &Summary{
 		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
 		Time: time.UnixMilli(int64(p.Seal.UnixMilli)).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
-		Unfinished: p.Seal.Unfinished(),
+		Unfinished: UnfinishedAt(&p.Seal),
 	}
 }
 
 // Count returns an unsigned summary of the bundle's epoch, with the verdicts
 // counted from the checkers' votes, and its findings. The bundle must have been verified.
 func (b *Bundle) Count(a *Accord) *Summary {
-	s := b.Published.Summary()
+	s := SummaryOf(&b.Published)
 	var prev *Seal
 	if b.Previous != nil {
 		prev = &b.Previous.Seal
 	}
-	s.Drawn, s.Service, s.Findings = true, b.Published.Seal.Service(prev), b.Findings(a)
+	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
 	for _, name := range a.At(s.Epoch).Names(Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
@@ -328,11 +326,21 @@ func (s *Summary) State() string {
 
 // Verify checks the cosignatures and the replica's signature. It cannot check the counts.
 func (s *Summary) Verify(a *Accord) error {
-	if err := s.Earlier.checkPrecedes(s.Epoch); err != nil {
+	if err := s.Earlier.CheckPrecedes(s.Epoch); err != nil {
 		return err
 	}
-	if err := a.checkCosigned(s.Epoch, s.LogRoot(), s.Cosignatures); err != nil {
+	if err := a.CheckCosigned(s.Epoch, s.LogRoot(), s.Cosignatures); err != nil {
 		return err
 	}
-	return a.checkSigned(s, s.Epoch, Replica)
+	return a.CheckSigned(s, s.Epoch, Replica)
+}
+
+// LogRoot returns the same hash as [Seal.LogRoot].
+func (s *Summary) LogRoot() Hash { return s.Earlier.LogRoot(s.Root) }
+
+// Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
+// less likely to be drawn than the parties agreed.
+func (s *Summary) Diluted(a *Accord) bool {
+	p := a.At(s.Epoch).Policy
+	return p.DeclaresVolume() && p.ForVolume(s.Totals) > p.ForLength(p.MaxSamples, s.Length)
 }

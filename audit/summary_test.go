@@ -22,3 +22,18 @@ func TestACountHasOneEncoding(t *testing.T) {
 		}
 	}
 }
+
+// Whatever the three checkers vote, and in whatever order, a verdict needs two and then stands.
+func TestAVerdictNeedsTwoAndNeverChanges(t *testing.T) {
+	for a := Replayed; a <= BadOpening; a++ {
+		for b := Replayed; b <= BadOpening; b++ {
+			for c := Replayed; c <= BadOpening; c++ {
+				votes := []Vote{{Reason: a, Signed: Signed{Signer: "a"}}, {Reason: b, Signed: Signed{Signer: "b"}}, {Reason: c, Signed: Signed{Signer: "c"}}}
+				one, two, three := Verdict([]Vote{votes[0], votes[0]}), Verdict(votes[:2]), Verdict(votes)
+				if one != Undecided || (two != Undecided) != (a == b) || two != Undecided && three != two || (three != Undecided) != (a == b || a == c || b == c) {
+					t.Errorf("votes %v, %v, %v give %q, %q, %q", a, b, c, one, two, three)
+				}
+			}
+		}
+	}
+}

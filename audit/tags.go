@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file catches a lazy checker, which votes for a match without replaying. While the operator is honest, such a
@@ -29,7 +30,7 @@ func (ts *Tags) code(c *canon.Coder) {
 }
 
 func (t Tag) hash() Tag {
-	sum := sha256.Sum256(append([]byte(tagPrefix+"replay-tag-hash\n"), t[:]...))
+	sum := sha256.Sum256(append([]byte(wire.TagPrefix+"replay-tag-hash\n"), t[:]...))
 	return Tag(sum[:len(t)])
 }
 
@@ -47,7 +48,7 @@ func (t *Trace) Tags(a *Accord, epoch uint64, index uint32, voter string) (tags 
 			c.U64(&epoch)
 			c.U32(&index)
 			c.Name(&checker)
-			t.State.code(c)
+			t.State.Code(c)
 		}))
 		copy(tags[i][:], mac.Sum(nil))
 		if checker != voter {

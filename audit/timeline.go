@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file turns the replicas' watches into a timeline in real time, for the coverage claim
@@ -132,13 +134,6 @@ func (w *Watch) wallAfter(t time.Duration) time.Time {
 	return w.Start.Add(w.realLength(t - w.From))
 }
 
-// upperMedian returns the middle value, or the larger of the two middle values. It sorts its argument,
-// which must not be empty.
-func upperMedian[T cmp.Ordered](values []T) T {
-	slices.Sort(values)
-	return values[len(values)/2]
-}
-
 // lowerMedian is like upperMedian, but returns the smaller of two middle values.
 func lowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
@@ -173,7 +168,7 @@ func (all replicaWatches) outage(from, to time.Duration) (length, doubtful time.
 		lengths = append(lengths, resumed[0].Sub(stopped[0]))
 	}
 	bounded := func(d time.Duration) time.Duration { return min(max(d, to-from), longestSpan) } // ledger time never runs faster than real time
-	length = bounded(upperMedian(lengths))
+	length = bounded(wire.UpperMedian(lengths))
 	if len(lengths) == 2 {
 		doubtful = length - bounded(lowerMedian(lengths))
 	}
@@ -209,12 +204,12 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch, owed surplus
 	// Take the lower median for recorded time. Overstating it would raise every link's recorded share,
 	// and would push earlier outages out of the period. If some link was silent, the span is a gap, and
 	// the loop below takes the upper median instead.
-	s := span{length: max(lowerMedian(totals), 0), first: lowerMedian(epochs), last: upperMedian(epochs), watched: true}
+	s := span{length: max(lowerMedian(totals), 0), first: lowerMedian(epochs), last: wire.UpperMedian(epochs), watched: true}
 	s.terms = a.At(s.last)
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
-	majority, gap := a.Majority(), max(upperMedian(lengths), s.length)
+	majority, gap := a.Majority(), max(wire.UpperMedian(lengths), s.length)
 	for _, tap := range s.terms.Names(Tap) {
 		saw, away := 0, 0
 		for _, w := range watches {

@@ -8,70 +8,13 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
 // operator hands a tap an opening, which is the sampled exchange's text and metadata, and the tap posts it encrypted
 // to the checkers. A [Reveal] records that, or that the operator was too late. Each checker then runs the model
 // again and casts a [Vote], and two equal votes are the [Verdict].
-
-// A Reveal records whether the operator answered a challenge in time. Either a tap signs the hash of
-// the encrypted opening that it posted, or a replica gathers a majority's signatures that the deadline
-// passed. The ledger keeps whichever comes first.
-type Reveal struct {
-	Epoch  uint64
-	Index  uint32
-	Blob   Hash     // the SHA-256 of the encrypted opening; zero if the deadline passed
-	Lapses []Signed // only if the deadline passed: the signatures of the challenge's [Lapse], in the order of their names
-	Signed
-}
-
-func (*Reveal) kind() string  { return "reveal" }
-func (r *Reveal) Key() string { return fmt.Sprintf("%sreveal/%08d", EpochPrefix(r.Epoch), r.Index) }
-
-// Missed reports whether the deadline passed.
-func (r *Reveal) Missed() bool { return r.Blob == Hash{} }
-
-func (r *Reveal) body(c *canon.Coder) {
-	c.U64(&r.Epoch)
-	c.U32(&r.Index)
-	r.Blob.code(c)
-	if r.Missed() {
-		canon.List(c, &r.Lapses, func(s *Signed, c *canon.Coder) {
-			c.Name(&s.Signer)
-			c.Fixed(s.Signature[:])
-		})
-	}
-}
-
-// Verify checks that a tap signed the reveal or, if it was missed, that a majority of replicas says so.
-func (r *Reveal) Verify(a *Accord) error {
-	if !r.Missed() {
-		return a.checkSigned(r, r.Epoch, Tap)
-	}
-	if err := a.checkSigned(r, r.Epoch, Replica); err != nil {
-		return err
-	}
-	return r.checkLapses(a)
-}
-
-// MaxOutput returns the most bytes of text that an answer of the given number of tokens may have. A tap
-// has no tokenizer, so this is how it enforces max_tokens.
-func MaxOutput(tokens uint32) int { return 256 * int(tokens) }
-
-// MaxMetadata returns the most bytes of replay metadata that an answer of the given number of tokens may
-// have, under a profile that allows perToken for each. There is room for a final hash as well.
-func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(tokens) + len(Hash{}) }
-
-// MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
-// largest prompt; the longest answer, with its metadata; a 36-byte [Leaf] for each piece of the fullest
-// frame; and the fixed fields.
-func (p *Policy) MaxOpening() int {
-	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
-}
-
-// LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
-const LargestOpening = 21 << 20
 
 // An Outcome is how a challenge ends.
 type Outcome uint8
@@ -129,22 +72,22 @@ type Vote struct {
 	Index  uint32
 	Blob   Hash // the same as the reveal's, to show which opening was judged
 	Reason Reason
-	Model  uint16 // which model the exchange asked for, as [Accord.ModelNumber] gives it, or 0; it never affects a verdict
+	Model  uint16 // which model the exchange asked for, as [ModelNumber] gives it, or 0; it never affects a verdict
 	Tags   Tags   // show that the checker really replayed; see [LazyVoters]
 	Signed
 }
 
-func (*Vote) kind() string             { return "vote" }
-func (v *Vote) Verify(a *Accord) error { return a.checkSigned(v, v.Epoch, Checker) }
+func (*Vote) Kind() string             { return "vote" }
+func (v *Vote) Verify(a *Accord) error { return a.CheckSigned(v, v.Epoch, Checker) }
 
 func (v *Vote) Key() string {
 	return fmt.Sprintf("%svote/%08d/%s", EpochPrefix(v.Epoch), v.Index, v.Signer)
 }
 
-func (v *Vote) body(c *canon.Coder) {
+func (v *Vote) Body(c *canon.Coder) {
 	c.U64(&v.Epoch)
 	c.U32(&v.Index)
-	v.Blob.code(c)
+	v.Blob.Code(c)
 	reason := uint8(v.Reason)
 	if v.Model != 0 {
 		reason |= namesModel
@@ -167,7 +110,7 @@ const namesModel = 0x80
 
 // ModelNumber returns the position of the named model in these terms, from 1, or 0 if they do not declare it. A vote
 // has this number and not the name, so that it cannot repeat anything that a client wrote.
-func (a *Accord) ModelNumber(name string) uint16 {
+func ModelNumber(a *Accord, name string) uint16 {
 	number := slices.IndexFunc(a.Models, func(m Model) bool { return m.Name == name }) + 1
 	if number > math.MaxUint16 {
 		return 0
@@ -197,9 +140,9 @@ type Challenge struct {
 }
 
 func (ch *Challenge) code(c *canon.Coder) {
-	ch.Proof.code(c)
-	canon.Optional(c, &ch.Reveal, codeSigned)
-	canon.List(c, &ch.Votes, codeSigned)
+	ch.Proof.Code(c)
+	canon.Optional(c, &ch.Reveal, wire.CodeSigned)
+	canon.List(c, &ch.Votes, wire.CodeSigned)
 }
 
 // Add merges verified reveals and votes of the challenge into it, and reports whether that changed it. If there are

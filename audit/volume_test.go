@@ -47,7 +47,7 @@ func TestSamplesGrowWithTheTrafficUpToTheCeiling(t *testing.T) {
 		"absurd totals":             {math.MaxInt64, math.MaxInt64, 1, 2000, true},
 	} {
 		p := audit.Published{Seal: audit.Seal{Epoch: 1, Length: c.hours * time.Hour, Cut: []audit.Entry{entry("tap-0", totals(c.requests, c.bytes))}}}
-		if n, diluted := p.Seal.SampleCount(declared), p.Summary().Diluted(declared); n != c.want || diluted != c.diluted {
+		if n, diluted := p.Seal.SampleCount(declared), audit.SummaryOf(&p).Diluted(declared); n != c.want || diluted != c.diluted {
 			t.Errorf("%s: %d samples, diluted %v; want %d, %v", name, n, diluted, c.want, c.diluted)
 		}
 		if n := p.Seal.SampleCount(undeclared); n != 200*int(c.hours) {
@@ -63,7 +63,7 @@ func TestFillerNeverRaisesTheAmountThatCanPass(t *testing.T) {
 	limit := -math.Log(1-audit.StandingConfidence) / 100 * 1.01 // of the volume, which has 100 samples of each kind
 	for range 1000 {
 		p := audit.Published{Seal: audit.Seal{Epoch: 1, Cut: []audit.Entry{entry("tap-0", totals(1+random.Uint64N(1e5), 1+random.Uint64N(1e8)))}}}
-		s, n := p.Summary(), uint32(p.Seal.SampleCount(a))
+		s, n := audit.SummaryOf(&p), uint32(p.Seal.SampleCount(a))
 		s.ByRequest, s.ByByte = audit.Verdicts{Challenges: n - n/2, Match: n - n/2}, audit.Verdicts{Challenges: n / 2, Match: n / 2}
 		if b := audit.Bound(audit.StandingConfidence, s); float64(b.Requests.Amount) > limit*1e4 || float64(b.Bytes.Amount) > limit*1e7 {
 			t.Fatalf("with the traffic %+v, the bound is %+v", s.Totals, b)
@@ -113,8 +113,8 @@ func TestAnswersThatCannotBeDrawnCountAsBad(t *testing.T) {
 	begun := audit.Counters{Totals: audit.Totals{Exchanges: 10}, Begun: 610}
 	seal := audit.Seal{Cut: []audit.Entry{entry("tap-0", begun), entry("tap-1", audit.Counters{Begun: 7})}}
 	seal.Cut[0].Closed = true
-	e.Epochs[3].Unfinished = seal.Unfinished() // its 7 open answers are in the draw of a later epoch
-	e.Epochs[9].Unfinished = seal.Unfinished()
+	e.Epochs[3].Unfinished = audit.UnfinishedAt(&seal) // its 7 open answers are in the draw of a later epoch
+	e.Epochs[9].Unfinished = audit.UnfinishedAt(&seal)
 	got := audit.Assess(a, e).Claims.Answers
 	if got.Unended != 1207 || got.BadRequests != clean.BadRequests+1207 || got.Requests != clean.Requests+1207 || got.BadShare < 0.012 {
 		t.Errorf("got %+v, against %+v", got, clean)
@@ -142,7 +142,7 @@ func TestAnEpochsServiceIsWhatItAddsToTheCounters(t *testing.T) {
 	prev := &audit.Seal{Cut: []audit.Entry{entry("tap-0", counters(5))}}
 	next := &audit.Seal{Cut: []audit.Entry{entry("tap-0", counters(7)), entry("tap-1", counters(1))}}
 	e := cleanEvidence()
-	e.Epochs[0].Service = next.Service(prev)
+	e.Epochs[0].Service = audit.ServiceOf(next, prev)
 	got := audit.Assess(hourlyAccord(t), e).Claims.Answers
 	if got.State != audit.Holds || got.DeliveredBytes != 9e7+3<<10 || got.Refused != (audit.EndedBy{Input: 3}) || got.CutShort != (audit.EndedBy{Client: 6}) {
 		t.Errorf("got %+v", got)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file defines the two statements from which coverage.go works out whether the links were recorded:
@@ -30,16 +31,16 @@ type Watch struct {
 	Signed
 }
 
-func (*Watch) kind() string { return "watch" }
+func (*Watch) Kind() string { return "watch" }
 
 // Key returns the watch's key, which all versions of one watch share.
 func (w *Watch) Key() string { return fmt.Sprintf("watch/%s/%019d", w.Signer, w.From) }
 
-func (w *Watch) body(c *canon.Coder) {
+func (w *Watch) Body(c *canon.Coder) {
 	c.U64(&w.Epoch)
-	codeDuration(c, &w.From)
-	codeDuration(c, &w.To)
-	codeDuration(c, &w.Length)
+	wire.CodeDuration(c, &w.From)
+	wire.CodeDuration(c, &w.To)
+	wire.CodeDuration(c, &w.Length)
 	codeTime(c, &w.Start)
 	codeTime(c, &w.End)
 	canon.List(c, &w.Silent, func(tap *string, c *canon.Coder) { c.Name(tap) })
@@ -50,7 +51,7 @@ func (w *Watch) Verify(a *Accord) error {
 	if w.Epoch == 0 || w.To <= w.From {
 		return errors.New("a watch needs an epoch, and must end after it starts")
 	}
-	return a.checkSigned(w, anyEpoch, Replica)
+	return a.CheckSigned(w, wire.AnyEpoch, Replica)
 }
 
 // A ProbeReport is one checker process's count of the probes that it sent while it believed a given
@@ -82,12 +83,12 @@ type LinkFailure struct {
 	Ongoing bool          // the probes were still failing when the report was made
 }
 
-func (*ProbeReport) kind() string { return "probe-report" }
+func (*ProbeReport) Kind() string { return "probe-report" }
 func (r *ProbeReport) Key() string {
 	return fmt.Sprintf("probes/%s/%010d/%016x", r.Signer, r.Epoch, r.Run)
 }
 
-func (r *ProbeReport) body(c *canon.Coder) {
+func (r *ProbeReport) Body(c *canon.Coder) {
 	c.U64(&r.Epoch)
 	c.U64(&r.Run)
 	c.U32(&r.Version)
@@ -99,7 +100,7 @@ func (r *ProbeReport) body(c *canon.Coder) {
 	})
 	canon.List(c, &r.Failures, func(f *LinkFailure, c *canon.Coder) {
 		c.Name(&f.Tap)
-		codeDuration(c, &f.Length)
+		wire.CodeDuration(c, &f.Length)
 		c.Bool(&f.Ongoing)
 	})
 }
@@ -116,7 +117,7 @@ func (r *ProbeReport) Verify(a *Accord) error {
 		}
 		taps = taps[i+1:]
 	}
-	return a.checkSigned(r, r.Epoch, Checker)
+	return a.CheckSigned(r, r.Epoch, Checker)
 }
 
 // Failure returns what the report says about a link's failing probes, which is zero if there were none.

@@ -17,10 +17,10 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Files are the paths that a node needs. The accord and the key together determine its name, role and address.
@@ -50,7 +50,7 @@ type Role func(ctx context.Context, self *node.Self) error
 // returns [node.ErrRetired] once the role has finished its work.
 func (f Flags) Run(ctx context.Context, role Role) error {
 	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
-		if kind := self.Node().Role; kind == audit.Tap || kind == audit.Vault || kind == audit.Replica {
+		if kind := self.Node().Role; kind == wire.Tap || kind == wire.Vault || kind == wire.Replica {
 			go adjustThreads(ctx) // These pass a request's messages. A gateway does too, but its model needs a fixed number of threads.
 		}
 		return Following(role)(ctx, self)
@@ -63,7 +63,7 @@ func Following(role Role) Role {
 		running, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		reportStopping(running, self)
-		go func() { stop(ledger.Follow(running, self)) }()
+		go func() { stop(quorum.Follow(running, self)) }()
 		err := role(running, self)
 		return cmp.Or(context.Cause(running), err)
 	}
@@ -75,23 +75,23 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
 	}
-	a, err := accord.Load(f.Accord)
+	a, err := config.Load(f.Accord)
 	if err != nil {
 		return err
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
-	self, err := node.Identify(ledger.WithSavedAmendments(a, f.Data), f.Key, f.Data, log)
+	self, err := node.Identify(quorum.WithSavedAmendments(a, f.Data), f.Key, f.Data, log)
 	if err != nil {
 		return err
 	}
 	defer self.Close()
 	self.RPC.Bind = f.Listen
 	self.Drain, self.Linger = f.Drain, f.Linger
-	go adjustHeadroom(ctx, self.Node().Role == audit.Tap)
+	go adjustHeadroom(ctx, self.Node().Role == wire.Tap)
 
 	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
 	// folder could overwrite that data.
-	if kind := self.Node().Role; kind == audit.Replica || kind == audit.Vault {
+	if kind := self.Node().Role; kind == wire.Replica || kind == wire.Vault {
 		lock, err := Lock(f.Data)
 		if err != nil {
 			return err

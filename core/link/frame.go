@@ -5,30 +5,16 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
-
-// An Engine runs models for a gateway. Whatever it emits, a [Replayer] must be able to emit again.
-type Engine interface {
-	// Start begins an exchange and returns without blocking. The engine must not change x.
-	//
-	// The engine calls emit with each piece of the answer. It makes one call at a time, from any
-	// goroutine, and perhaps before Start returns. The last piece has a finish reason, even if the
-	// exchange was cancelled or refused. The pieces must satisfy a [Validator], or the tap hangs up. emit
-	// must not block, and must not keep the piece or its slices.
-	//
-	// cancel asks the engine to end the exchange early. It must not block or call emit itself. It may
-	// be called twice, or after the exchange has ended.
-	Start(x *Exchange, emit func(*Piece)) (cancel func())
-}
 
 // A Piece is the next part of one exchange's answer. Joining pieces is a matter of appending their text and
 // their metadata, so nothing that is hashed shows where one piece ended and the next began.
 type Piece struct {
-	Exchange uint64     // the exchange's number
-	Profile  audit.Hash // the digest of the profile that made the answer; set on the first piece with output, and no other
-	Text     []byte     // events, as an [Encoder] writes them
+	Exchange uint64    // the exchange's number
+	Profile  wire.Hash // the digest of the profile that made the answer; set on the first piece with output, and no other
+	Text     []byte    // events, as an [Encoder] writes them
 
 	// Metadata is for the engine's own replayer. The tap commits it, and shows it to nobody. It holds
 	// whatever else the answer depended on, if anything. It must also hold some bits of a running hash of the
@@ -37,26 +23,23 @@ type Piece struct {
 	// metadata must not come in a later piece than its text.
 	Metadata []byte
 
-	Finish audit.FinishReason // Open on all but the last piece
-	Usage  audit.Usage        // zero unless Finish is complete
+	Finish wire.FinishReason // Open on all but the last piece
+	Usage  wire.Usage        // zero unless Finish is complete
 }
-
-// PieceOverhead is the most that a piece's encoding takes beyond its text and metadata.
-const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + audit.UsageSize
 
 // Code describes the piece's encoding on the link.
 func (p *Piece) Code(c *canon.Coder) {
 	c.U64(&p.Exchange)
-	first := p.Profile != audit.Hash{}
+	first := p.Profile != wire.Hash{}
 	c.Bool(&first)
 	if first {
 		c.Fixed(p.Profile[:])
-		c.Require(p.Profile != audit.Hash{}, "empty profile digest")
+		c.Require(p.Profile != wire.Hash{}, "empty profile digest")
 	}
 	c.Bytes(&p.Text)
 	c.Bytes(&p.Metadata)
-	canon.Enum(c, &p.Finish, audit.Worked)
-	c.Require(p.Finish <= audit.LastPieceReason || p.Finish == audit.Worked, "a finish reason that only a tap may give")
+	canon.Enum(c, &p.Finish, wire.Worked)
+	c.Require(p.Finish <= wire.LastPieceReason || p.Finish == wire.Worked, "a finish reason that only a tap may give")
 	if p.Finish.Complete() {
 		p.Usage.Code(c)
 	}
@@ -66,14 +49,14 @@ func (p *Piece) Code(c *canon.Coder) {
 // a client sees them. So even a complete answer without any text can be drawn.
 func (p *Piece) Size() uint32 {
 	if p.Finish.Complete() {
-		return uint32(len(p.Text)) + audit.UsageSize
+		return uint32(len(p.Text)) + wire.UsageSize
 	}
 	return uint32(len(p.Text))
 }
 
 // Extend appends a copy of the exchange's next piece to p.
 func (p *Piece) Extend(next *Piece) {
-	if next.Profile != (audit.Hash{}) {
+	if next.Profile != (wire.Hash{}) {
 		p.Profile = next.Profile
 	}
 	p.Text, p.Metadata = append(p.Text, next.Text...), append(p.Metadata, next.Metadata...)
@@ -106,14 +89,14 @@ type Frame struct {
 // Code describes the frame's encoding on the link.
 func (f *Frame) Code(c *canon.Coder) {
 	c.U64(&f.Number)
-	canon.ListUpTo(c, audit.MaxPieces, &f.Pieces, (*Piece).Code)
+	canon.ListUpTo(c, wire.MaxPieces, &f.Pieces, (*Piece).Code)
 	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
 }
 
 // A Slot says which piece one leaf of a frame's tree stands for.
 type Slot struct {
 	Piece uint32 // the piece's index in the frame
-	Size  uint32 // as in [audit.Leaf]
+	Size  uint32 // as in [wire.Leaf]
 }
 
 // Arrange turns a frame's pieces into the leaves of its tree, and returns the frame's padded size. It is
@@ -122,7 +105,7 @@ type Slot struct {
 // It shuffles the slots by the tap's nonce, so that the operator cannot signal by where a client's leaf
 // falls. It then adds the padding to the last slot that has output, so that a sample which falls in the
 // padding opens that piece. A vault gets the nonce from the frame's record, and repeats both steps.
-func Arrange(nonce audit.Nonce, slots []Slot) (size uint32) {
+func Arrange(nonce wire.Nonce, slots []Slot) (size uint32) {
 	// This is a Fisher-Yates shuffle. It is written out, because a tap and a vault must agree on it even if
 	// they were built with different releases of Go.
 	var random rand.ChaCha8
@@ -138,7 +121,7 @@ func Arrange(nonce audit.Nonce, slots []Slot) (size uint32) {
 		}
 	}
 	if last >= 0 {
-		slots[last].Size += audit.Padded(size) - size
+		slots[last].Size += wire.Padded(size) - size
 	}
-	return audit.Padded(size)
+	return wire.Padded(size)
 }

@@ -9,8 +9,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A JointOpening is what the operator shows the checkers for all of an epoch's samples that fall in one
@@ -32,7 +32,7 @@ type JointOpening struct {
 type Prefix struct {
 	Index uint32 // the sample's index in its epoch
 	Extent
-	Leaves []audit.Leaf // of the frame that holds the sample, for a sample by byte; otherwise empty
+	Leaves []wire.Leaf // of the frame that holds the sample, for a sample by byte; otherwise empty
 }
 
 // An Extent says how much of an answer is meant, counting from its start.
@@ -72,7 +72,7 @@ func comparePrefixes(a, b Prefix) int {
 
 // Extent returns the extent of the whole piece.
 func (p *Piece) Extent() Extent {
-	return Extent{uint32(len(p.Text)), uint32(len(p.Metadata)), p.Finish != audit.Open}
+	return Extent{uint32(len(p.Text)), uint32(len(p.Metadata)), p.Finish != wire.Open}
 }
 
 // Prefix returns as much of the piece as lies within an extent. The result shares the piece's memory.
@@ -91,7 +91,7 @@ func (p *Piece) Prefix(e Extent) Piece {
 // HashPrefixes returns the exchange's hashes at the end of each extent, in one pass over the request
 // and the answer. Each extent must be within the next. An extent that is longer than the answer covers all
 // of it.
-func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
+func HashPrefixes(a *wire.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
 	t, hashes := NewTranscript(a, x), make([]Hashes, len(extents))
 	for i, e := range extents {
 		if done := t.Extent(); !done.Finished {
@@ -127,7 +127,7 @@ func (j *JointOpening) Code(c *canon.Coder) {
 	canon.ListUpTo(c, maxPrefixes, &j.Prefixes, func(p *Prefix, c *canon.Coder) {
 		c.U32(&p.Index)
 		p.Extent.Code(c)
-		canon.List(c, &p.Leaves, func(l *audit.Leaf, c *canon.Coder) {
+		canon.List(c, &p.Leaves, func(l *wire.Leaf, c *canon.Coder) {
 			c.Fixed(l.Digest[:])
 			c.U32(&l.Size)
 		})
@@ -135,18 +135,18 @@ func (j *JointOpening) Code(c *canon.Coder) {
 }
 
 // PrefixSize returns how many bytes a joint opening needs for the prefix of a sample that falls in r.
-func PrefixSize(r *audit.Record) int {
+func PrefixSize(r *wire.Record) int {
 	const fixed, leaf = 4 + 4 + 4 + 1 + 4, 32 + 4
-	if r.Kind == audit.FrameRecord {
+	if r.Kind == wire.FrameRecord {
 		return fixed + leaf*int(r.Number)
 	}
 	return fixed
 }
 
 // MaxPrefixBytes is how many bytes of prefixes one joint opening can always hold: even with the largest
-// exchange, it then stays within [audit.Policy.MaxOpening]. That is enough for one prefix with the
+// exchange, it then stays within [wire.Policy.MaxOpening]. That is enough for one prefix with the
 // fullest frame's leaves, at 36 bytes each, and one for an exchange record.
-const MaxPrefixBytes = audit.MaxPieces*36 + 64
+const MaxPrefixBytes = wire.MaxPieces*36 + 64
 
 // Extents returns the extent of each prefix.
 func (j *JointOpening) Extents() []Extent {
@@ -163,7 +163,7 @@ func (j *JointOpening) Extents() []Extent {
 //
 // One bad prefix makes the whole opening invalid. So does any answer beyond the longest prefix, because
 // that would be room for bytes that nobody checks.
-func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []audit.Proof) ([]Hashes, bool) {
+func (j *JointOpening) Verify(a *wire.Accord, samples []wire.Sample, proofs []wire.Proof) ([]Hashes, bool) {
 	whole := j.Answer.Extent()
 	if j.Answer.checkWhole() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
 		return nil, false
@@ -186,11 +186,11 @@ func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []
 	return hashes, true
 }
 
-var kem = hpke.DHKEM(ecdh.X25519())
+var KEM = hpke.DHKEM(ecdh.X25519())
 
-// openingInfo returns the HPKE context string, which binds an encrypted opening to its accord and
+// OpeningInfo returns the HPKE context string, which binds an encrypted opening to its accord and
 // epoch.
-func openingInfo(a *audit.Accord, epoch uint64) []byte {
+func OpeningInfo(a *wire.Accord, epoch uint64) []byte {
 	return binary.BigEndian.AppendUint64(a.Domain("opening"), epoch)
 }
 
@@ -206,8 +206,8 @@ func paddedOpening(size int) int {
 
 // Encrypt encodes the opening, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch. The
 // result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
-func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
-	key, err := kem.NewPublicKey(a.At(epoch).OpeningKey[:])
+func (j *JointOpening) Encrypt(a *wire.Accord, epoch uint64) ([]byte, error) {
+	key, err := KEM.NewPublicKey(a.At(epoch).OpeningKey[:])
 	if err != nil {
 		return nil, err
 	}
@@ -218,37 +218,5 @@ func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 		return nil, errors.New("the opening has too many prefixes for one blob")
 	}
 	data = append(data, make([]byte, min(paddedOpening(len(data)), most)-len(data))...)
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), data)
-}
-
-// codePadded decodes the opening, and then any number of zeros.
-func (j *JointOpening) codePadded(c *canon.Coder) {
-	j.Code(c)
-	for padding := uint8(0); c.More(); {
-		c.U8(&padding)
-		c.Require(padding == 0, "trailing bytes")
-	}
-}
-
-// ErrBadBlob means that a blob does not decrypt to an opening for the epoch. Only a tap that was
-// tampered with posts such a blob.
-var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
-
-// DecryptOpening reverses [JointOpening.Encrypt], and does not verify the result. Any error other than
-// [ErrBadBlob] is the checker's own fault, such as holding the wrong key, and must not be held against
-// the operator.
-func DecryptOpening(a *audit.Accord, secret audit.Key, epoch uint64, blob []byte) (*JointOpening, error) {
-	key, err := kem.NewPrivateKey(secret[:])
-	if err != nil {
-		return nil, err
-	}
-	if audit.Key(key.PublicKey().Bytes()) != a.At(epoch).OpeningKey {
-		return nil, errors.New("this checker does not hold the accord's opening key")
-	}
-	j := new(JointOpening)
-	data, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), blob)
-	if err != nil || canon.Decode(data, j.codePadded) != nil {
-		return nil, ErrBadBlob
-	}
-	return j, nil
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), OpeningInfo(a, epoch), data)
 }

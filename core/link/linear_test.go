@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/lineartest"
 )
 
@@ -29,7 +29,7 @@ func crossLink(text []byte) {
 	}
 
 	v := NewValidator(&Request{MaxTokens: 1 << 24}, 1)
-	if v.Check(&Piece{Profile: audit.Hash{1}, Text: text, Finish: audit.Stop}) != nil {
+	if v.Check(&Piece{Profile: wire.Hash{1}, Text: text, Finish: wire.Stop}) != nil {
 		return
 	}
 	for range new(Decoder).Events(text) {

@@ -1,23 +1,21 @@
 package link
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-func exampleAccord(t testing.TB) *audit.Accord { return nodetest.New(t, nil).Accord }
+func exampleAccord(t testing.TB) *wire.Accord { return nodetest.New(t, nil).Accord }
 
 func example() (Exchange, []Piece) {
-	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
+	x := Exchange{Number: 1, TextSalt: wire.Salt{1}, MetaSalt: wire.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
 	return x, []Piece{
-		{Profile: audit.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
-		{Text: []byte(" two."), Metadata: []byte{5, 6, 7}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 3}},
+		{Profile: wire.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
+		{Text: []byte(" two."), Metadata: []byte{5, 6, 7}, Finish: wire.Stop, Usage: wire.Usage{Prompt: 2, Completion: 3}},
 	}
 }
 
@@ -40,13 +38,13 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	}
 	resumed.Add(&pieces[1])
 
-	nonce := audit.Nonce{8}
+	nonce := wire.Nonce{8}
 	digest := resumed.Hashes().Digest(nonce)
-	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
-	frame := &audit.Record{
-		Kind: audit.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 132},
+	leaves := []wire.Leaf{{Digest: wire.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
+	frame := &wire.Record{
+		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: wire.FrameTree(nonce, leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: 132},
 	}
-	byByte := audit.Sample{By: audit.ByByte, Position: 102}
+	byByte := wire.Sample{By: wire.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){
 		"":              func(*Opening) {},
 		"prompt":        func(o *Opening) { o.Exchange.Prompt[5]++ },
@@ -60,15 +58,15 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"profile":       func(o *Opening) { o.Answer.Profile[0]++ },
 		"usage":         func(o *Opening) { o.Answer.Usage.Reasoning++ },
 		"kind":          func(o *Opening) { o.Answer.Text = append([]byte{Reasoning.marker()}, o.Answer.Text...) },
-		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
+		"finish reason": func(o *Opening) { o.Answer.Finish = wire.Length },
 		"ending as text": func(o *Opening) { // the same bytes are hashed, but the answer seems not to have ended
 			o.Answer.Text = appendEnding(o.Answer.Text, o.Answer.Finish, o.Answer.Usage)
-			o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{}
+			o.Answer.Finish, o.Answer.Usage = wire.Open, wire.Usage{}
 		},
 	} {
 		o := exampleOpening()
 		forge(o)
-		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Nonce: nonce, Digest: digest})
+		byRequest := o.Opens(a, wire.Sample{}, &wire.Record{Nonce: nonce, Digest: digest})
 		o.Leaves = leaves
 		if want := name == ""; byRequest != want || o.Opens(a, byByte, frame) != want {
 			t.Errorf("%q: opens by request %t, by byte %t", name, byRequest, o.Opens(a, byByte, frame))
@@ -78,33 +76,15 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	// An honest neighbour in the frame cannot stand in for the sampled piece.
 	o := exampleOpening()
 	byByte.Position = 101
-	for _, o.Leaves = range [][]audit.Leaf{leaves, {leaves[1], leaves[0]}, {{Digest: leaves[0].Digest}, leaves[1]}, nil} {
+	for _, o.Leaves = range [][]wire.Leaf{leaves, {leaves[1], leaves[0]}, {{Digest: leaves[0].Digest}, leaves[1]}, nil} {
 		if o.Opens(a, byByte, frame) {
 			t.Errorf("leaves %v open a byte of another exchange", o.Leaves)
 		}
 	}
 }
 
-func TestABlobOpensForOneKeyAndOneEpoch(t *testing.T) {
-	c := nodetest.New(t, nil)
-	o, key := Join(map[uint32]*Opening{2: exampleOpening()}), c.Secrets["checker-0"].Opening
-	blob, err := o.Encrypt(c.Accord, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got, err := DecryptOpening(c.Accord, key, 1, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
-		t.Errorf("the opening did not come back: %v", err)
-	}
-	if _, err := DecryptOpening(c.Accord, key, 2, blob); !errors.Is(err, ErrBadBlob) {
-		t.Errorf("for another epoch: %v", err)
-	}
-	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, 1, blob); err == nil || errors.Is(err, ErrBadBlob) {
-		t.Errorf("a wrong key must fail, and not as the operator's fault: %v", err)
-	}
-}
-
 func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
-	f := Frame{Pieces: make([]Piece, audit.MaxPieces+1)}
+	f := Frame{Pieces: make([]Piece, wire.MaxPieces+1)}
 	var got Frame
 	if canon.Decode(canon.Encode(f.Code), got.Code) == nil || len(got.Pieces) > 0 {
 		t.Errorf("%d pieces were decoded", len(got.Pieces))
@@ -121,18 +101,18 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
 		Answer: Piece{
-			Profile: audit.Hash{1}, Finish: audit.Length,
-			Text: make([]byte, audit.MaxOutput(tokens)), Metadata: make([]byte, audit.MaxMetadata(tokens, audit.MaxMetadataPerToken)),
+			Profile: wire.Hash{1}, Finish: wire.Length,
+			Text: make([]byte, wire.MaxOutput(tokens)), Metadata: make([]byte, wire.MaxMetadata(tokens, wire.MaxMetadataPerToken)),
 		},
-		Leaves: make([]audit.Leaf, audit.MaxPieces),
+		Leaves: make([]wire.Leaf, wire.MaxPieces),
 	}
 	joint := Join(map[uint32]*Opening{0: &o})
-	frame, exchange := &audit.Record{Kind: audit.FrameRecord, Number: audit.MaxPieces}, &audit.Record{Kind: audit.ExchangeRecord}
+	frame, exchange := &wire.Record{Kind: wire.FrameRecord, Number: wire.MaxPieces}, &wire.Record{Kind: wire.ExchangeRecord}
 	for room := MaxPrefixBytes - PrefixSize(frame); room > 0; room -= PrefixSize(exchange) {
 		joint.Prefixes = append(joint.Prefixes, Prefix{})
 	}
-	largest := audit.Policy{MaxBody: 8 << 20, MaxTokens: 32768}
-	if len(joint.Prefixes) < 2 || largest.MaxOpening() > audit.LargestOpening {
+	largest := wire.Policy{MaxBody: 8 << 20, MaxTokens: 32768}
+	if len(joint.Prefixes) < 2 || largest.MaxOpening() > wire.LargestOpening {
 		t.Error("the limits on an opening do not agree")
 	}
 	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Policy.MaxOpening() {
@@ -143,7 +123,7 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 // A token can be several pieces, so an answer can have more pieces than max_tokens.
 func TestAsManyPrefixesAsFitCanBeDecoded(t *testing.T) {
 	j := Join(map[uint32]*Opening{0: exampleOpening()})
-	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&audit.Record{Kind: audit.FrameRecord, Number: 1})+1)
+	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&wire.Record{Kind: wire.FrameRecord, Number: 1})+1)
 	if err := canon.Decode(canon.Encode(j.Code), new(JointOpening).Code); err != nil {
 		t.Error(err)
 	}
@@ -153,7 +133,7 @@ func FuzzEveryByteOfAFrameIsInOnePiece(f *testing.F) {
 	f.Add([]byte("nonce"), []byte{3, 0, 200, 1, 0})
 	f.Add([]byte{}, []byte{0})
 	f.Fuzz(func(t *testing.T, seed, sizes []byte) {
-		var nonce audit.Nonce
+		var nonce wire.Nonce
 		copy(nonce[:], seed)
 		var slots []Slot
 		var output, total uint32
@@ -168,7 +148,7 @@ func FuzzEveryByteOfAFrameIsInOnePiece(f *testing.F) {
 			}
 			seen[s.Piece], total, padded = true, total+s.Size, padded+int(min(s.Size-own, 1))
 		}
-		if size != audit.Padded(output) || total != size || padded > 1 {
+		if size != wire.Padded(output) || total != size || padded > 1 {
 			t.Fatalf("%v became %v, of size %d", sizes, slots, size)
 		}
 	})
@@ -178,7 +158,7 @@ func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
 	counts := map[[3]Slot]int{}
 	for i := range 6000 {
 		slots := [3]Slot{{0, 1}, {1, 1}, {2, 1}}
-		Arrange(audit.Nonce{byte(i), byte(i >> 8)}, slots[:])
+		Arrange(wire.Nonce{byte(i), byte(i >> 8)}, slots[:])
 		counts[slots]++
 	}
 	for order, n := range counts {

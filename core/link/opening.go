@@ -1,6 +1,6 @@
 package link
 
-import "github.com/tapseal/tapseal/audit"
+import "github.com/tapseal/tapseal/core/wire"
 
 // An Opening is the request and the output behind one sample's committed hash. It reaches the checkers
 // as part of a [JointOpening].
@@ -12,19 +12,19 @@ import "github.com/tapseal/tapseal/audit"
 //     leaf stands for one piece, and holds the digest of that piece's exchange up to the piece's end.
 type Opening struct {
 	Exchange Exchange
-	Answer   Piece        // the exchange's pieces up to and including the record's frame, joined into one
-	Leaves   []audit.Leaf // all the leaves of the record's frame, for a sample by byte; otherwise empty
+	Answer   Piece       // the exchange's pieces up to and including the record's frame, joined into one
+	Leaves   []wire.Leaf // all the leaves of the record's frame, for a sample by byte; otherwise empty
 }
 
 // Hashes returns the hashes of the text and the metadata that the opening claims.
-func (o *Opening) Hashes(a *audit.Accord) Hashes {
+func (o *Opening) Hashes(a *wire.Accord) Hashes {
 	t := NewTranscript(a, &o.Exchange)
 	t.Add(&o.Answer)
 	return t.Hashes()
 }
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
-func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) bool {
+func (o *Opening) Opens(a *wire.Accord, sample wire.Sample, r *wire.Record) bool {
 	if o.Answer.checkWhole() != nil {
 		return false
 	}
@@ -37,12 +37,12 @@ func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) b
 // For a sample by request or by credit, the digest is in the record, and leaves must be empty. For a sample by byte,
 // the record has only the root over its frame, and leaves must be that frame's leaves. If leaves breaks
 // either rule, ok is false.
-func Committed(sample audit.Sample, r *audit.Record, leaves []audit.Leaf) (digest audit.Hash, ok bool) {
-	if sample.By != audit.ByByte {
+func Committed(sample wire.Sample, r *wire.Record, leaves []wire.Leaf) (digest wire.Hash, ok bool) {
+	if sample.By != wire.ByByte {
 		return r.Digest, len(leaves) == 0
 	}
 	i := sample.Piece(r, leaves)
-	if i < 0 || uint64(len(leaves)) != r.Number || audit.FrameTree(r.Nonce, leaves, audit.Tree{}).Root() != r.Digest {
+	if i < 0 || uint64(len(leaves)) != r.Number || wire.FrameTree(r.Nonce, leaves, wire.Tree{}).Root() != r.Digest {
 		return digest, false
 	}
 	return leaves[i].Digest, true

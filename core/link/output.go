@@ -7,7 +7,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file defines the text of an answer. A model says several kinds of things: reasoning, content for the
@@ -207,7 +207,7 @@ type Validator struct {
 // NewValidator returns a validator for the answer to a request, under a profile's limit on metadata.
 func NewValidator(r *Request, metadataPerToken uint8) Validator {
 	return Validator{
-		text: audit.MaxOutput(r.MaxTokens), metadata: audit.MaxMetadata(r.MaxTokens, metadataPerToken),
+		text: wire.MaxOutput(r.MaxTokens), metadata: wire.MaxMetadata(r.MaxTokens, metadataPerToken),
 		maxTokens: r.MaxTokens, stream: r.Stream, idle: r.Idle(),
 	}
 }
@@ -215,22 +215,22 @@ func NewValidator(r *Request, metadataPerToken uint8) Validator {
 // Check returns an error if p may not be the answer's next piece. The errors hold nothing from the piece.
 func (v *Validator) Check(p *Piece) error {
 	hasOutput, first, late := p.Size() > 0, !v.begun, v.ended
-	v.begun, v.ended = true, late || p.Finish != audit.Open
+	v.begun, v.ended = true, late || p.Finish != wire.Open
 	v.text, v.metadata = v.text-len(p.Text), v.metadata-len(p.Metadata)
 	switch {
-	case v.idle && !late && (p.Finish <= audit.LastPieceReason || p.Finish == audit.Worked):
+	case v.idle && !late && (p.Finish <= wire.LastPieceReason || p.Finish == wire.Worked):
 		return p.checkSeedAnswer()
-	case late || p.Finish > audit.LastPieceReason:
+	case late || p.Finish > wire.LastPieceReason:
 		return errors.New("a piece comes after the last, or has a finish reason that only a tap may give")
-	case !hasOutput && (p.Finish == audit.Open || len(p.Metadata) > 0):
+	case !hasOutput && (p.Finish == wire.Open || len(p.Metadata) > 0):
 		return errors.New("a piece without output has no finish reason, or has metadata")
 	case p.Finish.Refusal() && (hasOutput || !first):
 		return errors.New("a refusal comes with or after output")
-	case (p.Profile != audit.Hash{}) != (first && hasOutput):
+	case (p.Profile != wire.Hash{}) != (first && hasOutput):
 		return errors.New("the first piece with output must name a profile, and no other may")
 	case v.text < 0 || v.metadata < 0 || p.Usage.Completion > v.maxTokens:
 		return errors.New("an answer is longer than max_tokens")
-	case p.Usage.Reasoning > p.Usage.Completion || !p.Finish.Complete() && p.Usage != audit.Usage{}:
+	case p.Usage.Reasoning > p.Usage.Completion || !p.Finish.Complete() && p.Usage != wire.Usage{}:
 		return errors.New("the token counts are impossible")
 	case !v.output.check(p.Text):
 		return ErrBadOutput
@@ -247,7 +247,7 @@ func (v *Validator) Check(p *Piece) error {
 // Whoever verifies an opening must call it. A transcript marks the end of the text with a byte that no valid
 // text has. Malformed text could include that byte, and so hash the same as an answer that has finished.
 func (p *Piece) checkWhole() error {
-	if p.Finish == audit.Worked {
+	if p.Finish == wire.Worked {
 		return p.checkSeedAnswer()
 	}
 	if p.Size() == 0 || !new(Encoder).check(p.Text) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A naiveAnswer is the naive twin of output.go: an answer as a list of runs, with each call as one run.
@@ -86,7 +86,7 @@ func naiveParse(text []byte) (a naiveAnswer, valid bool) {
 
 func validates(stream bool, text []byte) bool {
 	v := NewValidator(&Request{MaxTokens: 1000, Stream: stream}, 0)
-	return v.Check(&Piece{Profile: audit.Hash{1}, Text: text, Finish: audit.Stop}) == nil
+	return v.Check(&Piece{Profile: wire.Hash{1}, Text: text, Finish: wire.Stop}) == nil
 }
 
 func FuzzTextsAgreeWithTheNaiveTwin(f *testing.F) {
@@ -130,7 +130,7 @@ func FuzzPiecesAgreeWithTheNaiveTwin(f *testing.F) {
 			transcript    = NewTranscript(a, x)
 			want, decoded naiveAnswer
 			whole         Piece
-			p             = Piece{Profile: audit.Hash{1}}
+			p             = Piece{Profile: wire.Hash{1}}
 		)
 		send := func() {
 			if err := validator.Check(&p); err != nil {
@@ -161,7 +161,7 @@ func FuzzPiecesAgreeWithTheNaiveTwin(f *testing.F) {
 				send()
 			}
 		}
-		p.Finish = audit.Stop
+		p.Finish = wire.Stop
 		send()
 		if !bytes.Equal(whole.Text, want.encode()) || !slices.Equal(decoded, want) {
 			t.Fatalf("%v became %q, and then %v", want, whole.Text, decoded)
@@ -191,21 +191,21 @@ func TestTheAnswerWithTheMostRunsCanBeCollated(t *testing.T) {
 }
 
 func TestAValidatorRefusesWhatNoHonestEngineEmits(t *testing.T) {
-	first := Piece{Profile: audit.Hash{1}, Text: []byte("a")}
+	first := Piece{Profile: wire.Hash{1}, Text: []byte("a")}
 	for name, pieces := range map[string][]Piece{
 		"nothing at all":               {{}},
 		"no profile":                   {{Text: []byte("a")}},
 		"a second profile":             {first, first},
-		"a refusal with a profile":     {{Profile: audit.Hash{1}, Finish: audit.Overloaded}},
-		"a refusal after output":       {first, {Finish: audit.Unauthorized}},
-		"metadata without output":      {first, {Metadata: []byte{1}, Finish: audit.Aborted}},
-		"too much text":                {first, {Text: bytes.Repeat([]byte("a"), audit.MaxOutput(2))}},
-		"too much metadata":            {first, {Text: []byte("a"), Metadata: make([]byte, audit.MaxMetadata(2, 1)+1)}},
-		"too many tokens":              {first, {Finish: audit.Length, Usage: audit.Usage{Completion: 3}}},
-		"more reasoning than tokens":   {first, {Finish: audit.Stop, Usage: audit.Usage{Completion: 1, Reasoning: 2}}},
-		"token counts of a cut answer": {first, {Finish: audit.Aborted, Usage: audit.Usage{Prompt: 1}}},
-		"an ending that is the tap's":  {first, {Finish: audit.ClientGone}},
-		"a piece after the last":       {first, {Finish: audit.Stop}, {Text: []byte("b")}},
+		"a refusal with a profile":     {{Profile: wire.Hash{1}, Finish: wire.Overloaded}},
+		"a refusal after output":       {first, {Finish: wire.Unauthorized}},
+		"metadata without output":      {first, {Metadata: []byte{1}, Finish: wire.Aborted}},
+		"too much text":                {first, {Text: bytes.Repeat([]byte("a"), wire.MaxOutput(2))}},
+		"too much metadata":            {first, {Text: []byte("a"), Metadata: make([]byte, wire.MaxMetadata(2, 1)+1)}},
+		"too many tokens":              {first, {Finish: wire.Length, Usage: wire.Usage{Completion: 3}}},
+		"more reasoning than tokens":   {first, {Finish: wire.Stop, Usage: wire.Usage{Completion: 1, Reasoning: 2}}},
+		"token counts of a cut answer": {first, {Finish: wire.Aborted, Usage: wire.Usage{Prompt: 1}}},
+		"an ending that is the tap's":  {first, {Finish: wire.ClientGone}},
+		"a piece after the last":       {first, {Finish: wire.Stop}, {Text: []byte("b")}},
 	} {
 		v := NewValidator(&Request{MaxTokens: 2, Stream: true}, 1)
 		for i := range pieces {

@@ -5,7 +5,7 @@
 // that runs the model. An exchange, which is one request with its answer, goes through these steps:
 //
 //  1. The tap sends the [Exchange] to a gateway in a [RequestBatch] (request.go).
-//  2. The gateway runs it on an [Engine], and sends the output back in frames. Each [Frame] has one
+//  2. The gateway runs it on an [inference.Engine], and sends the output back in frames. Each [Frame] has one
 //     [Piece] of every answer that has grown (frame.go). An answer's text is a series of typed
 //     events (output.go).
 //  3. The tap feeds the request and the pieces to a [Transcript], and has the replicas store the
@@ -13,11 +13,11 @@
 //  4. If the inspectors draw the exchange as a sample, the operator shows the checkers what was behind
 //     the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
 //     together, as an encrypted [JointOpening] (joint.go).
-//  5. Each checker has a [Replayer] compute the answer again, and compares the hashes (replay.go).
+//  5. Each checker has a [inference.Replayer] compute the answer again, and compares the hashes (replay.go).
 //
 // Idle work crosses the link in the same way, as an exchange that the tap itself begins (seed.go).
 //
-// To audit another kind of inference server, implement [Engine] and [Replayer] for it.
+// To audit another kind of inference server, implement [inference.Engine] and [inference.Replayer] for it.
 //
 // Each type's Code method describes its canonical encoding, and serves for both encoding and decoding.
 //
@@ -32,8 +32,8 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Request is the canonical form of a request, with every default filled in. The tap translates each
@@ -109,9 +109,9 @@ func (d Date) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC
 // An Exchange is a request that a tap has admitted, with the number and the random salts that the tap
 // gave it. The salts go into the exchange's hashes, so that a hash cannot confirm a guess of the text.
 type Exchange struct {
-	Number   uint64     // unique in the tap's lane, and increasing on each connection
-	TextSalt audit.Salt // for the hash of the text; the client learns it from its receipt
-	MetaSalt audit.Salt // for the hash of the metadata; the client never learns it
+	Number   uint64    // unique in the tap's lane, and increasing on each connection
+	TextSalt wire.Salt // for the hash of the text; the client learns it from its receipt
+	MetaSalt wire.Salt // for the hash of the metadata; the client never learns it
 	// Date is the day on which the tap admitted the request. Some chat templates tell the model today's date,
 	// and an engine must give them this one, or its answer could not be replayed tomorrow.
 	Date Date
@@ -142,11 +142,11 @@ func (x *Exchange) SamplingSeed() uint64 {
 }
 
 // Nonce returns a random value from the tap, which an engine must work into all of its arithmetic for the request if its
-// profile has a [audit.Profile.TokenWork]. Nothing of the answer can then come from a cache, so it earns credit.
+// profile has a [wire.Profile.TokenWork]. Nothing of the answer can then come from a cache, so it earns credit.
 //
 // ok is false if the client gave a seed or a temperature of 0. Such a client expects the same answer each time, so no nonce
 // may change it, and it earns nothing.
-func (x *Exchange) Nonce() (nonce audit.Salt, ok bool) {
+func (x *Exchange) Nonce() (nonce wire.Salt, ok bool) {
 	if x.Seed != nil || x.Temperature < MinTemperature {
 		return nonce, false
 	}
@@ -158,7 +158,7 @@ const MinTemperature = 1e-4
 
 // A ConnID names one connection from a tap to a gateway. It is never reused.
 type ConnID struct {
-	Lane audit.LaneID
+	Lane wire.LaneID
 	Conn uint32
 }
 

@@ -1,14 +1,11 @@
 package link
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file defines how idle work crosses the link. A seed is an exchange that the tap itself begins, with no client.
@@ -25,44 +22,18 @@ const (
 	// it that it really computed the unit.
 	ResultSize = 16
 
-	// idleModel is the model that a seed asks for. No accord can declare a model of that name.
-	idleModel = "(idle)"
+	// IdleModel is the model that a seed asks for. No accord can declare a model of that name.
+	IdleModel = "(idle)"
 )
-
-// IdleProfile is the Profile of a [Job] that is for idle work. Any other job has the digest of a model's profile there.
-var IdleProfile audit.Hash = sha256.Sum256([]byte(idleModel))
-
-// IdleWork is what a seed asks for.
-type IdleWork struct {
-	Shape audit.IdleShape // of each unit
-	Units int
-	salt  audit.Salt
-}
 
 // SeedRequest returns the request of a seed. It holds the shape of the units, so that an amendment cannot change the
 // meaning of work that is under way.
-func SeedRequest(shape audit.IdleShape) Request {
-	return Request{Model: idleModel, Prompt: canon.Encode(shape.Code)}
+func SeedRequest(shape wire.IdleShape) Request {
+	return Request{Model: IdleModel, Prompt: canon.Encode(shape.Code)}
 }
 
 // Idle reports whether the request is that of a seed.
-func (r *Request) Idle() bool { return r.Model == idleModel }
-
-// IdleWorkOf returns the work that a seed asks for.
-func IdleWorkOf(x *Exchange) (IdleWork, error) {
-	w := IdleWork{Units: SeedUnits, salt: x.TextSalt}
-	if !x.Idle() {
-		return w, errors.New("the exchange is not a seed")
-	}
-	err := canon.Decode(x.Prompt, w.Shape.Code)
-	return w, cmp.Or(err, w.Shape.Validate())
-}
-
-// Seed returns the value from which one unit starts, which package idle calls the unit's seed. It is derived from the
-// exchange's salt and the unit's number.
-func (w IdleWork) Seed(unit int) audit.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint32(append([]byte("tapseal/v2/unit\n"), w.salt[:]...), uint32(unit)))
-}
+func (r *Request) Idle() bool { return r.Model == IdleModel }
 
 // IdleResults are the results of a seed's units, [ResultSize] bytes for each, in order. Each unit has a fixed place, so
 // none can be claimed twice. A unit that was not done has zeros there, and the results never end with such a unit. The zero
@@ -70,7 +41,7 @@ func (w IdleWork) Seed(unit int) audit.Hash {
 type IdleResults []byte
 
 // Set stores the result of a unit, given its hash.
-func (r *IdleResults) Set(unit int, hash audit.Hash) {
+func (r *IdleResults) Set(unit int, hash wire.Hash) {
 	if missing := (unit+1)*ResultSize - len(*r); missing > 0 {
 		*r = append(*r, make([]byte, missing)...)
 	}
@@ -93,9 +64,9 @@ func (r IdleResults) Done() (units []int) {
 // Piece returns the one piece that answers a seed. It shares r's memory.
 func (r IdleResults) Piece(exchange uint64) *Piece {
 	if len(r) == 0 {
-		return &Piece{Exchange: exchange, Finish: audit.Cancelled}
+		return &Piece{Exchange: exchange, Finish: wire.Cancelled}
 	}
-	return &Piece{Exchange: exchange, Metadata: r, Finish: audit.Worked}
+	return &Piece{Exchange: exchange, Metadata: r, Finish: wire.Worked}
 }
 
 // checkSeedAnswer returns an error unless p could be the answer to a seed: it has results and nothing else, or it gives the
@@ -103,19 +74,12 @@ func (r IdleResults) Piece(exchange uint64) *Piece {
 func (p *Piece) checkSeedAnswer() error {
 	n := len(p.Metadata)
 	switch {
-	case len(p.Text) > 0 || p.Profile != audit.Hash{} || p.Usage != audit.Usage{} || p.Finish == audit.Open || p.Finish.Complete():
+	case len(p.Text) > 0 || p.Profile != wire.Hash{} || p.Usage != wire.Usage{} || p.Finish == wire.Open || p.Finish.Complete():
 		return errors.New("the answer to a seed must be one piece without output")
-	case (p.Finish == audit.Worked) != (n > 0):
+	case (p.Finish == wire.Worked) != (n > 0):
 		return errors.New("the answer to a seed must have results if and only if it ends as worked")
 	case n%ResultSize != 0 || n > SeedUnits*ResultSize || n > 0 && slices.Max(p.Metadata[n-ResultSize:]) == 0:
 		return errors.New("the results of idle work are malformed")
 	}
 	return nil
-}
-
-// DrawnUnit returns the unit in which a sample by credit falls. record is the seed's, and done is what
-// [IdleResults.Done] returns for its results. The units have equal parts of the record's credit.
-func DrawnUnit(sample audit.Sample, record *audit.Record, done []int) int {
-	offset := sample.Position - (record.Totals.Credit - record.Credit)
-	return done[offset*uint64(len(done))/record.Credit]
 }

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
 )
 
-var seedRequest = link.SeedRequest(audit.IdleShape{Rows: 1, Width: 64, Steps: 1})
+var seedRequest = link.SeedRequest(wire.IdleShape{Rows: 1, Width: 64, Steps: 1})
 
 func TestASeedIsAnsweredOnceAndWithNothingButResults(t *testing.T) {
 	one := bytes.Repeat([]byte{1}, link.ResultSize)
@@ -17,19 +18,19 @@ func TestASeedIsAnsweredOnceAndWithNothingButResults(t *testing.T) {
 		piece link.Piece
 		valid bool
 	}{
-		"results":           {link.Piece{Finish: audit.Worked, Metadata: one}, true},
-		"given up":          {link.Piece{Finish: audit.Cancelled}, true},
-		"refused":           {link.Piece{Finish: audit.Unavailable}, true},
-		"no results":        {link.Piece{Finish: audit.Worked}, false},
-		"results, given up": {link.Piece{Finish: audit.Aborted, Metadata: one}, false},
+		"results":           {link.Piece{Finish: wire.Worked, Metadata: one}, true},
+		"given up":          {link.Piece{Finish: wire.Cancelled}, true},
+		"refused":           {link.Piece{Finish: wire.Unavailable}, true},
+		"no results":        {link.Piece{Finish: wire.Worked}, false},
+		"results, given up": {link.Piece{Finish: wire.Aborted, Metadata: one}, false},
 		"left open":         {link.Piece{Metadata: one}, false},
-		"token counts":      {link.Piece{Finish: audit.Stop}, false},
-		"text":              {link.Piece{Finish: audit.Worked, Metadata: one, Text: []byte("x")}, false},
-		"a profile":         {link.Piece{Finish: audit.Worked, Metadata: one, Profile: audit.Hash{1}}, false},
-		"half a result":     {link.Piece{Finish: audit.Worked, Metadata: one[:8]}, false},
-		"a blank last unit": {link.Piece{Finish: audit.Worked, Metadata: slices.Concat(one, make([]byte, link.ResultSize))}, false},
-		"too many units":    {link.Piece{Finish: audit.Worked, Metadata: bytes.Repeat(one, link.SeedUnits+1)}, false},
-		"the tap's reason":  {link.Piece{Finish: audit.OverAge}, false},
+		"token counts":      {link.Piece{Finish: wire.Stop}, false},
+		"text":              {link.Piece{Finish: wire.Worked, Metadata: one, Text: []byte("x")}, false},
+		"a profile":         {link.Piece{Finish: wire.Worked, Metadata: one, Profile: wire.Hash{1}}, false},
+		"half a result":     {link.Piece{Finish: wire.Worked, Metadata: one[:8]}, false},
+		"a blank last unit": {link.Piece{Finish: wire.Worked, Metadata: slices.Concat(one, make([]byte, link.ResultSize))}, false},
+		"too many units":    {link.Piece{Finish: wire.Worked, Metadata: bytes.Repeat(one, link.SeedUnits+1)}, false},
+		"the tap's reason":  {link.Piece{Finish: wire.OverAge}, false},
 	} {
 		v := link.NewValidator(&seedRequest, 0)
 		err := v.Check(&test.piece)
@@ -41,7 +42,7 @@ func TestASeedIsAnsweredOnceAndWithNothingButResults(t *testing.T) {
 		}
 	}
 	v := link.NewValidator(&link.Request{Model: "nano", MaxTokens: 100, Stream: true}, 1)
-	if v.Check(&link.Piece{Finish: audit.Worked, Metadata: one}) == nil || v.Check(&link.Piece{Finish: audit.Worked}) == nil {
+	if v.Check(&link.Piece{Finish: wire.Worked, Metadata: one}) == nil || v.Check(&link.Piece{Finish: wire.Worked}) == nil {
 		t.Error("a client's request was answered with idle work")
 	}
 }
@@ -51,23 +52,23 @@ func TestASeedIsAnsweredOnceAndWithNothingButResults(t *testing.T) {
 func FuzzEachClaimedUnitHasAnEqualPartOfTheCredit(f *testing.F) {
 	var results link.IdleResults
 	for _, unit := range []int{5, 0, 2} {
-		results.Set(unit, audit.Hash{1})
+		results.Set(unit, wire.Hash{1})
 	}
 	f.Add([]byte(results), uint16(1000), seedRequest.Prompt)
 	f.Fuzz(func(t *testing.T, data []byte, credit uint16, prompt []byte) {
 		x := link.Exchange{Request: seedRequest}
 		x.Prompt = prompt
-		if work, err := link.IdleWorkOf(&x); err == nil && !bytes.Equal(link.SeedRequest(work.Shape).Prompt, prompt) {
+		if work, err := inference.IdleWorkOf(&x); err == nil && !bytes.Equal(link.SeedRequest(work.Shape).Prompt, prompt) {
 			t.Error("a shape has two encodings")
 		}
 		v := link.NewValidator(&seedRequest, 0)
-		if v.Check(&link.Piece{Finish: audit.Worked, Metadata: data}) != nil {
+		if v.Check(&link.Piece{Finish: wire.Worked, Metadata: data}) != nil {
 			return
 		}
-		done, record := link.IdleResults(data).Done(), &audit.Record{Credit: uint64(credit), Totals: audit.Totals{Credit: 77 + uint64(credit)}}
+		done, record := link.IdleResults(data).Done(), &wire.Record{Credit: uint64(credit), Totals: wire.Totals{Credit: 77 + uint64(credit)}}
 		parts := make([]int, len(done))
 		for offset := range uint64(credit) {
-			parts[slices.Index(done, link.DrawnUnit(audit.Sample{Position: 77 + offset}, record, done))]++
+			parts[slices.Index(done, inference.DrawnUnit(wire.Sample{Position: 77 + offset}, record, done))]++
 		}
 		if slices.Max(parts)-slices.Min(parts) > 1 {
 			t.Errorf("the units %v have the parts %v", done, parts)

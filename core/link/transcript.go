@@ -5,8 +5,8 @@ import (
 	"encoding"
 	"encoding/binary"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Transcript is the two running hashes of one exchange. One is over what the client knows: the request,
@@ -42,7 +42,7 @@ func (s *hashState) write(input ...[]byte) {
 	_, _ = h.(encoding.BinaryAppender).AppendBinary(s[:0])
 }
 
-func (s *hashState) sum() (sum audit.Hash) {
+func (s *hashState) sum() (sum wire.Hash) {
 	h := sha256.New()
 	_ = h.(encoding.BinaryUnmarshaler).UnmarshalBinary(s[:])
 	h.Sum(sum[:0])
@@ -60,16 +60,16 @@ func (s *hashState) code(c *canon.Coder) {
 }
 
 // NewTranscript starts the transcript of an exchange, and hashes its request.
-func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
+func NewTranscript(a *wire.Accord, x *Exchange) *Transcript {
 	return &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: newMetadataHash(a, x)}
 }
 
-func newMetadataHash(a *audit.Accord, x *Exchange) hashState {
+func newMetadataHash(a *wire.Accord, x *Exchange) hashState {
 	return startHash(a.Domain("metadata"), x.MetaSalt[:], binary.BigEndian.AppendUint32(nil, uint32(x.Date)))
 }
 
 // newTextHash returns a hash that has absorbed the salt and the request, and is ready for the answer's text.
-func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hashState {
+func newTextHash(a *wire.Accord, salt wire.Salt, r *Request) hashState {
 	size := uint32(len(r.Prompt))
 	return startHash(canon.Append(a.Domain("text"), func(c *canon.Coder) {
 		c.Fixed(salt[:])
@@ -79,8 +79,8 @@ func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hashState {
 }
 
 // appendEnding appends what follows an answer's text in its hash, which is nothing while the answer is open.
-func appendEnding(b []byte, finish audit.FinishReason, u audit.Usage) []byte {
-	if finish == audit.Open {
+func appendEnding(b []byte, finish wire.FinishReason, u wire.Usage) []byte {
+	if finish == wire.Open {
 		return b
 	}
 	b = append(b, endMarker, byte(finish))
@@ -91,8 +91,8 @@ func appendEnding(b []byte, finish audit.FinishReason, u audit.Usage) []byte {
 }
 
 // TextHash returns the half of a transcript that a client can compute: the hash of its request, and of the
-// text that it received before the given receipt. Pass the result to [audit.Receipt.Covers].
-func TextHash(a *audit.Accord, receipt *audit.Receipt, r *Request, text []byte) audit.Hash {
+// text that it received before the given receipt. Pass the result to [audit.CheckReceipt].
+func TextHash(a *wire.Accord, receipt *wire.Receipt, r *Request, text []byte) wire.Hash {
 	h := newTextHash(a, receipt.Salt, r)
 	h.write(text, appendEnding(nil, receipt.Finish, receipt.Usage))
 	return h.sum()
@@ -101,29 +101,29 @@ func TextHash(a *audit.Accord, receipt *audit.Receipt, r *Request, text []byte) 
 // Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
 	t.text.write(p.Text)
-	if p.Finish != audit.Open {
-		t.text.write(appendEnding(make([]byte, 0, 2+audit.UsageSize), p.Finish, p.Usage))
+	if p.Finish != wire.Open {
+		t.text.write(appendEnding(make([]byte, 0, 2+wire.UsageSize), p.Finish, p.Usage))
 	}
 	if !t.started {
 		t.meta.write(p.Profile[:])
 		t.started = true
 	}
 	t.meta.write(p.Metadata)
-	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != audit.Open}
+	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != wire.Open}
 }
 
 // Extent returns how much of the answer has been added.
 func (t *Transcript) Extent() Extent { return t.extent }
 
 // Hashes are the two hashes of a [Transcript].
-type Hashes struct{ Text, Metadata audit.Hash }
+type Hashes struct{ Text, Metadata wire.Hash }
 
 // Hashes returns the hashes so far.
 func (t *Transcript) Hashes() Hashes { return Hashes{t.text.sum(), t.meta.sum()} }
 
 // Digest returns the combined hash, which is what a tap commits in a record with the given nonce.
-func (h Hashes) Digest(nonce audit.Nonce) audit.Hash {
-	return audit.Digest(h.Text, audit.Blind(nonce, h.Metadata))
+func (h Hashes) Digest(nonce wire.Nonce) wire.Hash {
+	return wire.Digest(h.Text, wire.Blind(nonce, h.Metadata))
 }
 
 // Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.

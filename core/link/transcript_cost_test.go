@@ -7,25 +7,25 @@ package link_test
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 var token = &link.Piece{Text: []byte("word"), Metadata: []byte{1}}
 
 // A transcript makes a hash.Hash for each step, and relies on the compiler to keep that on the stack.
 func TestHashingAPieceAllocatesNothing(t *testing.T) {
-	transcript := link.NewTranscript(new(audit.Accord), new(link.Exchange))
+	transcript := link.NewTranscript(new(wire.Accord), new(link.Exchange))
 	if n := testing.AllocsPerRun(100, func() { transcript.Add(token); transcript.Hashes() }); n > 0 {
 		t.Errorf("%v allocations for each piece", n)
 	}
 }
 
 func BenchmarkHashingAPiece(b *testing.B) {
-	transcript := link.NewTranscript(new(audit.Accord), new(link.Exchange))
+	transcript := link.NewTranscript(new(wire.Accord), new(link.Exchange))
 	for b.Loop() {
 		transcript.Add(token)
-		d := transcript.Hashes().Digest(audit.Nonce{})
-		audit.NodeHash(d, d) // a tree has one interior node for each leaf
+		d := transcript.Hashes().Digest(wire.Nonce{})
+		wire.NodeHash(d, d) // a tree has one interior node for each leaf
 	}
 }

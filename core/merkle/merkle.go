@@ -6,7 +6,7 @@ package merkle
 import (
 	"math/bits"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Levels bounds a tree's height: a tree must have fewer than 2^Levels leaves.
@@ -21,16 +21,16 @@ type CompactRange struct {
 	Size uint64
 	// Last[i] is the root of the latest complete subtree of 2^i leaves. Add and Root read it only if bit i of
 	// Size is set. Add keeps the other entries up to date too, because package tile makes proofs from them.
-	Last [Levels]audit.Hash
+	Last [Levels]wire.Hash
 }
 
 // Add appends encoded records, each as one leaf.
 func (r *CompactRange) Add(records []byte) {
-	for ; len(records) > 0; records = records[audit.RecordSize:] {
+	for ; len(records) > 0; records = records[wire.RecordSize:] {
 		// As in binary addition, the new leaf merges with a subtree for each trailing 1 bit of Size.
-		hash, level := audit.LeafHash(records[:audit.RecordSize]), 0
+		hash, level := wire.LeafHash(records[:wire.RecordSize]), 0
 		for ; r.Size>>level&1 == 1; level++ {
-			r.Last[level], hash = hash, audit.NodeHash(r.Last[level], hash)
+			r.Last[level], hash = hash, wire.NodeHash(r.Last[level], hash)
 		}
 		r.Last[level] = hash
 		r.Size++
@@ -38,13 +38,13 @@ func (r *CompactRange) Add(records []byte) {
 }
 
 // Root returns the tree's root. That of the empty tree is the zero hash.
-func (r *CompactRange) Root() audit.Hash {
+func (r *CompactRange) Root() wire.Hash {
 	if r.Size == 0 {
-		return audit.Hash{}
+		return wire.Hash{}
 	}
 	root := r.Last[bits.TrailingZeros64(r.Size)]
 	for rest := r.Size & (r.Size - 1); rest != 0; rest &= rest - 1 {
-		root = audit.NodeHash(r.Last[bits.TrailingZeros64(rest)], root)
+		root = wire.NodeHash(r.Last[bits.TrailingZeros64(rest)], root)
 	}
 	return root
 }

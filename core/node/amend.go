@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // An amendment is a change to the accord that the operator and the office have both signed. This file
@@ -14,7 +14,7 @@ import (
 // Adopt takes the accord's amendments in order from the very first, verifies and applies those that the
 // node lacks, and returns the resulting accord. It applies them all in one step. So if one amendment adds
 // a key and a later one replaces it, there is no moment at which that key is admitted.
-func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
+func (s *Self) Adopt(amendments []wire.Amendment) (*wire.Accord, error) {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
 	known := s.Accord()
@@ -31,7 +31,7 @@ const retiredGrace = time.Second
 
 // SetAccord replaces the accord with an amended one. New calls from keys that the amendment replaces are
 // refused at once, and their open connections are closed after retiredGrace.
-func (s *Self) SetAccord(a *audit.Accord) {
+func (s *Self) SetAccord(a *wire.Accord) {
 	before := s.Node()
 	after, _ := a.LastListed(s.Name)
 	if after.Key != before.Key || after.Addr != before.Addr || after.Public != before.Public {

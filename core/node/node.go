@@ -17,9 +17,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Self is one running node. Its methods are safe for concurrent use.
@@ -27,7 +27,7 @@ type Self struct {
 	Name    string // a replayer has its checker's
 	Dir     string // the data folder, with all of the node's state; at a start it may be missing or out of date
 	Machine Machine
-	Secrets accord.Secrets
+	Secrets config.Secrets
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
@@ -35,9 +35,9 @@ type Self struct {
 	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
 	Linger  time.Duration // how much of Drain a tap serves even if it is idle
 
-	accord   atomic.Pointer[audit.Accord]
-	sealed   atomic.Uint64                  // the last sealed epoch that the node has heard of
-	progress atomic.Pointer[audit.Progress] // nil until it is known; see Advance
+	accord   atomic.Pointer[wire.Accord]
+	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of
+	progress atomic.Pointer[wire.Progress] // nil until it is known; see Advance
 	ready    atomic.Pointer[func() error]
 	details  atomic.Pointer[Details]
 
@@ -48,12 +48,12 @@ type Self struct {
 }
 
 // New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
-func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+func New(a *wire.Accord, name string, secrets config.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	return NewOn(System{}, a, name, secrets, dir, log)
 }
 
 // NewOn is like [New], for a node that runs on the given machine.
-func NewOn(m Machine, a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	if n, ok := a.LastListed(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
@@ -69,7 +69,7 @@ func NewOn(m Machine, a *audit.Accord, name string, secrets accord.Secrets, dir 
 		Name: name, Key: s.Key, Log: log, Network: m, IsReplayer: secrets.IsReplayer(),
 		Accord: s.Accord, Adopt: s.Adopt, Admits: s.Admits, Ready: s.Ready, Answer: s.answer,
 	}
-	if s.Node().Role == audit.Checker {
+	if s.Node().Role == wire.Checker {
 		config.ReplayerKey = secrets.Replayer().Public()
 	}
 	var err error
@@ -78,8 +78,8 @@ func NewOn(m Machine, a *audit.Accord, name string, secrets accord.Secrets, dir 
 }
 
 // Identify returns the node of the accord whose secret key is in the given file. The caller closes it.
-func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, error) {
-	secrets, err := accord.LoadSecrets(keyFile)
+func Identify(a *wire.Accord, keyFile, dir string, log *slog.Logger) (*Self, error) {
+	secrets, err := config.LoadSecrets(keyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, er
 }
 
 // Accord returns the accord, with every amendment that the node has heard of.
-func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
+func (s *Self) Accord() *wire.Accord { return s.accord.Load() }
 
 // Epoch returns the open epoch, which is the one after the last that the replicas have sealed. It is an
 // earlier one if the node has not yet heard of the latest seals.
@@ -100,17 +100,17 @@ func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 // SetSealed records the last sealed epoch, from which Epoch is derived.
 func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
-// Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [audit.Replayer].
-func (s *Self) Node() audit.Node {
+// Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [wire.Replayer].
+func (s *Self) Node() wire.Node {
 	n, _ := s.Accord().LastListed(s.Name)
 	if s.Secrets.IsReplayer() {
-		n.Role = audit.Replayer
+		n.Role = wire.Replayer
 	}
 	return n
 }
 
 // Sign signs a statement in place.
-func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.Key) }
+func (s *Self) Sign(st wire.Statement) { wire.Sign(s.Accord(), st, s.Name, s.Key) }
 
 // SetReady installs the role's readiness check. The check returns nil if the role can do its work, and
 // otherwise an error that says why it cannot.

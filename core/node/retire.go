@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A node that an amendment retires goes on working until the audit has reached a certain point: see [audit.Retirement].
+// A node that an amendment retires goes on working until the audit has reached a certain point: see [wire.Retirement].
 // This file follows that progress, both for the node's own sake and to know which of its peers to admit.
 
 // ErrRetired is the cause with which [Self.Current] ends once this node's retirement is done.
@@ -22,26 +22,26 @@ func (s *Self) Admits(name string) bool {
 }
 
 // Admitted returns the accord's nodes with the given role, followed by the retired ones that this node still admits.
-func (s *Self) Admitted(role audit.Role) []string {
+func (s *Self) Admitted(role wire.Role) []string {
 	return slices.DeleteFunc(s.Accord().NamesSince(role, 0), func(name string) bool { return !s.Admits(name) })
 }
 
 // Awaits reports whether p is news that could end a retirement, so that it is worth confirming and passing to Advance.
-func (s *Self) Awaits(p audit.Progress) bool {
+func (s *Self) Awaits(p wire.Progress) bool {
 	known := s.progress.Load()
 	if known == nil {
 		return true
 	}
 	later := p.Sealed > known.Sealed || p.Settled > known.Settled
-	return later && slices.ContainsFunc(s.Accord().Retirements(), func(r audit.Retirement) bool { return r.Admitted(*known) })
+	return later && slices.ContainsFunc(s.Accord().Retirements(), func(r wire.Retirement) bool { return r.Admitted(*known) })
 }
 
 // Advance records how far the audit has got. That cannot be taken back, so it must not rest on one replica's word. The
 // node's accord must already have the amendments that the ledger had by then.
-func (s *Self) Advance(p audit.Progress) {
+func (s *Self) Advance(p wire.Progress) {
 	s.adopting.Lock()
 	if known := s.progress.Load(); known != nil {
-		p = audit.Progress{Sealed: max(p.Sealed, known.Sealed), Settled: max(p.Settled, known.Settled)}
+		p = wire.Progress{Sealed: max(p.Sealed, known.Sealed), Settled: max(p.Settled, known.Settled)}
 	}
 	s.progress.Store(&p)
 	s.adopting.Unlock()

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file is the client's side of the API. To check a receipt, a client must turn a response back into the
@@ -17,9 +17,9 @@ var errNotAnswer = errors.New("the response is not an answer as a tap writes it"
 // An Answer is all that a response shows of what the operator sent. The rest of a response, such as its ids,
 // comes from the tap, and [Verifier.CheckBodies] checks that too. Reading fails at any field that no tap writes.
 type Answer struct {
-	Text      []byte             // events, as a [link.Encoder] writes them; for an answer with only content, just that
-	Finish    audit.FinishReason // Stop or Length; Open until the response has shown one of those
-	Usage     audit.Usage
+	Text      []byte            // events, as a [link.Encoder] writes them; for an answer with only content, just that
+	Finish    wire.FinishReason // Stop or Length; Open until the response has shown one of those
+	Usage     wire.Usage
 	HasUsage  bool   // the response has shown Usage, which a stream need not
 	ErrorCode string // the code of the error event that ended a stream
 	Receipt   string // the latest receipt in a stream's comment lines; an unstreamed answer's is in a header
@@ -116,7 +116,7 @@ func (a *Answer) checkModel(requested string) error {
 
 // checkEnding returns an error if the response showed another ending than the receipt has. A response may show
 // less than the receipt, because a stream may be cut off, and need not have the token counts.
-func (a *Answer) checkEnding(r *audit.Receipt) error {
+func (a *Answer) checkEnding(r *wire.Receipt) error {
 	shown := a.Finish
 	for reason, e := range engineErrors {
 		if a.ErrorCode == e.Code {
@@ -124,9 +124,9 @@ func (a *Answer) checkEnding(r *audit.Receipt) error {
 		}
 	}
 	switch {
-	case a.Finish != audit.Open && a.ErrorCode != "":
+	case a.Finish != wire.Open && a.ErrorCode != "":
 		return errors.New("the response has both a finish reason and an error")
-	case shown != audit.Open && shown != r.Finish:
+	case shown != wire.Open && shown != r.Finish:
 		return fmt.Errorf("the response ends with the reason %q, but the receipt has %q", shown, r.Finish)
 	case a.HasUsage && a.Usage != r.Usage:
 		return fmt.Errorf("the response has the token counts %+v, but the receipt has %+v", a.Usage, r.Usage)

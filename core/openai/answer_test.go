@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func chunk(text, finish string) string {
@@ -20,7 +20,7 @@ var dialects = []dialect{chat{}, responses{}, responses{sendsReferences: true}}
 
 // newCall returns a call that no connection reads.
 func newCall(d dialect, stream bool) *Call {
-	return &Call{stream: stream, wake: func() {}, encoder: d.newEncoder(newRequest(stream), audit.Salt{1})}
+	return &Call{stream: stream, wake: func() {}, encoder: d.newEncoder(newRequest(stream), wire.Salt{1})}
 }
 
 func newRequest(stream bool) *request {
@@ -68,9 +68,9 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script string, length bool, tokens uint32) {
 		pieces := scripted(script)
 		last := &pieces[len(pieces)-1]
-		last.Finish, last.Usage = audit.Stop, audit.Usage{Prompt: ^tokens, Completion: tokens, Reasoning: tokens / 2}
+		last.Finish, last.Usage = wire.Stop, wire.Usage{Prompt: ^tokens, Completion: tokens, Reasoning: tokens / 2}
 		if length {
-			last.Finish = audit.Length
+			last.Finish = wire.Length
 		}
 		var joined link.Piece
 		for i := range pieces {
@@ -84,7 +84,7 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 			if err != nil || !bytes.Equal(a.Text, want.Text) || a.Finish != want.Finish || a.Usage != want.Usage || !a.Done {
 				t.Fatalf("%q came back as %+v, %v, from %s", want.Text, a, err, body)
 			}
-			if !d.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Salt: audit.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
+			if !d.isAsTapWrites(body, a, newRequest(stream), &wire.Receipt{Salt: wire.Salt{1}, Finish: want.Finish, Usage: want.Usage}) {
 				t.Fatalf("the tap's own response is refused: %s", body)
 			}
 		}
@@ -98,14 +98,14 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 
 // checkAborted checks that a stream is the tap's own if it is aborted with its last text, or in a piece after that.
 func checkAborted(t *testing.T, d dialect, pieces []link.Piece) {
-	later := append(slices.Clone(pieces), link.Piece{Finish: audit.Aborted})
-	pieces[len(pieces)-1].Finish = audit.Aborted
+	later := append(slices.Clone(pieces), link.Piece{Finish: wire.Aborted})
+	pieces[len(pieces)-1].Finish = wire.Aborted
 	for _, body := range [][]byte{respond(d, true, pieces...), respond(d, true, later...)} {
 		if len(body) == 0 { // with no text, the client gets an error status
 			continue
 		}
 		a, err := d.readAnswer(body)
-		if err != nil || !d.isAsTapWrites(body, a, newRequest(true), &audit.Receipt{Salt: audit.Salt{1}, Finish: audit.Aborted}) {
+		if err != nil || !d.isAsTapWrites(body, a, newRequest(true), &wire.Receipt{Salt: wire.Salt{1}, Finish: wire.Aborted}) {
 			t.Fatalf("the tap's own aborted stream is refused (%v): %s", err, body)
 		}
 	}
@@ -119,8 +119,8 @@ func FuzzReadAnswer(f *testing.F) {
 			whole.Extend(&p)
 		}
 		for _, d := range dialects {
-			f.Add(respond(d, true, append(scripted(script), link.Piece{Finish: audit.Length})...))
-			f.Add(respond(d, false, link.Piece{Text: link.Collate(whole.Text), Finish: audit.Stop}))
+			f.Add(respond(d, true, append(scripted(script), link.Piece{Finish: wire.Length})...))
+			f.Add(respond(d, false, link.Piece{Text: link.Collate(whole.Text), Finish: wire.Stop}))
 		}
 	}
 	f.Add([]byte(chunk("a", "null") + ": tapseal-receipt x\n\n" + `data: {"error":{"code":"unavailable"}}`))
@@ -130,10 +130,10 @@ func FuzzReadAnswer(f *testing.F) {
 			return
 		}
 		for _, stream := range []bool{false, true} { // neither may panic
-			chat{}.isAsTapWrites(body, a, newRequest(stream), &audit.Receipt{Finish: audit.Aborted})
+			chat{}.isAsTapWrites(body, a, newRequest(stream), &wire.Receipt{Finish: wire.Aborted})
 		}
 		validator := link.NewValidator(&link.Request{MaxTokens: MaxTokens, Stream: true}, 0)
-		if err := validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: a.Text, Finish: audit.Stop}); err != nil || a.Done && !a.Finish.Complete() {
+		if err := validator.Check(&link.Piece{Profile: wire.Hash{1}, Text: a.Text, Finish: wire.Stop}); err != nil || a.Done && !a.Finish.Complete() {
 			t.Fatalf("read as %+v: %v", a, err)
 		}
 		var twin struct {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // maxUnread is how many bytes of a stream may wait for the client, beyond what the kernel has buffered. A
@@ -22,7 +22,7 @@ const jsonOverhead = 512
 type Backend interface {
 	// Models returns the declared models. The server refuses a call for any other model, or for a feature
 	// that the model's profile does not accept. It calls Models for each request, and changes nothing in it.
-	Models() []*audit.Model
+	Models() []*wire.Model
 
 	// Start begins a call, or refuses it by returning an error. The client sees an [*Error] as it is, and
 	// any other error as [ErrUnavailable]. Start must not block.
@@ -33,7 +33,7 @@ type Backend interface {
 	// If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or SlowReader.
 	// The cancellation may race with the end of the answer. But cancel is never called from inside Release
 	// or Fail, so the backend may hold its own locks while it calls those two.
-	Start(*Call) (cancel func(audit.FinishReason), err error)
+	Start(*Call) (cancel func(wire.FinishReason), err error)
 }
 
 // A Call is one request, and the means to answer its client. The backend writes output into the call's
@@ -53,15 +53,15 @@ type Call struct {
 	token        [29]byte // the text of a release, which is left for the connection to encode
 
 	Request       link.Request // owned by the backend: the server does not use it after Start
-	Salt          audit.Salt   // of the text's hash; the response's ids follow from it, so its receipts must have it
+	Salt          wire.Salt    // of the text's hash; the response's ids follow from it, so its receipts must have it
 	Authorization string       // the request's Authorization header
 
 	stream bool
 	begun  bool   // some of a stream has been encoded, so it is too late for an error status
 	output output // what the connection has not yet taken
 	ended  bool
-	slow   bool                     // the call ended because the client read too slowly
-	cancel func(audit.FinishReason) // nil until Start returns
+	slow   bool                    // the call ended because the client read too slowly
+	cancel func(wire.FinishReason) // nil until Start returns
 }
 
 // An output is the next part of a response.
@@ -76,18 +76,18 @@ type output struct {
 // Release sends the next piece of the answer to the client. The pieces must satisfy a [link.Validator], except
 // that the last may have one of the tap's own finish reasons. Only their Text, Finish and Usage are used.
 //
-// Any finish reason except [audit.Open] ends the call. With Stop or Length the client gets a complete
+// Any finish reason except [wire.Open] ends the call. With Stop or Length the client gets a complete
 // answer. With any other reason it gets an error: after the text, if the answer is streamed, and instead of
 // the text if it is not.
 //
-// The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
+// The receipt is the tap's proof that the text so far was recorded, as [wire.Receipt.Append] encodes it.
 // It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
 //
 // Release reports whether the client was still there to take the piece.
 func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.caughtUp && p.Finish == audit.Open && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
+	if c.caughtUp && p.Finish == wire.Open && 0 < len(p.Text) && len(p.Text) <= len(c.token) {
 		c.caughtUp, c.tokenSize = false, uint8(copy(c.token[:], p.Text))
 		c.wake()
 		return true
@@ -100,11 +100,11 @@ func (c *Call) Release(p *link.Piece, receipt []byte) bool {
 		c.fail(errSlow)
 		c.slow = true
 		if c.cancel != nil {
-			go c.cancel(audit.SlowReader)
+			go c.cancel(wire.SlowReader)
 		}
 		return false
 	}
-	complete, last := p.Finish.Complete(), p.Finish != audit.Open
+	complete, last := p.Finish.Complete(), p.Finish != wire.Open
 	if complete || !c.begun {
 		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+jsonOverhead)
 	}
@@ -190,18 +190,18 @@ func (c *Call) take(spare []byte) output {
 
 // started stores the cancel function that the backend's Start returned. Release may already have found the
 // client too slow, when there was no cancel function to call. In that case started calls it now.
-func (c *Call) started(cancel func(audit.FinishReason)) {
+func (c *Call) started(cancel func(wire.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cancel = cancel
 	if c.slow {
-		go cancel(audit.SlowReader)
+		go cancel(wire.SlowReader)
 	}
 }
 
 // abandon ends a call whose client can receive nothing more, and cancels it in the backend. It does nothing
 // if the call has already ended, and must not be called before started.
-func (c *Call) abandon(why audit.FinishReason) {
+func (c *Call) abandon(why wire.FinishReason) {
 	c.mu.Lock()
 	live := !c.ended
 	if live {

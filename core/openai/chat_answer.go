@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"math"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file reads what chat_response.go writes, for a client.
@@ -18,7 +18,7 @@ const (
 
 // ReadCompletion reads the body of an unstreamed chat completion.
 func (a *Answer) ReadCompletion(body []byte) error {
-	if err := a.readChatObject(body, false); err != nil || a.Finish == audit.Open {
+	if err := a.readChatObject(body, false); err != nil || a.Finish == wire.Open {
 		return errNotAnswer
 	}
 	a.Done = true
@@ -26,7 +26,7 @@ func (a *Answer) ReadCompletion(body []byte) error {
 }
 
 // isAsTapWrites encodes the answer again, with the text in the same chunks, and compares the bytes. A stream may stop early.
-func (d chat) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+func (d chat) isAsTapWrites(body []byte, a *Answer, q *request, r *wire.Receipt) bool {
 	e := d.newEncoder(q, r.Salt)
 	if !q.Stream {
 		return a.Finish.Complete() && bytes.Equal(body, e.whole(nil, link.Piece{Text: a.Text, Finish: a.Finish, Usage: a.Usage}))
@@ -52,7 +52,7 @@ func (d chat) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt
 		case len(text) > 0 || again.Finish != before.Finish:
 			own = e.part(own, link.Piece{Text: text, Finish: again.Finish, Usage: r.Usage})
 		case cutShort && len(again.Text) == len(a.Text) && bytes.HasPrefix(line, []byte("data: ")):
-			own, cutShort = e.part(own, link.Piece{Finish: audit.Aborted}), false // the one chunk that may be empty; see Call.Release
+			own, cutShort = e.part(own, link.Piece{Finish: wire.Aborted}), false // the one chunk that may be empty; see Call.Release
 		}
 	}
 	return len(body) > 0 && bytes.HasPrefix(own, body)
@@ -60,7 +60,7 @@ func (d chat) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt
 
 // readChunk reads the data of a stream's next server-sent event.
 func (a *Answer) readChunk(data []byte) error {
-	if string(data) == "[DONE]" && a.Finish != audit.Open {
+	if string(data) == "[DONE]" && a.Finish != wire.Open {
 		a.Done = true
 		return nil
 	}
@@ -112,7 +112,7 @@ func (a *Answer) readChatObject(data []byte, stream bool) error {
 			typed = string(r.text()) == object
 		case "choices":
 			for i := range r.elements() {
-				r.expect(i == 0 && a.Finish == audit.Open)
+				r.expect(i == 0 && a.Finish == wire.Open)
 				a.readChoice(r, stream)
 			}
 		case "usage":
@@ -124,7 +124,7 @@ func (a *Answer) readChatObject(data []byte, stream bool) error {
 			r.expect(false)
 		}
 	}
-	if r.close() != nil || !typed || a.HasUsage && a.Finish == audit.Open {
+	if r.close() != nil || !typed || a.HasUsage && a.Finish == wire.Open {
 		return errNotAnswer
 	}
 	return nil
@@ -146,9 +146,9 @@ func (a *Answer) readChoice(r *reader, stream bool) {
 		}
 	}
 	if finish != nil {
-		a.Finish = audit.Stop
+		a.Finish = wire.Stop
 		if string(finish) == "length" {
-			a.Finish = audit.Length
+			a.Finish = wire.Length
 		}
 		r.expect(string(finish) == chatFinish(a.Finish, a.calls))
 	}
@@ -221,7 +221,7 @@ func readCallDelta(r *reader) callDelta {
 	return c
 }
 
-func readChatUsage(r *reader) (u audit.Usage) {
+func readChatUsage(r *reader) (u wire.Usage) {
 	var total int64
 	for name := range r.members() {
 		switch string(name) {

@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file writes the response to a chat completion. A stream has one chunk of JSON for each event of the
@@ -25,7 +25,7 @@ type chatEncoder struct {
 	room         [144]byte // holds head, unless the model's name is long
 }
 
-func (chat) newEncoder(q *request, salt audit.Salt) encoder {
+func (chat) newEncoder(q *request, salt wire.Salt) encoder {
 	e := &chatEncoder{id: idOf(salt), includeUsage: q.includeUsage}
 	b, object := e.room[:0], "chat.completion"
 	if q.Stream {
@@ -40,9 +40,9 @@ func (chat) newEncoder(q *request, salt audit.Salt) encoder {
 }
 
 // chatFinish returns the API's finish_reason for a complete answer.
-func chatFinish(reason audit.FinishReason, calls int) string {
+func chatFinish(reason wire.FinishReason, calls int) string {
 	switch {
-	case reason == audit.Length:
+	case reason == wire.Length:
 		return "length"
 	case calls > 0:
 		return "tool_calls"
@@ -93,7 +93,7 @@ func (e *chatEncoder) appendNewCall(b, name, arguments []byte) []byte {
 
 func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 	const moreToCome = `},"finish_reason":null}]}` + "\n\n"
-	if e.inContent && p.Finish == audit.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
+	if e.inContent && p.Finish == wire.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
 		b = append(append(b, e.head...), `{"index":0,"delta":{"content":"`...)
 		return append(append(b, p.Text...), `"`+moreToCome...)
 	}
@@ -168,7 +168,7 @@ func (*chatEncoder) failure(b []byte, e *Error) []byte {
 }
 
 // appendChatUsage appends the token counts, and closes the JSON object that a chatEncoder's head opened.
-func appendChatUsage(b []byte, u audit.Usage) []byte {
+func appendChatUsage(b []byte, u wire.Usage) []byte {
 	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(u.Prompt), 10)
 	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(u.Completion), 10)
 	b = strconv.AppendInt(append(b, `,"total_tokens":`...), int64(u.Prompt)+int64(u.Completion), 10)

@@ -5,26 +5,26 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 	s := newStage(t, openai.Options{})
 	for _, c := range []struct {
-		reason audit.FinishReason
+		reason wire.FinishReason
 		status int
 		code   string
 	}{
-		{audit.Unauthorized, 401, "invalid_api_key"},
-		{audit.ContextTooLong, 400, "context_length_exceeded"},
-		{audit.Rejected, 400, "rejected_by_engine"},
-		{audit.Overloaded, 429, "overloaded"},
-		{audit.Aborted, 503, "unavailable"},
-		{audit.Unavailable, 503, "unavailable"},
-		{audit.Uncommitted, 503, "unavailable"},
-		{audit.OverAge, 503, "over_age"},
+		{wire.Unauthorized, 401, "invalid_api_key"},
+		{wire.ContextTooLong, 400, "context_length_exceeded"},
+		{wire.Rejected, 400, "rejected_by_engine"},
+		{wire.Overloaded, 429, "overloaded"},
+		{wire.Aborted, 503, "unavailable"},
+		{wire.Unavailable, 503, "unavailable"},
+		{wire.Uncommitted, 503, "unavailable"},
+		{wire.OverAge, 503, "over_age"},
 	} {
 		for _, body := range []string{unstreamed, streamed} {
 			response := s.post(body)
@@ -34,7 +34,7 @@ func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 	}
 
 	response := s.post(streamed)
-	await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Rejected}, []byte("R"))
+	await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Rejected}, []byte("R"))
 	a, err := openai.ReadAnswer([]byte(s.body(await(t, response))))
 	if err != nil || string(a.Text) != "a" || a.Receipt != "R" || a.ErrorCode != "rejected_by_engine" {
 		t.Errorf("an answer that was rejected part way came as %+v, %v", a, err)
@@ -50,7 +50,7 @@ func TestAModelsNameMayHaveSlashes(t *testing.T) {
 		}
 	}
 	response := s.post(strings.Replace(unstreamed, "nano", name, 1))
-	await(t, s.calls).Release(&link.Piece{Finish: audit.Stop}, nil)
+	await(t, s.calls).Release(&link.Piece{Finish: wire.Stop}, nil)
 	if body := s.body(await(t, response)); !strings.Contains(body, `"model":"`+name+`"`) {
 		t.Errorf("got %s", body)
 	}

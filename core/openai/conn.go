@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A conn is a connection on the short path, which is this package's own minimal HTTP/1.1 server
@@ -107,9 +107,9 @@ func (c *conn) awaitReply(ctx context.Context) bool {
 
 // disconnect closes the connection, and cancels the call in progress if there is one.
 func (c *conn) disconnect() {
-	why := audit.ClientGone
+	why := wire.ClientGone
 	if c.socket.timedOut() {
-		why = audit.SlowReader
+		why = wire.SlowReader
 	}
 	if r := c.reply.Load(); r != nil {
 		r.call.abandon(why)

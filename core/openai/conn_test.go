@@ -19,9 +19,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -49,7 +49,7 @@ func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
 			call.Release(&link.Piece{Text: piece}, nil)
 			want = append(want, piece...)
 		}
-		call.Release(&link.Piece{Finish: audit.Stop}, nil)
+		call.Release(&link.Piece{Finish: wire.Stop}, nil)
 		if got, err := openai.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
 			s.Errorf("the stream came out changed: %v", err)
 		}
@@ -64,25 +64,25 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 
 func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Config) {
 	registry := prometheus.NewRegistry()
-	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
 		echo := func() {
 			text := bytes.Split(c.Request.Prompt, []byte(`"`))[9] // the message's content
 			if !c.Request.Stream {
-				c.Release(&link.Piece{Text: text, Finish: audit.Stop}, nil)
+				c.Release(&link.Piece{Text: text, Finish: wire.Stop}, nil)
 				return
 			}
 			for piece := range bytes.SplitAfterSeq(text, []byte(" ")) {
 				c.Release(&link.Piece{Text: piece}, nil)
 				runtime.Gosched()
 			}
-			c.Release(&link.Piece{Finish: audit.Stop}, nil)
+			c.Release(&link.Piece{Finish: wire.Stop}, nil)
 		}
 		if len(c.Request.Prompt)%2 == 0 {
 			echo() // before Start returns
 		} else {
 			go echo()
 		}
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, openai.Options{Metrics: registry, TLS: serverTLS})
 
 	var clients sync.WaitGroup
@@ -149,10 +149,10 @@ func FuzzConnection(f *testing.F) {
 	f.Add(head(len(plain))+plain, uint16(len(head(len(plain)))))
 	f.Add(strings.Replace(head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)+fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed)+plain, uint16(9))
 	var started atomic.Int64
-	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(f, func(c *openai.Call) (func(wire.FinishReason), error) {
 		started.Add(1)
-		c.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
-		return func(audit.FinishReason) {}, nil
+		c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		return func(wire.FinishReason) {}, nil
 	}, openai.Options{})
 	f.Fuzz(func(t *testing.T, data string, split uint16) {
 		conn, err := net.Dial("tcp", address)

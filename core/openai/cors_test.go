@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // test/clients has the same with a real browser.
@@ -15,7 +15,7 @@ func TestAPageOfAnyOriginMayReadAnswersAndErrors(t *testing.T) {
 	overEachProtocol(t, openai.Options{}, func(s *stage) {
 		// The answer comes first, while the connection is still on the short path.
 		pending := s.post(unstreamed, "Origin", "https://app.example")
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, []byte("R"))
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, []byte("R"))
 		for _, r := range []*http.Response{await(s.T, pending), await(s.T, s.post("{", "Origin", "null"))} {
 			if r.Header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), openai.ReceiptHeader) {
 				s.Errorf("%s has the headers %v", r.Status, r.Header)

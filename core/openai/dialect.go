@@ -3,8 +3,8 @@ package openai
 import (
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A dialect is one of OpenAI's APIs for asking a model, such as chat completions. It only translates: from
@@ -16,12 +16,12 @@ type dialect interface {
 	readRequest(r *reader, q *request)
 	// newEncoder returns the encoder of the response to q. It must not keep q's prompt, or anything else
 	// that shares the memory of the request's body.
-	newEncoder(q *request, salt audit.Salt) encoder
+	newEncoder(q *request, salt wire.Salt) encoder
 	// readAnswer reads the body of a response: a whole one, or a stream up to the end of any release.
 	readAnswer(body []byte) (*Answer, error)
 	// isAsTapWrites reports whether a body, which readAnswer has read as a, is byte for byte what a tap writes for that
 	// answer, given the request and the receipt.
-	isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool
+	isAsTapWrites(body []byte, a *Answer, q *request, r *wire.Receipt) bool
 }
 
 // An encoder writes the body of one response. Each method appends to b. A [Call] uses either whole alone, or

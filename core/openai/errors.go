@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // An Error is a refusal or a failure, as the client is told of it. Its text comes from this package, apart
@@ -50,20 +50,20 @@ func tooManyTokens(limit int) *Error {
 
 // engineErrors has the errors for the finish reasons with which an engine blames the request. The engine's own
 // words never reach the client, since no replay could check them.
-var engineErrors = map[audit.FinishReason]*Error{
-	audit.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
-	audit.ContextTooLong: {Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"},
-	audit.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
+var engineErrors = map[wire.FinishReason]*Error{
+	wire.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
+	wire.ContextTooLong: {Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"},
+	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
 }
 
 // errorFor returns the error for an answer that ended without being complete.
-func errorFor(reason audit.FinishReason) *Error {
+func errorFor(reason wire.FinishReason) *Error {
 	switch {
 	case engineErrors[reason] != nil:
 		return engineErrors[reason]
-	case reason == audit.Overloaded:
+	case reason == wire.Overloaded:
 		return ErrOverloaded
-	case reason == audit.OverAge:
+	case reason == wire.OverAge:
 		return errOverAge
 	}
 	return ErrUnavailable
@@ -71,7 +71,7 @@ func errorFor(reason audit.FinishReason) *Error {
 
 // streamError returns the error with the given code, if a tap can end a stream with it, or else nil.
 func streamError(code string) *Error {
-	for _, e := range []*Error{ErrUnavailable, errSlow, errOverAge, engineErrors[audit.Rejected]} {
+	for _, e := range []*Error{ErrUnavailable, errSlow, errOverAge, engineErrors[wire.Rejected]} {
 		if e.Code == code {
 			return e
 		}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // maxDrain is how much of a refused request's body the server reads and discards. Many clients read nothing
@@ -101,7 +101,7 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 	if e != nil {
 		return e
 	}
-	defer call.abandon(audit.ClientGone)
+	defer call.abandon(wire.ClientGone)
 
 	var out output
 	for begun := false; !out.last; {
@@ -138,7 +138,7 @@ func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, con
 		}
 		if err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
-				call.abandon(audit.SlowReader)
+				call.abandon(wire.SlowReader)
 			}
 			break
 		}

@@ -15,9 +15,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/lineartest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -86,7 +86,7 @@ func TestRequestsWithOneLengthEachShareAConnection(t *testing.T) {
 	plain := start + fmt.Sprintf("Content-Length-Hint: 1\r\nContent-Length: %d\r\n\r\n%s", len(unstreamed), unstreamed)
 	_, in := s.dial(strings.Repeat(start+"Transfer-Encoding: chunked\r\n\r\n"+chunked+plain, 2))
 	for range 4 {
-		await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+		await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if r := s.read(in); r.StatusCode != http.StatusOK || r.Close || s.body(r) == "" {
 			t.Fatal(r.Status, r.Header)
 		}
@@ -148,7 +148,7 @@ func TestUnderAScheduleEveryResponseOfTheServersOwnWaitsForOneTick(t *testing.T)
 
 		// The backend keeps to the schedule itself, so its answers and its errors wait for nothing more.
 		answered := s.post(unstreamed, "Origin", "a")
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		s.body(await(s.T, answered))
 		refused := s.post(unstreamed, "Origin", "a")
 		await(s.T, s.calls).Fail(openai.ErrOverloaded)
@@ -175,7 +175,7 @@ func TestLargeRequestsHoldUpNoSmallOneAndCostNothingOnceTheirClientsHaveLeft(t *
 	var started atomic.Int64
 	entered, proceed := make(chan struct{}, 1+left), make(chan struct{})
 	registry := prometheus.NewRegistry()
-	s := &stage{T: t, address: openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
+	s := &stage{T: t, address: openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
 		if len(c.Request.Prompt) > 1<<20 {
 			started.Add(1)
 			entered <- struct{}{}
@@ -224,9 +224,9 @@ func TestClientsCannotTakeEveryFileDescriptor(t *testing.T) {
 
 // converse returns a function that sends bytes down a new connection, and returns when the server has dealt with them all.
 func converse(t testing.TB) func([]byte) {
-	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
-		c.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
-		return func(audit.FinishReason) {}, nil
+	address := openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
+		c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		return func(wire.FinishReason) {}, nil
 	}, openai.Options{})
 	return func(data []byte) {
 		conn, err := net.Dial("tcp", address)

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file and http2_stream.go serve HTTP/2. Package http2 parses and checks the frames and the headers. What is here is
@@ -206,7 +206,7 @@ func (c *http2Conn) handle(frame http2.Frame) error {
 		}
 	case *http2.RSTStreamFrame:
 		if st != nil {
-			st.close(audit.ClientGone)
+			st.close(wire.ClientGone)
 			return errCancelled
 		}
 	case *http2.WindowUpdateFrame:
@@ -260,7 +260,7 @@ func (c *http2Conn) reset(e http2.StreamError) error {
 	c.lastID = max(c.lastID, e.StreamID)
 	c.control(http2.FrameRSTStream, e.StreamID, uint32(e.Code))
 	if st := c.streams[e.StreamID]; st != nil {
-		st.close(audit.ClientGone)
+		st.close(wire.ClientGone)
 		return errCancelled
 	}
 	return nil
@@ -371,13 +371,13 @@ func (c *http2Conn) goAway(err error) {
 	if c.closing {
 		return
 	}
-	why, code := audit.ClientGone, http2.ErrCodeNo
+	why, code := wire.ClientGone, http2.ErrCodeNo
 	if e, ok := err.(http2.ConnectionError); ok {
 		code = http2.ErrCode(e)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		code = http2.ErrCodeFrameSize
 	} else if c.socket.timedOut() {
-		why = audit.SlowReader
+		why = wire.SlowReader
 	}
 	c.closing = true
 	for _, st := range c.streams {

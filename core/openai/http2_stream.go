@@ -14,7 +14,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A stream is one request on an [http2Conn], and its response. It is open until the response's last frame has been
@@ -174,7 +174,7 @@ func (st *stream) startInTurn() {
 		st.call = call
 		switch {
 		case st.closed && e == nil:
-			call.abandon(audit.ClientGone)
+			call.abandon(wire.ClientGone)
 		case st.closed:
 		case e != nil:
 			st.answer(nil, e)
@@ -305,7 +305,7 @@ func (st *stream) send(w *writer) {
 		if st.last && len(st.unsent) == 0 {
 			c.frame(http2.FrameData, http2.FlagDataEndStream, st.id, data)
 			// Any more of the request is ignored. The protocol allows a reset here, but curl would report that in place of the response.
-			st.close(audit.ClientGone)
+			st.close(wire.ClientGone)
 			return
 		}
 		c.frame(http2.FrameData, 0, st.id, data)
@@ -340,12 +340,12 @@ func (st *stream) expire() {
 		st.answer(nil, errStalled)
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
-		st.close(audit.SlowReader)
+		st.close(wire.SlowReader)
 	}
 }
 
 // close frees all that an open stream holds. If its call has not ended, it is cancelled for the given reason.
-func (st *stream) close(why audit.FinishReason) {
+func (st *stream) close(why wire.FinishReason) {
 	c := st.conn
 	st.closed, st.unsent = true, nil
 	st.woken.Store(true)

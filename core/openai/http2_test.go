@@ -18,9 +18,9 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -108,15 +108,15 @@ func (c *framedClient) wantSilence() {
 func TestManyStreamsOnOneConnectionEachGetTheirOwnAnswer(t *testing.T) {
 	const streams, pieces = 200, 30
 	piece := func(call, i int) string { return strings.Repeat(strconv.Itoa(call)+" ", 1+i*i) }
-	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
 		go func() {
 			for i := range pieces {
 				c.Release(&link.Piece{Text: []byte(piece(int(c.Request.MaxTokens), i))}, nil)
 				time.Sleep(time.Duration(i%3) * time.Millisecond)
 			}
-			c.Release(&link.Piece{Finish: audit.Stop}, nil)
+			c.Release(&link.Piece{Finish: wire.Stop}, nil)
 		}()
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, openai.Options{ClientTimeout: time.Minute})
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
@@ -178,7 +178,7 @@ func TestAStreamWhoseWindowStaysShutIsASlowReader(t *testing.T) {
 	await(t, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
 	c.wantStatus(1, 200)
 	c.wantReset(1, http2.ErrCodeCancel)
-	if why := await(t, s.cancels); why != audit.SlowReader {
+	if why := await(t, s.cancels); why != wire.SlowReader {
 		t.Error(why)
 	}
 	awaitMetric(t, registry, "tapseal_http_calls", 0)
@@ -196,7 +196,7 @@ func TestAStalledUploadIsTimedOutButAWaitingStreamIsNot(t *testing.T) {
 	c.wantStatus(3, 408)
 	next[*http2.DataFrame](c)
 	c.WriteData(3, true, []byte("}")) // which comes too late
-	call.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+	call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 }
 
@@ -246,7 +246,7 @@ func TestAConnectionThatBreaksTheProtocolIsClosedAndItsCallsAreCancelled(t *test
 			if f := next[*http2.GoAwayFrame](c); f.ErrCode == http2.ErrCodeNo || f.LastStreamID != 3 {
 				t.Error(f)
 			}
-			if _, err := c.ReadFrame(); err != io.EOF || await(t, s.cancels) != audit.ClientGone {
+			if _, err := c.ReadFrame(); err != io.EOF || await(t, s.cancels) != wire.ClientGone {
 				t.Error(err)
 			}
 		})
@@ -337,7 +337,7 @@ func TestAcknowledgementsDoNotPileUp(t *testing.T) {
 func TestALargeRequestHoldsUpNoOtherStreamAndCostsNothingOnceCancelled(t *testing.T) {
 	entered, proceed := make(chan struct{}, 1000), make(chan struct{})
 	registry := prometheus.NewRegistry()
-	s := &stage{T: t, address: openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
+	s := &stage{T: t, address: openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
 		if len(c.Request.Prompt) > 300<<10 {
 			entered <- struct{}{}
 			<-proceed
@@ -405,9 +405,9 @@ func TestAServerThatStopsEndsItsStreamsAndSaysSo(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	calls, served := make(chan *openai.Call, 1), make(chan error)
-	backend := openaitest.Backend(func(c *openai.Call) (func(audit.FinishReason), error) {
+	backend := openaitest.Backend(func(c *openai.Call) (func(wire.FinishReason), error) {
 		calls <- c
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	})
 	go func() { served <- openai.Serve(ctx, l, backend, openai.Options{Drain: time.Minute}) }()
 	c := (&stage{T: t, address: l.Addr().String()}).dialHTTP2()
@@ -415,7 +415,7 @@ func TestAServerThatStopsEndsItsStreamsAndSaysSo(t *testing.T) {
 	call := await(t, calls)
 	stop()
 	c.wantSilence()
-	call.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+	call.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 	c.wantStatus(1, 200)
 	if !next[*http2.DataFrame](c).StreamEnded() || next[*http2.GoAwayFrame](c).ErrCode != http2.ErrCodeNo || await(t, served) != nil {
 		t.Error("it did not end cleanly")
@@ -429,10 +429,10 @@ func FuzzFrames(f *testing.F) {
 	f.Add(http2Frame(1, 4, 1, "\x83\x86\x04\x0d/v1/responses\x5c\x012") + http2Frame(0, 8, 1, "\x01{ ") + http2Frame(6, 0, 0, "12345678"))
 	var open atomic.Int64
 	registry := prometheus.NewRegistry()
-	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(f, func(c *openai.Call) (func(wire.FinishReason), error) {
 		open.Add(1)
 		c.Release(&link.Piece{Text: []byte("a")}, nil)
-		return func(audit.FinishReason) { open.Add(-1) }, nil
+		return func(wire.FinishReason) { open.Add(-1) }, nil
 	}, openai.Options{Metrics: registry})
 	f.Fuzz(func(t *testing.T, frames string) {
 		conn, in := (&stage{T: t, address: address}).dial(http2.ClientPreface + http2Frame(4, 0, 0, "") + frames)

@@ -9,14 +9,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
-var salt = audit.Salt{1}
+var salt = wire.Salt{1}
 
 // chunk returns an event of the stream that has that salt.
 func chunk(text, finish string) string {
@@ -35,7 +35,7 @@ const completion = `{"id":"chatcmpl-c9379f6727f5ce0dc589d028","object":"chat.com
 func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	c, other := nodetest.New(t, nil), nodetest.New(t, nil)
 	q, _, _ := openai.ParseRequest([]byte(streamed), openai.MaxTokens)
-	answer := &link.Piece{Text: []byte("one two"), Finish: audit.Stop}
+	answer := &link.Piece{Text: []byte("one two"), Finish: wire.Stop}
 	receipt := string(openaitest.Receipt(c, "tap-0", salt, &q, answer))
 	whole := opening("one") + chunk(" two", `"stop"`) + "data: [DONE]\n\n"
 	forger := *other
@@ -81,10 +81,10 @@ func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
 		delta(`"tool_calls":[{"index":1,"id":"d","function":{"name":"g"}}]`, "null")
 	whole := events + delta("", `"tool_calls"`) + `data: {"object":"chat.completion.chunk","choices":[],` +
 		`"usage":{"prompt_tokens":1,"completion_tokens":5,"total_tokens":6,"completion_tokens_details":{"reasoning_tokens":2}}}` + "\n\n"
-	check := func(response string, finish audit.FinishReason) error {
+	check := func(response string, finish wire.FinishReason) error {
 		answer := &link.Piece{Text: []byte(text), Finish: finish}
 		if finish.Complete() {
-			answer.Usage = audit.Usage{Prompt: 1, Completion: 5, Reasoning: 2}
+			answer.Usage = wire.Usage{Prompt: 1, Completion: 5, Reasoning: 2}
 		}
 		shown, err := openai.ReadAnswer([]byte(response))
 		if err != nil {
@@ -93,7 +93,7 @@ func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
 		_, err = openai.NewVerifier(c.Accord).Check(&q, shown, string(openaitest.Receipt(c, "tap-0", salt, &q, answer)))
 		return err
 	}
-	if err := check(whole, audit.Stop); err != nil {
+	if err := check(whole, wire.Stop); err != nil {
 		t.Fatal(err)
 	}
 	for _, change := range [][2]string{
@@ -118,21 +118,21 @@ func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
 		{`"id":"c"`, `"id":"c","extra":1`},
 		{"data: ", ": a comment\r" + strings.TrimSpace(chunk("hidden", "null")) + "\r\r\ndata: "},
 	} {
-		if check(strings.Replace(whole, change[0], change[1], 1), audit.Stop) == nil {
+		if check(strings.Replace(whole, change[0], change[1], 1), wire.Stop) == nil {
 			t.Errorf("the receipt still holds with %s in place of %s", change[1], change[0])
 		}
 	}
 	rejected := events + `data: {"error":{"code":"rejected_by_engine"}}`
-	if check(whole, audit.Length) == nil || check(whole, audit.Open) == nil || check(rejected, audit.Aborted) == nil || check(rejected, audit.Rejected) != nil {
+	if check(whole, wire.Length) == nil || check(whole, wire.Open) == nil || check(rejected, wire.Aborted) == nil || check(rejected, wire.Rejected) != nil {
 		t.Error("the ending is not compared with the receipt's")
 	}
 }
 
 // tapsResponse returns the body and the last receipt that the tap's own server gives for a request. The answer has
 // every kind of event, and ends for the given reason.
-func tapsResponse(t *testing.T, c *nodetest.Cluster, request string, finish audit.FinishReason) (body []byte, receipt string) {
+func tapsResponse(t *testing.T, c *nodetest.Cluster, request string, finish wire.FinishReason) (body []byte, receipt string) {
 	last := make(chan string, 1)
-	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(t, func(call *openai.Call) (func(wire.FinishReason), error) {
 		pieces := []link.Piece{{Text: []byte("\xf9hm\xf8so")}, {Text: []byte("\xfaf\xfb{}\xfag\xfb")}, {Finish: finish}}
 		if !call.Request.Stream {
 			pieces = []link.Piece{{Text: slices.Concat(pieces[0].Text, pieces[1].Text), Finish: finish}}
@@ -145,7 +145,7 @@ func tapsResponse(t *testing.T, c *nodetest.Cluster, request string, finish audi
 			call.Release(&pieces[i], receipt)
 		}
 		last <- string(receipt)
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, openai.Options{})
 	post, _ := http.NewRequest(http.MethodPost, "http://"+address+openai.PathOf([]byte(request)), strings.NewReader(request))
 	post.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
@@ -169,10 +169,10 @@ func TestEveryByteOfAResponseFollowsFromItsReceipt(t *testing.T) {
 	withUsage := strings.Replace(streamed, "{", `{"stream_options":{"include_usage":true},`, 1)
 	for _, x := range []struct {
 		request string
-		finish  audit.FinishReason
+		finish  wire.FinishReason
 	}{
-		{unstreamed, audit.Stop}, {streamed, audit.Length}, {withUsage, audit.Stop}, {streamed, audit.Aborted},
-		{responses, audit.Stop}, {responsesStream, audit.Length}, {responsesStream, audit.Rejected},
+		{unstreamed, wire.Stop}, {streamed, wire.Length}, {withUsage, wire.Stop}, {streamed, wire.Aborted},
+		{responses, wire.Stop}, {responsesStream, wire.Length}, {responsesStream, wire.Rejected},
 	} {
 		body, receipt := tapsResponse(t, c, x.request, x.finish)
 		holds := func(body []byte) bool {

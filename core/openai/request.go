@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // No accord may allow a larger request body, or a longer answer, than these.
@@ -93,24 +93,24 @@ func (q *request) readSetting(r *reader, name []byte, others *fields) {
 }
 
 // checkFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
-func (q *request) checkFeatures(m *audit.Model) *Error {
+func (q *request) checkFeatures(m *wire.Model) *Error {
 	p := &q.prompt
 	for _, use := range [...]struct {
 		used    bool
-		feature audit.Feature
+		feature wire.Feature
 		param   string // the field that the error blames, if one alone is at fault
 		what    string
 	}{
-		{len(p.tools) > 0, audit.Tools, "tools", "tools"},
-		{p.hasToolMessages, audit.Tools, "", "tool calls or their results"},
-		{p.jsonObject || p.jsonSchema != nil, audit.ResponseFormat, "response_format", "a JSON response format"},
-		{p.hasImages, audit.Images, "", "images"},
-		{p.effort != "", audit.ReasoningEffort, "reasoning_effort", "a reasoning effort"},
-		{len(p.stop) > 0, audit.StopStrings, "stop", "stop strings"},
-		{q.TopP != 1, audit.TopP, "top_p", "top_p"},
-		{q.FrequencyPenalty != 0, audit.Penalties, "frequency_penalty", "frequency_penalty"},
-		{q.PresencePenalty != 0, audit.Penalties, "presence_penalty", "presence_penalty"},
-		{q.IgnoreEOS, audit.IgnoreEOS, "ignore_eos", "ignore_eos"},
+		{len(p.tools) > 0, wire.Tools, "tools", "tools"},
+		{p.hasToolMessages, wire.Tools, "", "tool calls or their results"},
+		{p.jsonObject || p.jsonSchema != nil, wire.ResponseFormat, "response_format", "a JSON response format"},
+		{p.hasImages, wire.Images, "", "images"},
+		{p.effort != "", wire.ReasoningEffort, "reasoning_effort", "a reasoning effort"},
+		{len(p.stop) > 0, wire.StopStrings, "stop", "stop strings"},
+		{q.TopP != 1, wire.TopP, "top_p", "top_p"},
+		{q.FrequencyPenalty != 0, wire.Penalties, "frequency_penalty", "frequency_penalty"},
+		{q.PresencePenalty != 0, wire.Penalties, "presence_penalty", "presence_penalty"},
+		{q.IgnoreEOS, wire.IgnoreEOS, "ignore_eos", "ignore_eos"},
 	} {
 		if use.used && !slices.Contains(m.Accepts, use.feature) {
 			return &Error{Status: 400, Code: "unsupported_by_model", Param: use.param, Message: fmt.Sprintf(

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // with returns a good request with further members.
@@ -194,29 +194,29 @@ func TestBadRequestsAreNamedButNotQuoted(t *testing.T) {
 }
 
 func TestAModelIsAskedOnlyForWhatItsProfileAccepts(t *testing.T) {
-	for body, needs := range map[string]audit.Feature{
+	for body, needs := range map[string]wire.Feature{
 		accepted[0]:                        "",
 		accepted[4]:                        "",
-		with(`"tools":[` + tool("") + `]`): audit.Tools,
-		saying(`{"role":"tool","content":"","tool_call_id":"c"}`):                               audit.Tools,
-		saying(`{"role":"assistant","tool_calls":[{"id":"c","function":{"name":"f"}}]}`):        audit.Tools,
-		with(`"response_format":{"type":"json_object"}`):                                        audit.ResponseFormat,
-		with(`"response_format":{"type":"json_schema","json_schema":{"name":"n","schema":{}}}`): audit.ResponseFormat,
-		image("data:image/png;base64,AA=="):                                                     audit.Images,
-		with(`"reasoning_effort":"none"`):                                                       audit.ReasoningEffort,
-		with(`"stop":"a"`):                                                                      audit.StopStrings,
-		with(`"top_p":0.9`):                                                                     audit.TopP,
-		with(`"frequency_penalty":1`):                                                           audit.Penalties,
-		with(`"presence_penalty":1`):                                                            audit.Penalties,
-		with(`"ignore_eos":true`):                                                               audit.IgnoreEOS,
+		with(`"tools":[` + tool("") + `]`): wire.Tools,
+		saying(`{"role":"tool","content":"","tool_call_id":"c"}`):                               wire.Tools,
+		saying(`{"role":"assistant","tool_calls":[{"id":"c","function":{"name":"f"}}]}`):        wire.Tools,
+		with(`"response_format":{"type":"json_object"}`):                                        wire.ResponseFormat,
+		with(`"response_format":{"type":"json_schema","json_schema":{"name":"n","schema":{}}}`): wire.ResponseFormat,
+		image("data:image/png;base64,AA=="):                                                     wire.Images,
+		with(`"reasoning_effort":"none"`):                                                       wire.ReasoningEffort,
+		with(`"stop":"a"`):                                                                      wire.StopStrings,
+		with(`"top_p":0.9`):                                                                     wire.TopP,
+		with(`"frequency_penalty":1`):                                                           wire.Penalties,
+		with(`"presence_penalty":1`):                                                            wire.Penalties,
+		with(`"ignore_eos":true`):                                                               wire.IgnoreEOS,
 	} {
 		q, err := parseRequest(chat{}, []byte(body), MaxTokens)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, lacks := range audit.Features {
-			others := slices.DeleteFunc(slices.Clone(audit.Features), func(f audit.Feature) bool { return f == lacks })
-			if e := q.checkFeatures(&audit.Model{Profile: audit.Profile{Accepts: others}}); (e != nil) != (lacks == needs) {
+		for _, lacks := range wire.Features {
+			others := slices.DeleteFunc(slices.Clone(wire.Features), func(f wire.Feature) bool { return f == lacks })
+			if e := q.checkFeatures(&wire.Model{Profile: wire.Profile{Accepts: others}}); (e != nil) != (lacks == needs) {
 				t.Errorf("%s, for a model without %s: %v", body, lacks, e)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"encoding/hex"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has what the responses of all dialects share, and the list of models.
@@ -31,24 +31,24 @@ const (
 // client can put anything else there. An engine's own ids never reach a client, since no replay could check them.
 
 // saltTime is where in a salt the time begins.
-const saltTime = len(audit.Salt{}) - 4
+const saltTime = len(wire.Salt{}) - 4
 
 // newSalt returns a call's salt: random bytes, and then the time in seconds since 1970.
-func newSalt(now time.Time) (salt audit.Salt) {
+func newSalt(now time.Time) (salt wire.Salt) {
 	rand.Read(salt[:saltTime])
 	binary.BigEndian.PutUint32(salt[saltTime:], uint32(now.Unix()))
 	return salt
 }
 
 // createdAt returns the time in a salt.
-func createdAt(salt audit.Salt) int64 { return int64(binary.BigEndian.Uint32(salt[saltTime:])) }
+func createdAt(salt wire.Salt) int64 { return int64(binary.BigEndian.Uint32(salt[saltTime:])) }
 
 // A responseID is the hex digits from which the ids in a response are made.
 type responseID [24]byte
 
 // idOf returns the id of the response with the given salt. It is a hash, because people log and share ids, and
 // whoever knows a salt can confirm a guess of the text.
-func idOf(salt audit.Salt) (id responseID) {
+func idOf(salt wire.Salt) (id responseID) {
 	const tag = "id\n"
 	var b [len(tag) + len(salt)]byte
 	copy(b[copy(b[:], tag):], salt[:])
@@ -64,7 +64,7 @@ func appendReceipt(b, receipt []byte) []byte {
 	return append(append(append(b, ReceiptComment...), receipt...), "\n\n"...)
 }
 
-func appendModels(b []byte, models []*audit.Model) []byte {
+func appendModels(b []byte, models []*wire.Model) []byte {
 	b = append(b, `{"object":"list","data":[`...)
 	for i, m := range models {
 		if i > 0 {

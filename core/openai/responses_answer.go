@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file reads a response of the Responses API, for a client that checks its receipt.
@@ -66,9 +66,9 @@ func (responses) readAnswer(body []byte) (*Answer, error) {
 		r.readWhole(body)
 	}
 	// A stream that stops at its last receipt has closed its last item, but has not yet said why.
-	endings := []audit.FinishReason{r.Finish}
+	endings := []wire.FinishReason{r.Finish}
 	if stream && !r.Done && r.failure == nil {
-		endings = append(endings, audit.Stop, audit.Length)
+		endings = append(endings, wire.Stop, wire.Length)
 	}
 	for _, finish := range endings {
 		if !r.invalid && bytes.Equal(body, r.encode(stream, finish)) {
@@ -81,7 +81,7 @@ func (responses) readAnswer(body []byte) (*Answer, error) {
 
 // isAsTapWrites compares what readAnswer took from the response itself. A saved request does not show whether its
 // client wanted memos.
-func (responses) isAsTapWrites(body []byte, a *Answer, q *request, r *audit.Receipt) bool {
+func (responses) isAsTapWrites(body []byte, a *Answer, q *request, r *wire.Receipt) bool {
 	if a.failure != nil {
 		own := streamError(a.ErrorCode)
 		if own == nil || !bytes.Equal(own.appendJSON(nil), a.failure.appendJSON(nil)) {
@@ -163,11 +163,11 @@ func (r *responsesReader) readItem(it *wireItem) {
 }
 
 func (r *responsesReader) readEnding(w *wireResponse) {
-	r.Finish, r.HasUsage, r.Done = audit.Stop, true, true
+	r.Finish, r.HasUsage, r.Done = wire.Stop, true, true
 	if w.Status == "incomplete" {
-		r.Finish = audit.Length
+		r.Finish = wire.Length
 	}
-	r.Usage = audit.Usage{Prompt: w.Usage.Input, Completion: w.Usage.Output, Reasoning: w.Usage.Details.Reasoning}
+	r.Usage = wire.Usage{Prompt: w.Usage.Input, Completion: w.Usage.Output, Reasoning: w.Usage.Details.Reasoning}
 }
 
 func (r *responsesReader) addText(kind link.Kind, text string) {
@@ -178,7 +178,7 @@ func (r *responsesReader) addText(kind link.Kind, text string) {
 func (r *responsesReader) expect(ok bool) { r.invalid = r.invalid || !ok }
 
 // encode returns the body that a tap would have written for what was read, without any receipts.
-func (r *responsesReader) encode(stream bool, finish audit.FinishReason) (b []byte) {
+func (r *responsesReader) encode(stream bool, finish wire.FinishReason) (b []byte) {
 	e := &responsesEncoder{responseHeader: r.header, stream: stream}
 	if !stream {
 		return e.whole(nil, link.Piece{Text: r.Text, Finish: finish, Usage: r.Usage})

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file writes a response of the Responses API. Each run of the answer's events becomes one output item:
@@ -61,11 +61,11 @@ var itemKinds = map[link.Kind]struct {
 	link.Arguments: {"fc", "response.function_call_arguments", "arguments", "", "", ""},
 }
 
-func (d responses) newEncoder(q *request, salt audit.Salt) encoder {
+func (d responses) newEncoder(q *request, salt wire.Salt) encoder {
 	return &responsesEncoder{responseHeader: d.header(q, salt), stream: q.Stream}
 }
 
-func (d responses) header(q *request, salt audit.Salt) responseHeader {
+func (d responses) header(q *request, salt wire.Salt) responseHeader {
 	id := idOf(salt)
 	h := responseHeader{
 		id: string(id[:]), createdAt: createdAt(salt), model: q.Model,
@@ -104,7 +104,7 @@ func (e *responsesEncoder) part(b []byte, p link.Piece) []byte {
 		return b
 	}
 	// An agent's loop goes on until it gets a message, so an answer that says nothing gets an empty one.
-	if p.Finish == audit.Stop && !slices.ContainsFunc(e.items, func(it item) bool { return it.kind != link.Reasoning }) {
+	if p.Finish == wire.Stop && !slices.ContainsFunc(e.items, func(it item) bool { return it.kind != link.Reasoning }) {
 		b = e.openItem(e.closeItem(b, "completed"), link.Content, "")
 	}
 	e.last = &link.Piece{Finish: p.Finish, Usage: p.Usage}
@@ -130,7 +130,7 @@ func (e *responsesEncoder) status() string {
 	switch {
 	case e.last == nil:
 		return "in_progress"
-	case e.last.Finish == audit.Length:
+	case e.last.Finish == wire.Length:
 		return "incomplete"
 	}
 	return "completed"

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func asking(members string) string { return `{"model":"nano","input":"hi",` + members + `}` }
@@ -187,7 +187,7 @@ func FuzzOutputSentBackIsTheSameTurn(f *testing.F) {
 		f.Add(script)
 	}
 	f.Fuzz(func(t *testing.T, script string) {
-		pieces := append(scripted(script), link.Piece{Finish: audit.Stop})
+		pieces := append(scripted(script), link.Piece{Finish: wire.Stop})
 		var whole link.Piece
 		for i := range pieces {
 			whole.Extend(&pieces[i])
@@ -260,12 +260,12 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 	)
 	for _, c := range []struct {
 		everyRelease bool
-		finish       audit.FinishReason
+		finish       wire.FinishReason
 		want         string
 	}{
-		{false, audit.Stop, reasoning + rest + closed + "R2 completed"},
-		{true, audit.Length, reasoning + "R1 " + rest + closed + "R2 incomplete"},
-		{false, audit.Aborted, reasoning + rest + "R2 error"},
+		{false, wire.Stop, reasoning + rest + closed + "R2 completed"},
+		{true, wire.Length, reasoning + "R1 " + rest + closed + "R2 incomplete"},
+		{false, wire.Aborted, reasoning + rest + "R2 error"},
 	} {
 		call := newCall(responses{}, true)
 		call.EveryRelease = c.everyRelease
@@ -280,7 +280,7 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 		for receipt, text := range map[string]string{"R1": "\xf9hm", "R2": "\xf9hm\xf8so\xfaf\xfb{}"} {
 			before, _, found := bytes.Cut(body, []byte(ReceiptComment+receipt))
 			a, err := ReadAnswer(before)
-			if found && (err != nil || string(a.Text) != text || a.Done || a.Finish != audit.Open && a.Finish != c.finish) {
+			if found && (err != nil || string(a.Text) != text || a.Done || a.Finish != wire.Open && a.Finish != c.finish) {
 				t.Errorf("up to %s, the stream reads as %+v, %v", receipt, a, err)
 			}
 		}
@@ -294,7 +294,7 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 // Each text comes several times. If any byte of any copy is changed, the response must not read as the same
 // answer. Only the members that the tap fills in by itself are free, and only where they come just once.
 func TestNoByteOfAResponseCanChangeUnseen(t *testing.T) {
-	piece := link.Piece{Text: []byte("\xf9hm\xf8so\xfaf\xfb{}"), Finish: audit.Length, Usage: audit.Usage{Prompt: 1, Completion: 5, Reasoning: 2}}
+	piece := link.Piece{Text: []byte("\xf9hm\xf8so\xfaf\xfb{}"), Finish: wire.Length, Usage: wire.Usage{Prompt: 1, Completion: 5, Reasoning: 2}}
 	free := regexp.MustCompile(`"created_at":\d+`)
 	for _, stream := range []bool{false, true} {
 		body := respond(responses{sendsReferences: true}, stream, piece)
@@ -318,7 +318,7 @@ func TestTheEndOfLongReasoningDoesNotMakeAClientSlow(t *testing.T) {
 	call.Release(&link.Piece{Text: []byte("\xf9" + strings.Repeat("hm", maxUnread/4))}, nil)
 	call.take(nil)
 	call.Release(&link.Piece{Text: []byte("\xf8so")}, nil)
-	call.Release(&link.Piece{Finish: audit.Stop}, nil) // before the connection has had its turn
+	call.Release(&link.Piece{Finish: wire.Stop}, nil) // before the connection has had its turn
 	if call.slow {
 		t.Error("the stream was aborted")
 	}

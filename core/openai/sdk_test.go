@@ -13,16 +13,16 @@ import (
 	"github.com/openai/openai-go/v3/responses"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func TestTheOfficialClientGetsToolCallsAndSendsThemBack(t *testing.T) {
 	s := newStage(t, openai.Options{})
 	client := s.sdk()
 	pieces := []string{"\xf9Two", " cities.\xfaweather\xfb", `{"city":`, `"Oslo"}` + "\xfaweather\xfb" + `{"city":"Rome"}`}
-	usage := audit.Usage{Prompt: 9, Completion: 7, Reasoning: 3}
+	usage := wire.Usage{Prompt: 9, Completion: 7, Reasoning: 3}
 	for _, stream := range []bool{false, true} {
 		go func() {
 			call, last := <-s.calls, strings.Join(pieces, "")
@@ -32,7 +32,7 @@ func TestTheOfficialClientGetsToolCallsAndSendsThemBack(t *testing.T) {
 				}
 				last = pieces[3]
 			}
-			call.Release(&link.Piece{Text: []byte(last), Finish: audit.Stop, Usage: usage}, nil)
+			call.Release(&link.Piece{Text: []byte(last), Finish: wire.Stop, Usage: usage}, nil)
 		}()
 		p := params
 		p.Tools = []sdk.ChatCompletionToolUnionParam{sdk.ChatCompletionFunctionTool(sdk.FunctionDefinitionParam{Name: "weather"})}
@@ -90,7 +90,7 @@ func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
 		client := s.sdk()
 		go func() {
 			for range 2 {
-				(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+				(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 			}
 		}()
 		const general = "tapseal_http_general_connections_total"
@@ -118,7 +118,7 @@ func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
 		go func() {
 			call := <-s.calls
 			text := []byte("\"é\"\n" + call.Authorization)
-			call.Release(&link.Piece{Text: text, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
+			call.Release(&link.Piece{Text: text, Finish: wire.Stop, Usage: wire.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
 		}()
 		var raw *http.Response
 		client := s.sdk()
@@ -145,7 +145,7 @@ func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
 				call.Release(&link.Piece{Text: []byte(word)}, []byte("R"))
 				<-seen
 			}
-			call.Release(&link.Piece{Finish: audit.Length, Usage: audit.Usage{Completion: 3}}, []byte("R"))
+			call.Release(&link.Piece{Finish: wire.Length, Usage: wire.Usage{Completion: 3}}, []byte("R"))
 		}()
 		p, client := params, s.sdk()
 		p.StreamOptions.IncludeUsage = sdk.Bool(true)

@@ -40,7 +40,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -293,7 +293,7 @@ func (s *server) start(d dialect, body []byte, authorization, receipts string, w
 	if err != nil {
 		return nil, clientError(err)
 	}
-	call.started(func(why audit.FinishReason) {
+	call.started(func(why wire.FinishReason) {
 		s.abandoned.WithLabelValues(why.String()).Inc()
 		cancel(why)
 	})
@@ -301,7 +301,7 @@ func (s *server) start(d dialect, body []byte, authorization, receipts string, w
 }
 
 // model returns the declared model of the given name, or nil.
-func (s *server) model(name string) *audit.Model {
+func (s *server) model(name string) *wire.Model {
 	for _, m := range s.backend.Models() {
 		if m.Name == name {
 			return m

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
@@ -35,14 +35,14 @@ type stage struct {
 	client       *http.Client
 	tls          *tls.Config // for clients, if the server has TLS
 	calls        chan *openai.Call
-	cancels      chan audit.FinishReason
+	cancels      chan wire.FinishReason
 }
 
 func newStage(t *testing.T, o openai.Options) *stage {
-	s := &stage{T: t, calls: make(chan *openai.Call, 100), cancels: make(chan audit.FinishReason, 100)}
-	s.address = openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
+	s := &stage{T: t, calls: make(chan *openai.Call, 100), cancels: make(chan wire.FinishReason, 100)}
+	s.address = openaitest.Serve(t, func(c *openai.Call) (func(wire.FinishReason), error) {
 		s.calls <- c
-		return func(why audit.FinishReason) { s.cancels <- why }, nil
+		return func(why wire.FinishReason) { s.cancels <- why }, nil
 	}, o)
 	s.url, s.client = "http://"+s.address, &http.Client{Transport: new(http.Transport)}
 	return s
@@ -168,12 +168,12 @@ func (s *stage) wantError(r *http.Response, status int, code string) {
 func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 	for _, c := range []struct {
 		receipts string
-		reason   audit.FinishReason
+		reason   wire.FinishReason
 		want     string
 	}{
-		{"", audit.Stop, "a|b|R2|[DONE]|"},
-		{openai.EveryRelease, audit.Stop, "a|R1|b|R2|[DONE]|"},
-		{"", audit.Aborted, "a|b|R2|unavailable|"},
+		{"", wire.Stop, "a|b|R2|[DONE]|"},
+		{openai.EveryRelease, wire.Stop, "a|R1|b|R2|[DONE]|"},
+		{"", wire.Aborted, "a|b|R2|unavailable|"},
 	} {
 		overEachProtocol(t, openai.Options{}, func(s *stage) {
 			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
@@ -229,7 +229,7 @@ func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
 	withAndWithoutTLS(t, openai.Options{}, func(s *stage) {
 		body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
 		response := s.post(body)
-		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
 		if r := await(s.T, response); r.StatusCode != 200 {
 			s.Error(r.Status)
 		}
@@ -257,7 +257,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 		t.Errorf("a stalled head was not hung up on: %v", err)
 	}
 
-	call.Release(&link.Piece{Text: []byte("b"), Finish: audit.Stop}, nil)
+	call.Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
 	if body := s.body(s.read(waiting)); !strings.HasSuffix(body, "[DONE]\n\n") {
 		t.Errorf("got %s", body)
 	}
@@ -268,7 +268,7 @@ func TestAClientThatLeavesIsCancelled(t *testing.T) {
 		response := s.post(streamed)
 		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
 		await(s.T, response).Body.Close()
-		if why := await(s.T, s.cancels); why != audit.ClientGone {
+		if why := await(s.T, s.cancels); why != wire.ClientGone {
 			s.Error(why)
 		}
 	})
@@ -276,7 +276,7 @@ func TestAClientThatLeavesIsCancelled(t *testing.T) {
 	conn, _ := s.dial(head(len(unstreamed)) + unstreamed)
 	await(t, s.calls)
 	conn.Close()
-	if why := await(t, s.cancels); why != audit.ClientGone {
+	if why := await(t, s.cancels); why != wire.ClientGone {
 		t.Error(why)
 	}
 }
@@ -293,7 +293,7 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 				s.Fatal("it was never cancelled")
 			}
 		}
-		if why := <-s.cancels; why != audit.SlowReader {
+		if why := <-s.cancels; why != wire.SlowReader {
 			s.Error(why)
 		}
 	})
@@ -370,7 +370,7 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 	withAndWithoutTLS(t, openai.Options{}, func(s *stage) {
 		go func() {
 			for i := range 5 {
-				(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: audit.Stop}, nil)
+				(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: wire.Stop}, nil)
 			}
 		}()
 		// All are sent before any is answered.
@@ -393,7 +393,7 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 	overEachProtocol(t, openai.Options{}, func(s *stage) {
 		response := s.post(streamed)
-		await(s.T, s.calls).Release(&link.Piece{Finish: audit.Overloaded}, []byte("R"))
+		await(s.T, s.calls).Release(&link.Piece{Finish: wire.Overloaded}, []byte("R"))
 		s.wantError(await(s.T, response), 429, "overloaded")
 
 		response = s.post(unstreamed)

@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A dribbler sends a few bytes at a time, so that the server finds parts of TLS records.
@@ -44,7 +44,7 @@ func TestRecordsThatArriveInPartsStayOnTheShortPath(t *testing.T) {
 			io.WriteString(conn, head(len(body))+body[:9])
 			io.WriteString(conn, body[9:])
 			call := await(t, s.calls)
-			call.Release(&link.Piece{Text: []byte(word), Finish: audit.Stop}, nil)
+			call.Release(&link.Piece{Text: []byte(word), Finish: wire.Stop}, nil)
 			if got := s.body(s.read(in)); !strings.Contains(string(call.Request.Prompt), word) || !strings.Contains(got, word) {
 				t.Errorf("%s: the prompt was %s, and the answer %s", tls.VersionName(version), call.Request.Prompt, got)
 			}
@@ -86,7 +86,7 @@ func TestAClientThatStopsReadingOneLargeReleaseIsASlowReader(t *testing.T) {
 		s.Parallel()
 		s.dial(head(len(streamed)) + streamed)
 		await(s.T, s.calls).Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
-		if why := await(s.T, s.cancels); why != audit.SlowReader {
+		if why := await(s.T, s.cancels); why != wire.SlowReader {
 			s.Error(why)
 		}
 	})

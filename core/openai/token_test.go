@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A call leaves a short release unencoded if the connection has taken everything before it.
 func TestAStreamHasTheSameBytesWheneverItsConnectionTakesThem(t *testing.T) {
 	texts := []string{"a", "b", "\"é\n", "\xf9hm", "\xf8" + string(bytes.Repeat([]byte("long"), 20)), "c", "d"}
 	endings := map[string]func(*Call){
-		"complete": func(c *Call) { c.Release(&link.Piece{Finish: audit.Stop}, []byte("receipt")) },
-		"aborted":  func(c *Call) { c.Release(&link.Piece{Finish: audit.Aborted}, []byte("receipt")) },
+		"complete": func(c *Call) { c.Release(&link.Piece{Finish: wire.Stop}, []byte("receipt")) },
+		"aborted":  func(c *Call) { c.Release(&link.Piece{Finish: wire.Aborted}, []byte("receipt")) },
 		"failed":   func(c *Call) { c.Fail(ErrUnavailable) },
 	}
 	for name, end := range endings {

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -26,7 +26,7 @@ func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 			}
 			return nil
 		}}
-		srv := server.RPC.Server(rpc.Access{"/test/Echo": {audit.Replica}})
+		srv := server.RPC.Server(rpc.Access{"/test/Echo": {wire.Replica}})
 		srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{desc}}, nil)
 		go server.RPC.Serve(t.Context(), srv)
 		open := func(self *node.Self) func() bool {
@@ -45,9 +45,9 @@ func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 			t.Fatal("no echo before the amendment")
 		}
 
-		m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
+		m := &wire.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
 		m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-		m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == retired.Name })].Key = audit.Key{1}
+		m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == retired.Name })].Key = wire.Key{1}
 		m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 		c.Sign(m, "office-0")
 		amended, err := c.Accord.Amend(m)

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file keeps the nodes on a request's path from working under old terms. A gateway that did would write to vaults
@@ -24,18 +24,18 @@ import (
 // learnsFrom reports whether a node adopts amendments on the word of a peer. A signed amendment need not be one that the
 // ledger took (see gossip.go), so the peer must be nearer to the ledger, or be run by the same operator. In particular,
 // nothing that a gateway says of the accord changes a tap's state, log or readiness, so it is no way to signal (P8).
-func learnsFrom(own, peer audit.Role) bool {
+func learnsFrom(own, peer wire.Role) bool {
 	return peer == Upstream(own) || own.Inside() && peer.Inside()
 }
 
 // takesWordOf reports whether this node adopts the amendments that a peer sends.
-func (e *Endpoint) takesWordOf(peer audit.Node) bool {
+func (e *Endpoint) takesWordOf(peer wire.Node) bool {
 	return learnsFrom(e.node().Role, peer.Role) && e.config.Admits(peer.Name)
 }
 
 // An accordVersion is the body of a versionPacket.
 type accordVersion struct {
-	Hash       audit.Hash
+	Hash       wire.Hash
 	Amendments uint32
 }
 

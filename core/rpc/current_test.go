@@ -8,14 +8,14 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-func moreSamples(t *audit.Terms) { t.Policy.Samples++ }
+func moreSamples(t *wire.Terms) { t.Policy.Samples++ }
 
 func amendments(self *node.Self) int { return len(self.Accord().Amendments()) }
 
@@ -100,7 +100,7 @@ func TestANodeWithOtherAmendmentsGetsNoMessageAndIsNotReady(t *testing.T) {
 			c := nodetest.New(t, nil)
 			tap, gateway, first := c.Self("tap-0"), c.Self("gateway-0"), c.Accord
 			gateway.SetReady(func() error { return nil })
-			gateway.SetAccord(c.Amend(func(t *audit.Terms) { t.Policy.Samples-- }))
+			gateway.SetAccord(c.Amend(func(t *wire.Terms) { t.Policy.Samples-- }))
 			c.Accord = first
 			for range 1 + extra {
 				tap.SetAccord(c.Amend(moreSamples))
@@ -138,8 +138,8 @@ func TestAStreamOpensThoughOneEndHasNotHeardOfTheOthersKey(t *testing.T) {
 				c := nodetest.New(t, nil)
 				selves := map[string]*node.Self{path.caller: c.Self(path.caller), path.server: c.Self(path.server)}
 				c.Secrets[path.rekeyed] = nodetest.New(t, nil).Secrets[path.rekeyed]
-				c.Amend(func(t *audit.Terms) {
-					t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == path.rekeyed })].Key = c.Secrets[path.rekeyed].Public()
+				c.Amend(func(t *wire.Terms) {
+					t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == path.rekeyed })].Key = c.Secrets[path.rekeyed].Public()
 				})
 				selves[path.rekeyed] = c.Self(path.rekeyed)
 				selves[path.server].SetReady(func() error { return nil })

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file spreads amendments, the signed changes to the accord, directly from node to node.
@@ -51,18 +51,18 @@ const (
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known, role := e.config.Accord(), e.node().Role
-	if role == audit.Replayer {
+	if role == wire.Replayer {
 		_, fromChecker, err := e.gossipWith(ctx, e.node().Addr, true)
 		return err == nil && fromChecker
 	}
 	if e.gossipWithReplicas(ctx, known, true) {
 		return true
 	}
-	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n audit.Node) bool {
+	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n wire.Node) bool {
 		return n.Addr == "" || n.Role == Upstream(role) || !MayTalk(role, n.Role) || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return anyOf(others[:min(hints, len(others))], func(n audit.Node) bool {
+	return anyOf(others[:min(hints, len(others))], func(n wire.Node) bool {
 		hint, _, err := e.gossipWith(ctx, n.Addr, true)
 		return err == nil && len(hint.Amendments()) > len(known.Amendments()) && e.gossipWithReplicas(ctx, hint, true)
 	})
@@ -74,15 +74,15 @@ var errWithheld = errors.New("the peer withholds its amendments")
 // KeyReplaced reports whether a replica withholds amendments from this node, as it does once one of them has replaced the
 // node's key. That is only the replica's word, so use it to explain a failure, and for nothing else.
 func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
-	return anyOf(e.upstreamIn(e.config.Accord()), func(n audit.Node) bool {
+	return anyOf(e.upstreamIn(e.config.Accord()), func(n wire.Node) bool {
 		_, _, err := e.gossipWith(ctx, n.Addr, true)
 		return errors.Is(err, errWithheld)
 	})
 }
 
 // upstreamIn returns the replicas of the accord a, other than this node.
-func (e *Endpoint) upstreamIn(a *audit.Accord) []audit.Node {
-	return slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
+func (e *Endpoint) upstreamIn(a *wire.Accord) []wire.Node {
+	return slices.DeleteFunc(slices.Clone(a.Nodes), func(n wire.Node) bool {
 		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
 	})
 }
@@ -97,15 +97,15 @@ func (e *Endpoint) OfferAmendments(ctx context.Context) {
 
 // gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether any
 // answered. If learn is false, it only offers amendments, and takes none.
-func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
-	return anyOf(e.upstreamIn(a), func(n audit.Node) bool {
+func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *wire.Accord, learn bool) bool {
+	return anyOf(e.upstreamIn(a), func(n wire.Node) bool {
 		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
 		return err == nil && fromReplica
 	})
 }
 
 // anyOf calls try for all the nodes at once, waits for every call, and reports whether any succeeded.
-func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
+func anyOf(nodes []wire.Node, try func(wire.Node) bool) bool {
 	var succeeded atomic.Bool
 	var calls sync.WaitGroup
 	for _, n := range nodes {
@@ -121,7 +121,7 @@ func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
 
 // gossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
 // and the results.
-func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	config := e.TLS("")
@@ -179,7 +179,7 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 // amendments only if learn is set. It returns a copy of this node's accord with those applied, and whether
 // the peer is a replica in that copy. If this node takes that peer's word, it has also adopted the amendments.
 // Otherwise its own accord is unchanged, and the copy is only a hint.
-func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
 	a := e.config.Accord()
@@ -213,9 +213,9 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 }
 
 // writeAmendments sends each amendment as a 4-byte length and its canonical encoding.
-func writeAmendments(w io.Writer, amendments []audit.Amendment) error {
+func writeAmendments(w io.Writer, amendments []wire.Amendment) error {
 	for i := range amendments {
-		data := audit.Marshal(&amendments[i])
+		data := wire.Marshal(&amendments[i])
 		if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)); err != nil {
 			return err
 		}
@@ -225,7 +225,7 @@ func writeAmendments(w io.Writer, amendments []audit.Amendment) error {
 
 // readAmendments reads n amendments and returns a with those applied that it lacks. It verifies each before it
 // reads the next, so a stranger can make this node buffer at most one.
-func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, error) {
+func readAmendments(r io.Reader, a *wire.Accord, n uint32) (*wire.Accord, error) {
 	for range n {
 		var size uint32
 		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
@@ -238,11 +238,11 @@ func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, erro
 		if err != nil {
 			return nil, err
 		}
-		var m audit.Amendment
-		if err := audit.Unmarshal(data, &m); err != nil {
+		var m wire.Amendment
+		if err := wire.Unmarshal(data, &m); err != nil {
 			return nil, err
 		}
-		if a, err = a.Merge([]audit.Amendment{m}); err != nil {
+		if a, err = a.Merge([]wire.Amendment{m}); err != nil {
 			return nil, err
 		}
 	}

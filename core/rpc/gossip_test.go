@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -19,7 +19,7 @@ import (
 type history struct {
 	*nodetest.Cluster
 	t      *testing.T
-	latest *audit.Accord
+	latest *wire.Accord
 }
 
 func newHistory(t *testing.T) *history {
@@ -30,9 +30,9 @@ func newHistory(t *testing.T) *history {
 // replace gives a node a new key, and a new port too if move is set.
 func (h *history) replace(name string, move bool) {
 	last := uint64(len(h.latest.Amendments()))
-	m := &audit.Amendment{Number: last + 1, From: last + 2, Terms: h.latest.Terms}
+	m := &wire.Amendment{Number: last + 1, From: last + 2, Terms: h.latest.Terms}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-	n := &m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == name })]
+	n := &m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == name })]
 	h.Secrets[name] = nodetest.New(h.t, nil).Secrets[name]
 	n.Key = h.Secrets[name].Public()
 	if move {
@@ -48,7 +48,7 @@ func (h *history) replace(name string, move bool) {
 }
 
 // start runs a node that knows the given accord and is not ready. It listens if it has an address.
-func (h *history) start(name string, a *audit.Accord) *node.Self {
+func (h *history) start(name string, a *wire.Accord) *node.Self {
 	self, err := node.NewOn(h.Machine(name), a, name, h.Secrets[name], h.t.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		h.t.Fatal(err)

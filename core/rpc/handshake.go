@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // handshake implements gRPC's transport credentials. It does mutual TLS, and on the server's side it
@@ -77,7 +77,7 @@ func callerOf(ctx context.Context) callerInfo {
 
 // track adds a connection to e.peers until it is closed, so that CloseRetired can find it. It returns the
 // wrapped connection and its peer.
-func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
+func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, wire.Node, error) {
 	conn := &peerConn{secure, e, state}
 	e.peers.Store(conn, nil)
 	n, err := e.Peer(state) // an amendment may have retired the peer's key during the handshake

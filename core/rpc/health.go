@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // healthService is gRPC's standard health check, and any node of the accord may call it. With an empty
@@ -23,14 +23,14 @@ type healthService struct {
 const askVersion = "version-"
 
 // AskVersion returns the question whether a node has all the amendments of the accord a.
-func AskVersion(a *audit.Accord) string { return askVersion + a.Version().String() }
+func AskVersion(a *wire.Accord) string { return askVersion + a.Version().String() }
 
-var healthAccess = Access{grpc_health_v1.Health_Check_FullMethodName: audit.Roles}
+var healthAccess = Access{grpc_health_v1.Health_Check_FullMethodName: wire.Roles}
 
 func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	yes, known := h.config.Ready() == nil, true
 	if version, ok := strings.CutPrefix(request.Service, askVersion); ok {
-		var asked audit.Hash
+		var asked wire.Hash
 		yes = asked.UnmarshalText([]byte(version)) == nil && h.config.Accord().Includes(asked)
 	} else if request.Service != "" {
 		yes, known = h.config.Answer(request.Service)

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A quota limits the resources that one caller may use at a node, so that it cannot starve the other
@@ -30,13 +30,13 @@ type quota struct {
 // quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
 // so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own
 // name, which a checker's replayers have.
-func quotaOf(caller, at audit.Node) (quota, bool) {
+func quotaOf(caller, at wire.Node) (quota, bool) {
 	switch {
-	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == audit.Replica && at.Role == audit.Replica:
+	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == wire.Replica && at.Role == wire.Replica:
 		return quota{}, false
-	case at.Role == audit.Tap && caller.Role == audit.Vault, at.Role == audit.Replica && caller.Role == audit.Tap:
-		return quota{conns: 16, calls: 256, in: 2 * audit.LargestOpening, unread: 32 << 20}, true // these calls carry openings
-	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
+	case at.Role == wire.Tap && caller.Role == wire.Vault, at.Role == wire.Replica && caller.Role == wire.Tap:
+		return quota{conns: 16, calls: 256, in: 2 * wire.LargestOpening, unread: 32 << 20}, true // these calls carry openings
+	case at.Role == wire.Replica && (caller.Role == wire.Checker || caller.Role == wire.Office):
 		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // the command line calls with these keys too
 	}
 	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
@@ -61,14 +61,14 @@ type account struct {
 }
 
 // meter puts a new connection under its caller's quota. It returns nil if the caller has no quota.
-func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
+func (e *Endpoint) meter(conn net.Conn, caller wire.Node) *meteredConn {
 	r, limited := quotaOf(caller, e.node())
 	if !limited {
 		return nil
 	}
 	logSometimes := rate.Sometimes{Interval: time.Minute}
 	throttled := func() {
-		if caller.Role == audit.Vault {
+		if caller.Role == wire.Vault {
 			e.vaultThrottled.Store(true)
 		}
 		if caller.Role.Inside() {

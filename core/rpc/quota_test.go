@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -56,20 +56,20 @@ func (v *victim) Submit(ctx context.Context, _ *pb.Submission) (*pb.Results, err
 // newVictim starts a tap, which the operator's nodes call, or a replica, which taps call.
 // Only the replica may report that it held a caller back, and it must.
 func newVictim(t *testing.T, name string) *victim {
-	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{audit.Vault: 2, audit.Tap: 2}), t: t, released: make(chan struct{})}
+	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{wire.Vault: 2, wire.Tap: 2}), t: t, released: make(chan struct{})}
 	v.self = v.Self(name)
 	v.self.Monitor()
 	t.Cleanup(func() {
 		throttled := v.metric("tapseal_throttled_total")
-		if role := v.self.Node().Role; role == audit.Tap && throttled != 0 {
+		if role := v.self.Node().Role; role == wire.Tap && throttled != 0 {
 			t.Error("the operator left a trace in the tap's metrics")
-		} else if role == audit.Replica && throttled <= 0 {
+		} else if role == wire.Replica && throttled <= 0 {
 			t.Error("the replica's metrics do not show that a caller was held back")
 		}
 	})
 	srv := v.self.RPC.Server(rpc.Access{
-		pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Submit_FullMethodName: audit.Roles,
-		pb.Replica_Opening_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles,
+		pb.Replica_Links_FullMethodName: wire.Roles, pb.Replica_Submit_FullMethodName: wire.Roles,
+		pb.Replica_Opening_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles,
 	})
 	pb.RegisterReplicaServer(srv, v)
 	go v.self.RPC.Serve(t.Context(), srv)

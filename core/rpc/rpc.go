@@ -26,7 +26,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Config says which node an [Endpoint] speaks for.
@@ -40,12 +40,12 @@ type Config struct {
 	// The accord lists no replayers. A replayer sets IsReplayer, and gives its checker's name as its own. A checker
 	// sets ReplayerKey, and admits that key with the role audit.Replayer.
 	IsReplayer  bool
-	ReplayerKey audit.Key
+	ReplayerKey wire.Key
 
 	// Accord returns the accord with every amendment known so far.
-	Accord func() *audit.Accord
+	Accord func() *wire.Accord
 	// Adopt verifies and applies amendments that were learned from a peer (gossip.go, current.go).
-	Adopt func([]audit.Amendment) (*audit.Accord, error)
+	Adopt func([]wire.Amendment) (*wire.Accord, error)
 	// Admits returns false for a node whose retirement is complete. Such a node is not dialled, and calls with the role
 	// audit.Retired.
 	Admits func(name string) bool
@@ -94,10 +94,10 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 }
 
 // node returns this node's own entry in the accord.
-func (e *Endpoint) node() audit.Node {
+func (e *Endpoint) node() wire.Node {
 	n, _ := e.config.Accord().LastListed(e.config.Name)
 	if e.config.IsReplayer {
-		n.Role = audit.Replayer
+		n.Role = wire.Replayer
 	}
 	return n
 }

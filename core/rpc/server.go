@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Access names, for each full method name, the roles that may call it.
-type Access map[string][]audit.Role
+type Access map[string][]wire.Role
 
 // A call's context holds who made it, and the reason if the call is to be refused.
 type (
@@ -29,8 +29,8 @@ type (
 )
 
 // Caller returns the node that made the call being served.
-func Caller(ctx context.Context) audit.Node {
-	n, _ := ctx.Value(callerKey{}).(audit.Node)
+func Caller(ctx context.Context) wire.Node {
+	n, _ := ctx.Value(callerKey{}).(wire.Node)
 	return n
 }
 
@@ -96,7 +96,7 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 		return ctx, status.Error(codes.Unauthenticated, err.Error())
 	}
 	if !srv.endpoint.config.Admits(n.Name) {
-		n.Role = audit.Retired
+		n.Role = wire.Retired
 	}
 	if !slices.ContainsFunc(srv.tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
 		return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
@@ -151,7 +151,7 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	switch handle := srv.streams[method]; {
 	case err != nil:
 		stream.end(err)
-	case info.conn != nil && Caller(ctx).Role != audit.Tap:
+	case info.conn != nil && Caller(ctx).Role != wire.Tap:
 		stream.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps may use a stream"))
 	case handle == nil:
 		stream.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))

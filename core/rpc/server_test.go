@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -23,7 +23,7 @@ import (
 func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 	c := nodetest.New(t, nil)
 	server := c.Self("replica-0")
-	srv := server.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: {audit.Tap}})
+	srv := server.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: {wire.Tap}})
 	pb.RegisterReplicaServer(srv, pb.UnimplementedReplicaServer{})
 	go server.RPC.Serve(t.Context(), srv)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

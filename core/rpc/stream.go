@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // streamProtocol, followed by a full method name, is the ALPN protocol by which a caller asks for a framed stream.
@@ -58,7 +58,7 @@ type Stream struct {
 	grpc.ServerStream // always nil; embedded so that a gRPC handler accepts a Stream
 
 	endpoint *Endpoint
-	peer     audit.Node
+	peer     wire.Node
 	refused  error // why the stream could not begin, if it could not
 
 	ctx     context.Context
@@ -70,9 +70,9 @@ type Stream struct {
 	reader  io.Reader    // conn, or a buffer over it once Arrived has been called
 
 	mu      sync.Mutex
-	out     []byte        // the senders' reusable buffer
-	shared  *audit.Accord // the last accord that the peer was brought up to; nil until both have stated their versions
-	peerHas uint32        // how many amendments the peer has, or has been sent
+	out     []byte       // the senders' reusable buffer
+	shared  *wire.Accord // the last accord that the peer was brought up to; nil until both have stated their versions
+	peerHas uint32       // how many amendments the peer has, or has been sent
 }
 
 // Stream calls a two-way streaming method of the named node. It keeps trying to connect until ctx ends.
@@ -116,7 +116,7 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 	return s, nil
 }
 
-func (e *Endpoint) newStream(ctx context.Context, peer audit.Node, conn io.ReadWriteCloser, under *socket) *Stream {
+func (e *Endpoint) newStream(ctx context.Context, peer wire.Node, conn io.ReadWriteCloser, under *socket) *Stream {
 	s := &Stream{endpoint: e, peer: peer, conn: conn, reader: conn, socket: under}
 	s.ctx, s.fail = context.WithCancelCause(context.WithValue(ctx, streamKey{}, s))
 	s.check(under.takeOver())

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -29,7 +29,7 @@ const streamMethod = "/test/Stream"
 
 // serveStream has a node serve a method that gateways and taps may call.
 func serveStream(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
-	srv := server.RPC.Server(rpc.Access{streamMethod: {audit.Gateway, audit.Tap}})
+	srv := server.RPC.Server(rpc.Access{streamMethod: {wire.Gateway, wire.Tap}})
 	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{
 		StreamName: "Stream", ClientStreams: true, ServerStreams: true,
 		Handler: func(_ any, s grpc.ServerStream) error { return handle(s) },
@@ -107,7 +107,7 @@ func TestAFramedStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 			t.Errorf("a caller that has a quota was not refused: %v", err)
 		}
 
-		stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
+		stranger := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
 		stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
 		if err := openStream(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
 			t.Errorf("a stranger got past the handshake: %v", err)

@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // selfSigned wraps a key in a certificate. Peers read nothing from it but the key and the protocol versions (version.go).
@@ -24,44 +24,44 @@ var ErrOtherSide = errors.New("the operator's nodes talk only to taps and to eac
 
 // MayTalk reports whether nodes of two roles may connect. A firewall must enforce the same rule, since the operator
 // need not run this program (see docs/deployment.md).
-func MayTalk(a, b audit.Role) bool {
-	return a == audit.Tap || b == audit.Tap || a.Inside() == b.Inside()
+func MayTalk(a, b wire.Role) bool {
+	return a == wire.Tap || b == wire.Tap || a.Inside() == b.Inside()
 }
 
 // Upstream returns the role from which nodes of the given role learn what the ledger holds.
-func Upstream(r audit.Role) audit.Role {
+func Upstream(r wire.Role) wire.Role {
 	if r.Inside() {
-		return audit.Tap
+		return wire.Tap
 	}
-	if r == audit.Replayer {
-		return audit.Checker
+	if r == wire.Replayer {
+		return wire.Checker
 	}
-	return audit.Replica
+	return wire.Replica
 }
 
 // Peer returns the accord's node at the other end of a connection, if this node may talk to it.
-func (e *Endpoint) Peer(state tls.ConnectionState) (audit.Node, error) {
+func (e *Endpoint) Peer(state tls.ConnectionState) (wire.Node, error) {
 	n, err := e.peerIn(e.config.Accord(), state)
 	if err == nil && !MayTalk(e.node().Role, n.Role) {
-		return audit.Node{}, ErrOtherSide
+		return wire.Node{}, ErrOtherSide
 	}
 	return n, err
 }
 
 // peerIn returns the node of an accord that is at the other end of a connection. A checker also knows its
 // replayers, and a replayer knows only its checker.
-func (e *Endpoint) peerIn(a *audit.Accord, state tls.ConnectionState) (audit.Node, error) {
+func (e *Endpoint) peerIn(a *wire.Accord, state tls.ConnectionState) (wire.Node, error) {
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			if own := e.config.ReplayerKey; own != (audit.Key{}) && own == audit.Key(key) {
-				return audit.Node{Name: e.config.Name, Role: audit.Replayer, Key: own}, nil
+			if own := e.config.ReplayerKey; own != (wire.Key{}) && own == wire.Key(key) {
+				return wire.Node{Name: e.config.Name, Role: wire.Replayer, Key: own}, nil
 			}
-			if n, ok := a.NodeWithKey(audit.Key(key)); ok && (!e.config.IsReplayer || n.Name == e.config.Name) {
+			if n, ok := a.NodeWithKey(wire.Key(key)); ok && (!e.config.IsReplayer || n.Name == e.config.Name) {
 				return n, nil
 			}
 		}
 	}
-	return audit.Node{}, errors.New("the peer's key is not in the accord")
+	return wire.Node{}, errors.New("the peer's key is not in the accord")
 }
 
 // TLS returns a configuration for either end of a connection with the named node,

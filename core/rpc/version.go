@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file keeps apart builds that cannot understand each other, and says so. A node states the versions of the protocol
@@ -53,7 +53,7 @@ type versionChecks struct {
 
 // checkVersion returns an error unless this node and an authenticated peer speak some version in common. Both ends call
 // it once the handshake is complete, so both can say what is wrong.
-func (e *Endpoint) checkVersion(peer audit.Node, state tls.ConnectionState) error {
+func (e *Endpoint) checkVersion(peer wire.Node, state tls.ConnectionState) error {
 	theirs := versionsOf(state)
 	if max(theirs.oldest, spoken.oldest) <= min(theirs.newest, spoken.newest) {
 		e.versions.refused.Delete(peer.Name)

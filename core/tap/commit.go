@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file turns what a gateway sends into records for the lane. A frame holds the next piece of
@@ -41,20 +41,20 @@ type commit struct {
 	pieces     []hashedPiece
 
 	slots  []link.Slot // these two are in the order of the tree's leaves
-	leaves []audit.Leaf
-	tree   audit.Tree
+	leaves []wire.Leaf
+	tree   wire.Tree
 
-	release audit.Release // what the receipts share; zero until it is signed
+	release wire.Release // what the receipts share; zero until it is signed
 }
 
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
-	digest       audit.Hash         // of its exchange, up to the piece
-	ending       audit.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
-	blinded      audit.Hash         // the metadata's half of digest, for the receipt
-	leaf         uint32             // the digest's position in the frame's tree
-	finish       audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
-	wantsReceipt bool               // set by handOver
+	digest       wire.Hash         // of its exchange, up to the piece
+	ending       wire.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
+	blinded      wire.Hash         // the metadata's half of digest, for the receipt
+	leaf         uint32            // the digest's position in the frame's tree
+	finish       wire.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
+	wantsReceipt bool              // set by handOver
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
@@ -91,14 +91,14 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
-	frame := audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
-	var endNonce audit.Nonce
+	frame := wire.Record{Kind: wire.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
+	var endNonce wire.Nonce
 	rand.Read(frame.Nonce[:])
 	rand.Read(endNonce[:])
 	frame.Size = m.hash(frame.Nonce, endNonce)
 	frame.Digest = m.tree.Root()
 
-	s, records := c.session, []audit.Record{frame}
+	s, records := c.session, []wire.Record{frame}
 	defer s.writer.Flush() // once s.mu is free, since admissions need that
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,9 +113,9 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
 		x.size, x.last = x.size+p.Size(), f.Number
-		if p.Finish != audit.Open {
+		if p.Finish != wire.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
-			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
+			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == wire.Worked
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 		if x.scheduled != nil {
@@ -123,7 +123,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 		}
 	}
 	// The order of the pieces is the operator's choice, and must not show in the lane.
-	slices.SortFunc(records[1:], func(a, b audit.Record) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(records[1:], func(a, b wire.Record) int { return cmp.Compare(a.Number, b.Number) })
 	m.index, m.end = s.append(records)
 	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
 		c.renewSeeds()
@@ -133,7 +133,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
 // padded size.
-func (m *commit) hash(nonce, endNonce audit.Nonce) (size uint32) {
+func (m *commit) hash(nonce, endNonce wire.Nonce) (size uint32) {
 	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
 	// the next, because in a tight loop those misses overlap.
 	for i, x := range m.exchanges {
@@ -141,9 +141,9 @@ func (m *commit) hash(nonce, endNonce audit.Nonce) (size uint32) {
 	}
 	for i, x := range m.exchanges {
 		p, hashes := &m.frame.Pieces[i], x.transcript.Hashes()
-		blinded := audit.Blind(nonce, hashes.Metadata)
-		m.pieces = append(m.pieces, hashedPiece{digest: audit.Digest(hashes.Text, blinded), blinded: blinded, finish: p.Finish})
-		if p.Finish != audit.Open {
+		blinded := wire.Blind(nonce, hashes.Metadata)
+		m.pieces = append(m.pieces, hashedPiece{digest: wire.Digest(hashes.Text, blinded), blinded: blinded, finish: p.Finish})
+		if p.Finish != wire.Open {
 			m.pieces[i].ending = hashes.Digest(endNonce)
 		}
 		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: p.Size()})
@@ -151,9 +151,9 @@ func (m *commit) hash(nonce, endNonce audit.Nonce) (size uint32) {
 	size = link.Arrange(nonce, m.slots)
 	for leaf, slot := range m.slots {
 		m.pieces[slot.Piece].leaf = uint32(leaf)
-		m.leaves = append(m.leaves, audit.Leaf{Digest: m.pieces[slot.Piece].digest, Size: slot.Size})
+		m.leaves = append(m.leaves, wire.Leaf{Digest: m.pieces[slot.Piece].digest, Size: slot.Size})
 	}
-	m.tree = audit.FrameTree(nonce, m.leaves, m.tree)
+	m.tree = wire.FrameTree(nonce, m.leaves, m.tree)
 	return size
 }
 
@@ -182,7 +182,7 @@ func (c *conn) check(m *commit) error {
 		}
 		// An honest gateway can name another profile if it is ahead of the tap, or behind it, in hearing of an
 		// amendment. To record that answer would be to accuse the operator.
-		if named := f.Pieces[i].Profile; named != (audit.Hash{}) && named != x.profile {
+		if named := f.Pieces[i].Profile; named != (wire.Hash{}) && named != x.profile {
 			return errors.New("an answer names another profile than the one that is declared")
 		}
 		x.checked = f.Number
@@ -199,13 +199,13 @@ func (c *conn) disconnect() *commit {
 	defer s.mu.Unlock()
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 	m := new(commit)
-	var records []audit.Record
-	var nonce audit.Nonce
+	var records []wire.Record
+	var nonce wire.Nonce
 	rand.Read(nonce[:])
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
-		r := c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
+		r := c.end(x, wire.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
 		records = append(records, r)
 		if x.scheduled != nil {
 			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
@@ -213,8 +213,8 @@ func (c *conn) disconnect() *commit {
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		before := s.counters.Exchanges
-		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
-		s.quota.add(time.Now(), audit.Totals{Exchanges: s.counters.Exchanges - before})
+		m.index, m.end = s.append(append(records, wire.Record{Kind: wire.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+		s.quota.add(time.Now(), wire.Totals{Exchanges: s.counters.Exchanges - before})
 		s.announce(c)
 	}
 	return m
@@ -226,8 +226,8 @@ func (c *conn) disconnect() *commit {
 // A gateway can say only that it cancelled an exchange. If the tap had asked for that, the record gives
 // the tap's reason instead, such as ClientGone. The same goes for an exchange that the tap had cancelled
 // when the connection ended.
-func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, digest audit.Hash) audit.Record {
-	if x.cancelled != audit.Open && (reason == audit.Cancelled || reason == audit.Disconnected) {
+func (c *conn) end(x *exchange, reason wire.FinishReason, nonce wire.Nonce, digest wire.Hash) wire.Record {
+	if x.cancelled != wire.Open && (reason == wire.Cancelled || reason == wire.Disconnected) {
 		reason = x.cancelled
 	}
 	// Count what did not run to its end, under the party that ended it. The accord has budgets for that.
@@ -238,34 +238,34 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 		counters.Refused[reason.By()]++
 	} else if !reason.Complete() {
 		counters.CutShort[reason.By()]++
-		if reason.By() == audit.ByOperator {
-			counters.AbortedBytes += uint64(audit.Padded(x.size))
+		if reason.By() == wire.ByOperator {
+			counters.AbortedBytes += uint64(wire.Padded(x.size))
 		}
 	}
-	if !x.isSeed() && reason == audit.OverAge {
+	if !x.isSeed() && reason == wire.OverAge {
 		c.session.counters.OverAge++
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
-	return audit.Record{
-		Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number,
-		Size: audit.Padded(x.size), Nonce: nonce, Digest: digest,
+	return wire.Record{
+		Kind: wire.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number,
+		Size: wire.Padded(x.size), Nonce: nonce, Digest: digest,
 	}
 }
 
 // append stamps each record with the lane's running totals, and adds the records
 // to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
 // occupy. The caller holds s.mu, and flushes the writer once it has unlocked.
-func (s *session) append(records []audit.Record) (first, end uint64) {
+func (s *session) append(records []wire.Record) (first, end uint64) {
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
-		if records[i].Finish == audit.Worked {
+		if records[i].Finish == wire.Worked {
 			s.counters.IdleCredit += records[i].Credit
 		}
 	}
-	s.counters.Delivered = s.delivered.Load() / audit.DeliveredUnit * audit.DeliveredUnit
+	s.counters.Delivered = s.delivered.Load() / wire.DeliveredUnit * wire.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {
 		s.counters.Oldest = e.Value.(*exchange).number

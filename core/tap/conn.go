@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -181,16 +181,16 @@ func (c *conn) dropIfSilent() {
 
 // awaitQuota waits until the link's quota has room for a frame, and charges the frame to it.
 func (c *conn) awaitQuota(ctx context.Context, m *commit) error {
-	var t audit.Totals
+	var t wire.Totals
 	var size uint32
 	for i, x := range m.exchanges {
 		p := &m.frame.Pieces[i]
 		size += p.Size()
-		if p.Finish != audit.Open && x.size+p.Size() > 0 {
+		if p.Finish != wire.Open && x.size+p.Size() > 0 {
 			t.Exchanges++
 		}
 	}
-	t.Bytes = uint64(audit.Padded(size))
+	t.Bytes = uint64(wire.Padded(size))
 	for !c.session.quota.takeFrame(time.Now(), t) {
 		if !sleep.For(ctx, quotaRecheck) {
 			return errGone

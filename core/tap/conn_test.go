@@ -14,11 +14,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -35,7 +35,7 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		cluster := nodetest.New(t, nil)
 		gateway := cluster.Self("gateway-0")
-		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
 		linkpb.RegisterLinkServer(srv, talkativeGateway{})
 		ctx, stop := context.WithCancel(t.Context())
 		done := make(chan error)
@@ -57,16 +57,16 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 
 func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
 	self := nodetest.New(t, nil).Self("tap-0")
-	for held, want := range map[time.Time]audit.Party{{}: audit.ByOperator, time.Now(): audit.ByTap} {
+	for held, want := range map[time.Time]wire.Party{{}: wire.ByOperator, time.Now(): wire.ByTap} {
 		s, dropped := &session{tap: &tap{self: self}}, false
 		s.quota.held = held
 		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
-		old := &exchange{call: new(openai.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*audit.CancelTime)}
+		old := &exchange{call: new(openai.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*wire.CancelTime)}
 		young := &exchange{call: new(openai.Call), admitted: time.Now()}
 		c.begin(old, new(link.Exchange))
 		c.begin(young, new(link.Exchange))
 		s.expire()
-		if got := c.end(young, audit.Disconnected, audit.Nonce{}, audit.Hash{}).Finish; !dropped || got.By() != want {
+		if got := c.end(young, wire.Disconnected, wire.Nonce{}, wire.Hash{}).Finish; !dropped || got.By() != want {
 			t.Errorf("dropped: %t; the other exchange ends as %v, want one by the %v", dropped, got, want)
 		}
 	}
@@ -78,13 +78,13 @@ func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
 		gateway, self := cluster.Self("gateway-0"), cluster.Self("tap-0")
 		amended := cluster.Accord.Terms
 		amended.Nodes = slices.Clone(amended.Nodes)
-		amended.Nodes[slices.IndexFunc(amended.Nodes, func(n audit.Node) bool { return n.Name == self.Name })].Key = audit.Key{1}
-		withoutTheTap, err := audit.NewAccord(amended)
+		amended.Nodes[slices.IndexFunc(amended.Nodes, func(n wire.Node) bool { return n.Name == self.Name })].Key = wire.Key{1}
+		withoutTheTap, err := wire.NewAccord(amended)
 		if err != nil {
 			t.Fatal(err)
 		}
 		gateway.SetAccord(withoutTheTap)
-		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
 		linkpb.RegisterLinkServer(srv, talkativeGateway{})
 		var serving sync.WaitGroup
 		serving.Go(func() { gateway.RPC.Serve(t.Context(), srv) })
@@ -97,7 +97,7 @@ func TestAGatewayThatKeepsHangingUpIsLoggedOnce(t *testing.T) {
 		defer log.Close()
 		self.Log = slog.New(slog.NewTextHandler(log, nil))
 		ctx, stop := context.WithCancel(t.Context())
-		s := (&tap{self: self}).newSession(ctx, audit.LaneID{Tap: self.Name, Number: 1})
+		s := (&tap{self: self}).newSession(ctx, wire.LaneID{Tap: self.Name, Number: 1})
 		nodetest.Eventually(t, "three connections to end", func() bool {
 			s.mu.Lock()
 			defer s.mu.Unlock()

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file decides which models a tap serves. A model must be declared, and the checkers must have attested that they
@@ -20,19 +20,19 @@ var errUnattested = &openai.Error{
 // A catalogue says which models may be served, given an accord, the open epoch, the last verified seal and the
 // attestations. It is immutable.
 type catalogue struct {
-	accord       *audit.Accord
+	accord       *wire.Accord
 	epoch        uint64
-	seal         *audit.Seal
-	attestations *audit.Attestations
+	seal         *wire.Seal
+	attestations *wire.Attestations
 
-	declared []*audit.Model
-	admitted map[string]*audit.Model // those of the declared ones that the checkers can replay
-	err      error                   // why the tap is not ready, if its models are the reason
+	declared []*wire.Model
+	admitted map[string]*wire.Model // those of the declared ones that the checkers can replay
+	err      error                  // why the tap is not ready, if its models are the reason
 }
 
 // Models lists the declared models. The tap cannot know in which epoch an answer will fall, so it lists only those that
 // are declared both in the open epoch and under every later amendment.
-func (t *tap) Models() []*audit.Model { return t.models().declared }
+func (t *tap) Models() []*wire.Model { return t.models().declared }
 
 // models returns the current catalogue. Every request needs it, so it is rebuilt only when one of its inputs changes.
 func (t *tap) models() *catalogue {
@@ -47,7 +47,7 @@ func (t *tap) models() *catalogue {
 
 // provedBegun returns the latest epoch that a verified seal proves to have begun under a's terms. That is epoch 1 if the seal
 // is nil, or names other terms.
-func provedBegun(a *audit.Accord, seal *audit.Seal) uint64 {
+func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
 	if seal == nil || a.CheckVersion(seal) != nil {
 		return 1
 	}
@@ -62,9 +62,9 @@ func provedBegun(a *audit.Accord, seal *audit.Seal) uint64 {
 // In a new cluster, the tap is not ready until all the models that the accord began with are attested. After that, it is
 // ready as long as it admits any model. Otherwise, one model that the checkers cannot replay would make a load balancer
 // stop sending the tap requests for the others.
-func newCatalogue(a *audit.Accord, epoch uint64, seal *audit.Seal, attestations *audit.Attestations) *catalogue {
-	c := &catalogue{accord: a, epoch: epoch, seal: seal, attestations: attestations, admitted: map[string]*audit.Model{}}
-	var known audit.Attestations
+func newCatalogue(a *wire.Accord, epoch uint64, seal *wire.Seal, attestations *wire.Attestations) *catalogue {
+	c := &catalogue{accord: a, epoch: epoch, seal: seal, attestations: attestations, admitted: map[string]*wire.Model{}}
+	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations
 	}

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file keeps a link's traffic within its quota ([audit.Accord.LinkQuota]), so that an epoch never holds more than its
+// This file keeps a link's traffic within its quota ([wire.Accord.LinkQuota]), so that an epoch never holds more than its
 // samples can cover. Each tap works out its quota from the last seal, so taps need not talk to each other.
 
 // burstShare is the part of an epoch's quota that may be used at once. The rest is spread evenly over the epoch.
@@ -37,22 +37,22 @@ type bucket struct {
 }
 
 // set sizes the buckets. last is the latest published seal, or nil.
-func (q *quota) set(a *audit.Accord, tap string, last *audit.Seal) {
+func (q *quota) set(a *wire.Accord, tap string, last *wire.Seal) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for by := range q.buckets {
-		b, policy := &q.buckets[by], a.VolumePolicy(audit.Basis(by), last)
+		b, policy := &q.buckets[by], a.VolumePolicy(wire.Basis(by), last)
 		if policy == nil {
 			*b = bucket{}
 			continue
 		}
-		allowed := a.LinkQuota(tap, audit.Basis(by), last)
+		allowed := a.LinkQuota(tap, wire.Basis(by), last)
 		b.size, b.perSecond = burstShare*allowed, (1-burstShare)*allowed/policy.Epoch.Seconds()
 	}
 }
 
 // add counts what the tap has recorded. It returns the level of the fuller bucket, as a share of its size.
-func (q *quota) add(now time.Time, t audit.Totals) (fullness float64) {
+func (q *quota) add(now time.Time, t wire.Totals) (fullness float64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.drain(now)
@@ -60,7 +60,7 @@ func (q *quota) add(now time.Time, t audit.Totals) (fullness float64) {
 }
 
 // takeFrame counts a frame that the tap is about to record, if there is room for it now, and reports whether there was.
-func (q *quota) takeFrame(now time.Time, t audit.Totals) bool {
+func (q *quota) takeFrame(now time.Time, t wire.Totals) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.drain(now)
@@ -79,7 +79,7 @@ func (q *quota) admitsRequest(now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.drain(now)
-	return q.fill(audit.Totals{}) <= 0.5 && now.Sub(q.held) > 2*quotaRecheck
+	return q.fill(wire.Totals{}) <= 0.5 && now.Sub(q.held) > 2*quotaRecheck
 }
 
 // lastHeld returns when a frame last had to wait.
@@ -102,7 +102,7 @@ func (q *quota) drain(now time.Time) {
 }
 
 // fill is add, for a caller that holds q.mu and has drained the buckets.
-func (q *quota) fill(t audit.Totals) (fullness float64) {
+func (q *quota) fill(t wire.Totals) (fullness float64) {
 	for by, amount := range amounts(t) {
 		if b := &q.buckets[by]; b.size > 0 {
 			if amount > 0 {
@@ -114,6 +114,6 @@ func (q *quota) fill(t audit.Totals) (fullness float64) {
 	return fullness
 }
 
-func amounts(t audit.Totals) [2]float64 {
-	return [...]float64{audit.ByRequest: float64(t.Exchanges), audit.ByByte: float64(t.Bytes)}
+func amounts(t wire.Totals) [2]float64 {
+	return [...]float64{wire.ByRequest: float64(t.Exchanges), wire.ByByte: float64(t.Bytes)}
 }

@@ -5,17 +5,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The only link may add 1,000 requests and a megabyte to an epoch of a second. It is offered far more.
 func TestALinkUsesMostOfItsQuotaAndNoMore(t *testing.T) {
-	a := nodetest.New(t, map[audit.Role]int{audit.Tap: 1}, func(terms *audit.Terms) {
+	a := nodetest.New(t, map[wire.Role]int{wire.Tap: 1}, func(terms *wire.Terms) {
 		p := &terms.Policy
 		p.Epoch.Duration, p.VolumeRequests, p.VolumeBytes, p.MaxSamples = time.Second, 100, 1e5, 10*p.Samples
 	}).Accord
-	request := func(q *quota, now time.Time, each audit.Totals) bool {
+	request := func(q *quota, now time.Time, each wire.Totals) bool {
 		admitted := q.admitsRequest(now)
 		if admitted {
 			q.add(now, each)
@@ -23,12 +23,12 @@ func TestALinkUsesMostOfItsQuotaAndNoMore(t *testing.T) {
 		return admitted
 	}
 	for name, c := range map[string]struct {
-		takes func(*quota, time.Time, audit.Totals) bool
-		each  audit.Totals
+		takes func(*quota, time.Time, wire.Totals) bool
+		each  wire.Totals
 	}{
-		"tiny answers":                     {request, audit.Totals{Exchanges: 1, Bytes: 32}},
-		"large answers":                    {request, audit.Totals{Exchanges: 1, Bytes: 1e4}},
-		"frames of answers begun long ago": {(*quota).takeFrame, audit.Totals{Bytes: 256}},
+		"tiny answers":                     {request, wire.Totals{Exchanges: 1, Bytes: 32}},
+		"large answers":                    {request, wire.Totals{Exchanges: 1, Bytes: 1e4}},
+		"frames of answers begun long ago": {(*quota).takeFrame, wire.Totals{Bytes: 256}},
 	} {
 		var q quota
 		q.set(a, "tap-0", nil)
@@ -51,7 +51,7 @@ func TestALinkUsesMostOfItsQuotaAndNoMore(t *testing.T) {
 // Clients choose how large frames get, by ending many long answers at once. Wherever an epoch begins, it must not
 // get more than the quota of a megabyte, or the claim about answers would be unconfirmed (P7).
 func TestNoMixOfFramesOvershootsTheQuota(t *testing.T) {
-	a := nodetest.New(t, map[audit.Role]int{audit.Tap: 1}, func(terms *audit.Terms) {
+	a := nodetest.New(t, map[wire.Role]int{wire.Tap: 1}, func(terms *wire.Terms) {
 		p := &terms.Policy
 		p.Epoch.Duration, p.VolumeRequests, p.VolumeBytes, p.MaxSamples = time.Second, 100, 1e5, 10*p.Samples
 	}).Accord
@@ -65,7 +65,7 @@ func TestNoMixOfFramesOvershootsTheQuota(t *testing.T) {
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Now()
 	for range 2000 {
 		size := 1 + random.Uint64N([]uint64{1e3, 1e5, 1e6}[random.IntN(3)])
-		for !q.takeFrame(now, audit.Totals{Bytes: size}) {
+		for !q.takeFrame(now, wire.Totals{Bytes: size}) {
 			if q.admitsRequest(now) {
 				t.Fatal("a request was admitted while a frame waited")
 			}
@@ -85,7 +85,7 @@ func TestNoMixOfFramesOvershootsTheQuota(t *testing.T) {
 func TestNothingIsLimitedUnlessAVolumeIsDeclared(t *testing.T) {
 	var q quota
 	q.set(nodetest.New(t, nil).Accord, "tap-0", nil)
-	q.add(time.Now(), audit.Totals{Exchanges: 1e12, Bytes: 1e15})
+	q.add(time.Now(), wire.Totals{Exchanges: 1e12, Bytes: 1e15})
 	if !q.admitsRequest(time.Now()) {
 		t.Error("a request was refused")
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // release waits until a majority of replicas has synced m's records, and only then hands its text to the clients. Under
@@ -55,7 +55,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	for _, first := range []bool{true, false} {
 		for i := range m.frame.Pieces {
 			p, x := &m.frame.Pieces[i], m.exchanges[i]
-			if first != (p.Profile != audit.Hash{}) || x.failed || x.isSeed() {
+			if first != (p.Profile != wire.Hash{}) || x.failed || x.isSeed() {
 				continue
 			}
 			if x.scheduled != nil && x.scheduled.refusal != nil {
@@ -76,14 +76,14 @@ func (s *session) handOver(m *commit, uncommitted error) {
 
 // wantsReceipt reports whether the client is to get a receipt with the piece.
 func (x *exchange) wantsReceipt(p *link.Piece) bool {
-	return p.Finish != audit.Open || x.call.EveryRelease
+	return p.Finish != wire.Open || x.call.EveryRelease
 }
 
 // receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was
 // committed: the tap's signature on the frame's root, and the Merkle path from the client's piece to that
 // root. A frame's receipts share the signature, which leaves the tap only with one of them.
 type receipts struct {
-	audit.Receipt
+	wire.Receipt
 	line []byte
 }
 
@@ -103,7 +103,7 @@ func (s *session) signRelease(m *commit) {
 	if m.release.Pieces > 0 {
 		return
 	}
-	m.release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+	m.release = wire.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
 	if s.ticker != nil {
 		m.release.MaskIndex(s.ticker.mask)
 	}
@@ -114,7 +114,7 @@ func (s *session) signRelease(m *commit) {
 func (x *exchange) fail() {
 	if !x.failed && !x.isSeed() {
 		x.failed = true
-		x.cancel(audit.Uncommitted)
+		x.cancel(wire.Uncommitted)
 		x.call.Fail(openai.ErrUnavailable)
 	}
 }

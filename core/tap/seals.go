@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file checks that what the tap has released gets sealed. The tap is the only node that knows for certain what it
@@ -27,14 +27,14 @@ type sealCheck struct {
 	mu    sync.Mutex
 	lanes []*releasedLane // those that no seal has closed yet; guarded by mu
 
-	next uint64      // the next epoch to check
-	last *audit.Seal // the latest that was checked, or nil
+	next uint64     // the next epoch to check
+	last *wire.Seal // the latest that was checked, or nil
 }
 
 // A releasedLane is one of this process's lanes. The tap keeps at most one "promise" about it: that the records which it
 // had released at some moment will be sealed by a certain epoch. Once a seal has kept that, the tap makes the next.
 type releasedLane struct {
-	id        audit.LaneID
+	id        wire.LaneID
 	committed func() uint64 // how many of its records may have been released
 
 	promised uint64        // this many records must be sealed...
@@ -45,9 +45,9 @@ type releasedLane struct {
 
 // An unsealedError says that a published seal leaves out released records. The seal is the evidence.
 type unsealedError struct {
-	lane     audit.LaneID
+	lane     wire.LaneID
 	released uint64
-	seal     *audit.Seal
+	seal     *wire.Seal
 }
 
 func (e *unsealedError) Error() string {
@@ -71,7 +71,7 @@ func (c *sealCheck) err() error {
 
 // checkSeals checks the seals until ctx ends or one leaves out released records. That stops the tap until it is restarted.
 func (t *tap) checkSeals(ctx context.Context) {
-	client := ledger.New(t.self)
+	client := quorum.New(t.self)
 	for sleep.For(ctx, sealCheckInterval) {
 		policy := t.self.Accord().At(t.self.Epoch()).Policy
 		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
@@ -80,16 +80,16 @@ func (t *tap) checkSeals(ctx context.Context) {
 		t.lastSeal.Store(t.seals.last)
 		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
 		if unsealed != nil {
-			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(audit.Marshal(unsealed.seal)))
+			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(wire.Marshal(unsealed.seal)))
 			return
 		}
 	}
 }
 
-// sealSource is the part of a [ledger.Client] that the check uses.
+// sealSource is the part of a [quorum.Client] that the check uses.
 type sealSource interface {
-	Status(context.Context) (ledger.Status, error)
-	Seal(ctx context.Context, epoch uint64) (*audit.Published, error)
+	Status(context.Context) (quorum.Status, error)
+	Seal(ctx context.Context, epoch uint64) (*wire.Published, error)
 }
 
 // round makes new promises, and checks the old ones against any new seals.
@@ -138,7 +138,7 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 }
 
 // check compares the lanes with one published seal, and forgets those that it closes.
-func (c *sealCheck) check(lanes []*releasedLane, seal *audit.Seal) *unsealedError {
+func (c *sealCheck) check(lanes []*releasedLane, seal *wire.Seal) *unsealedError {
 	for _, l := range lanes {
 		var sealed uint64
 		e := seal.Entry(l.id)

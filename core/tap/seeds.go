@@ -5,18 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file is the tap's part in accounting for compute, and does nothing unless the accord declares a capacity. It keeps
 // each gateway supplied with seeds of idle work, and says what credit an exchange has earned.
 //
-// A seed is an exchange that has no client (see [link.IdleWork]). It earns once, because an exchange ends once. Nobody can
+// A seed is an exchange that has no client (see [inference.IdleWork]). It earns once, because an exchange ends once. Nobody can
 // work ahead on it, because its units follow from a random salt. The tap checks no result: that is for the checkers' samples.
 
 // compute returns the terms under which work earns now.
-func (t *tap) compute() audit.Compute {
+func (t *tap) compute() wire.Compute {
 	return computeTerms(t.self.Accord(), t.self.Epoch(), t.lastSeal.Load())
 }
 
@@ -25,7 +25,7 @@ func (t *tap) compute() audit.Compute {
 // The tap cannot be sure in which epoch a record will fall. It may be the one after the open epoch. It may also be as early
 // as the one after the seal, since the open epoch is only one replica's word. So the terms have the highest rate of all those
 // epochs, which gives the least credit.
-func computeTerms(a *audit.Accord, epoch uint64, seal *audit.Seal) audit.Compute {
+func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal) wire.Compute {
 	terms, begun := a.At(epoch).Policy.Compute, provedBegun(a, seal)
 	if terms.Declared() {
 		terms.Rate = a.HighestRate(begun, max(epoch, begun)+1)
@@ -39,7 +39,7 @@ func (c *conn) renewSeeds() {
 	s, terms := c.session, c.session.compute()
 	for _, x := range c.seeds {
 		if time.Since(x.admitted) > terms.Expiry.Duration {
-			x.cancelLocked(audit.OverAge)
+			x.cancelLocked(wire.OverAge)
 		}
 	}
 	if !terms.Declared() || c.refusing.Load() || s.halted.Load() {

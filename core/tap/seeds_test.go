@@ -3,7 +3,7 @@ package tap
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -11,10 +11,10 @@ import (
 // An amendment halves the accelerators' rate from epoch 5, so that the same work earns twice as much. A lying replica that
 // could make a tap apply it early would leave the operator half of its capacity for training (P9, P10).
 func TestALowerRateAppliesOnlyOnTheWordOfASeal(t *testing.T) {
-	c := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.Compute = nodetest.Compute() })
+	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Compute = nodetest.Compute() })
 	high := c.Accord.Policy.Compute.Rate
-	amend := func(a *audit.Accord, number, from, rate uint64) *audit.Accord {
-		m := &audit.Amendment{Number: number, From: from, Terms: a.Terms}
+	amend := func(a *wire.Accord, number, from, rate uint64) *wire.Accord {
+		m := &wire.Amendment{Number: number, From: from, Terms: a.Terms}
 		m.Terms.Policy.Compute.Rate = rate
 		m.Agree(a, c.Secrets[accord.OperatorName].SigningKey())
 		c.Sign(m, "office-0")
@@ -27,15 +27,15 @@ func TestALowerRateAppliesOnlyOnTheWordOfASeal(t *testing.T) {
 	a := amend(amend(c.Accord, 1, 5, high/2), 2, 20, 2*high)
 	for name, tc := range map[string]struct {
 		open uint64
-		seal *audit.Seal
+		seal *wire.Seal
 		want uint64
 	}{
 		"no seal":                       {9, nil, high},
-		"too early a seal":              {9, &audit.Seal{Epoch: 3, Version: a.Version()}, high},
-		"a seal without the amendment":  {9, &audit.Seal{Epoch: 8, Version: a.ID()}, high},
-		"too early an open epoch":       {9, &audit.Seal{Epoch: 20, Version: a.Version()}, 2 * high},
-		"the seal before its epoch":     {5, &audit.Seal{Epoch: 4, Version: a.Version()}, high / 2},
-		"a higher rate in the next one": {19, &audit.Seal{Epoch: 18, Version: a.Version()}, 2 * high},
+		"too early a seal":              {9, &wire.Seal{Epoch: 3, Version: a.Version()}, high},
+		"a seal without the amendment":  {9, &wire.Seal{Epoch: 8, Version: a.ID()}, high},
+		"too early an open epoch":       {9, &wire.Seal{Epoch: 20, Version: a.Version()}, 2 * high},
+		"the seal before its epoch":     {5, &wire.Seal{Epoch: 4, Version: a.Version()}, high / 2},
+		"a higher rate in the next one": {19, &wire.Seal{Epoch: 18, Version: a.Version()}, 2 * high},
 	} {
 		if got := computeTerms(a, tc.open, tc.seal).Rate; got != tc.want {
 			t.Errorf("with %s, the rate is %d, want %d", name, got, tc.want)

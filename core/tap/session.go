@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/tap/schedule"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file holds a tap's state for one lane, and decides which gateway gets each request. It also has
@@ -30,7 +30,7 @@ const (
 
 	// maxOpen limits the open exchanges on one connection, whatever capacity its gateway claims.
 	// A cancelled exchange counts until it has ended.
-	maxOpen = audit.MaxPieces
+	maxOpen = wire.MaxPieces
 
 	// A gateway that has been silent for quietAfter gets new exchanges only if no other can take them.
 	// After deadAfter it gets none.
@@ -42,7 +42,7 @@ const (
 // and the exchanges that the lane records, and they all end when the session does.
 type session struct {
 	*tap
-	id          audit.LaneID
+	id          wire.LaneID
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
@@ -52,7 +52,7 @@ type session struct {
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
 	mu        sync.Mutex
-	counters  audit.Counters
+	counters  wire.Counters
 	open      list.List         // of *exchange, oldest first
 	gateways  []string          // every gateway that the session has dialled, preferred first
 	conns     []*conn           // in the order of gateways
@@ -76,14 +76,14 @@ type exchange struct {
 	number   uint64 // unique in the lane, counting from 1
 	session  *session
 	conn     *conn
-	profile  audit.Hash // the digest of the model's profile, when the request was admitted
-	input    uint32     // bytes in the prompt, padded
+	profile  wire.Hash // the digest of the model's profile, when the request was admitted
+	input    uint32    // bytes in the prompt, padded
 	admitted time.Time
-	earns    *audit.Profile // what its tokens are worth; nil if the answer could come from a cache
+	earns    *wire.Profile // what its tokens are worth; nil if the answer could come from a cache
 
 	// Guarded by session.mu.
-	inOpen    *list.Element      // its element of session.open; nil once it has its record
-	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+	inOpen    *list.Element     // its element of session.open; nil once it has its record
+	cancelled wire.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the goroutine that runs conn.receive.
 	validator   link.Validator
@@ -94,10 +94,10 @@ type exchange struct {
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
-func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
+func (t *tap) newSession(ctx context.Context, id wire.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
 	if terms := t.self.Accord().Policy.Schedule; terms.On() {
-		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: ledger.New(t.self).LaneMask(id)}
+		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: quorum.New(t.self).LaneMask(id)}
 		s.connections.Go(func() { s.runTicks(ctx) })
 	}
 	s.followGateways(ctx)
@@ -146,24 +146,24 @@ func (c *conn) full() bool {
 }
 
 // admit begins a client's exchange on a gateway that has room for it.
-func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Profile) error {
+func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profile) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticker != nil && s.ticker.stopped {
-		return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	c := s.pick()
 	if c == nil {
 		if !s.connected && time.Since(s.started) < deadAfter { // The tap is still dialling.
-			return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+			return s.turnAway(wire.ByTap, openai.ErrUnavailable)
 		}
-		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
+		return s.turnAway(wire.ByOperator, openai.ErrUnavailable)
 	}
 	if c.full() {
 		if c.capacity == 0 {
-			return s.turnAway(audit.ByOperator, openai.ErrOverloaded)
+			return s.turnAway(wire.ByOperator, openai.ErrOverloaded)
 		}
-		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
+		return s.turnAway(wire.ByInput, openai.ErrOverloaded)
 	}
 	c.begin(x, request)
 	if x.scheduled != nil {
@@ -208,7 +208,7 @@ func (s *session) pick() *conn {
 
 // cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
 // exchange stays open until the gateway sends its last piece, or the connection ends.
-func (x *exchange) cancel(why audit.FinishReason) {
+func (x *exchange) cancel(why wire.FinishReason) {
 	x.session.mu.Lock()
 	defer x.session.mu.Unlock()
 	if x.scheduled != nil {
@@ -217,8 +217,8 @@ func (x *exchange) cancel(why audit.FinishReason) {
 	x.cancelLocked(why)
 }
 
-func (x *exchange) cancelLocked(why audit.FinishReason) {
-	if x.inOpen != nil && x.cancelled == audit.Open {
+func (x *exchange) cancelLocked(why wire.FinishReason) {
+	if x.inOpen != nil && x.cancelled == wire.Open {
 		x.cancelled = why
 		x.conn.batch.Cancel = append(x.conn.batch.Cancel, x.number)
 		x.conn.wake()
@@ -268,7 +268,7 @@ func (s *session) maintain(ctx context.Context) error {
 		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
 		// the writer keeps resending what it has, so more heartbeats would only pile up.
 		if first || err == nil && !s.appended {
-			s.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
+			s.append([]wire.Record{{Kind: wire.HeartbeatRecord}})
 		}
 		s.appended = false
 		s.expire()
@@ -290,10 +290,10 @@ func (s *session) maintain(ctx context.Context) error {
 // countTurnedAway adds the refusals since the last heartbeat to the counters, which the tap signs with its next
 // record. The caller holds s.mu.
 func (s *session) countTurnedAway() {
-	for by := range audit.Parties {
+	for by := range wire.Parties {
 		n := s.turnedAway[by].Swap(0)
 		s.counters.TurnedAway[by] += n
-		if n > 0 && audit.Party(by) == audit.ByOperator {
+		if n > 0 && wire.Party(by) == wire.ByOperator {
 			s.counters.Unserved += heartbeatInterval
 		}
 	}
@@ -311,8 +311,8 @@ func (s *session) expire() {
 		if age < limit {
 			return
 		}
-		x.cancelLocked(audit.OverAge)
-		if age > limit+audit.CancelTime && !slices.Contains(dropped, x.conn) {
+		x.cancelLocked(wire.OverAge)
+		if age > limit+wire.CancelTime && !slices.Contains(dropped, x.conn) {
 			s.dropOverdue(x.conn)
 			dropped = append(dropped, x.conn)
 		}
@@ -324,9 +324,9 @@ func (s *session) expire() {
 // While clients keep the link over its quota, the exchange's last piece may be waiting for the tap to read it. The other
 // exchanges are then the tap's to answer for, and not the operator's.
 func (s *session) dropOverdue(c *conn) {
-	if time.Since(s.quota.lastHeld()) < audit.CancelTime {
+	if time.Since(s.quota.lastHeld()) < wire.CancelTime {
 		for _, x := range c.open {
-			x.cancelLocked(audit.Uncommitted)
+			x.cancelLocked(wire.Uncommitted)
 		}
 	}
 	c.drop(errors.New("the gateway did not end an over-age exchange"))

@@ -38,12 +38,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/tap/relay"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Options are a tap's own settings. All else is in the accord.
@@ -72,11 +72,11 @@ type tap struct {
 
 	firstTick time.Time // of a release schedule; see ticks.go
 
-	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
+	turnedAway [wire.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
 
-	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
-	lastSeal     atomic.Pointer[audit.Seal]         // the latest that checkSeals has verified, or nil
-	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
+	attestations atomic.Pointer[wire.Attestations] // nil until the ledger has answered
+	lastSeal     atomic.Pointer[wire.Seal]         // the latest that checkSeals has verified, or nil
+	catalogue    atomic.Pointer[catalogue]         // a cache; see models.go
 
 	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
 
@@ -100,7 +100,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
-	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
+	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
@@ -120,7 +120,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	var background sync.WaitGroup
 	background.Go(func() { t.openLanes(lanes) })
 	background.Go(func() {
-		ledger.New(self).FollowAttestations(lanes, func(ts audit.Attestations) { t.attestations.Store(&ts) })
+		quorum.New(self).FollowAttestations(lanes, func(ts wire.Attestations) { t.attestations.Store(&ts) })
 	})
 	defer func() { stop(); background.Wait() }()
 	go t.checkSeals(lanes)
@@ -158,13 +158,13 @@ func (t *tap) whyNoLane() error {
 
 // openLanes runs one session after another until ctx ends, each on a new lane.
 func (t *tap) openLanes(ctx context.Context) {
-	client := ledger.New(t.self)
+	client := quorum.New(t.self)
 	for ctx.Err() == nil {
 		id, err := client.OpenLane(ctx)
 		if err == nil {
 			// Fetching the ledger's status also fetches the accord's amendments. Without those, the tap
 			// might serve a model that is no longer declared.
-			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
+			_, err = client.Await(ctx, func(quorum.Status) bool { return true })
 		}
 		if err != nil {
 			t.noLane.Store(&laneRefusal{err, time.Now()})
@@ -198,7 +198,7 @@ func (t *tap) cut() {
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
 		for _, x := range c.open {
-			x.cancelLocked(audit.Uncommitted)
+			x.cancelLocked(wire.Uncommitted)
 		}
 		c.drop(errors.New("the tap is stopping"))
 	}
@@ -243,13 +243,13 @@ func (t *tap) overloaded() bool {
 		return false // Start says that the link is unavailable, or puts its refusal on the schedule.
 	}
 	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
-		t.turnedAway[audit.ByClient].Add(1)
+		t.turnedAway[wire.ByClient].Add(1)
 		return true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.pick(); c != nil && c.capacity > 0 && c.full() { // For a gateway that offers nothing, admit charges the operator.
-		t.turnedAway[audit.ByInput].Add(1)
+		t.turnedAway[wire.ByInput].Add(1)
 		return true
 	}
 	return false
@@ -258,10 +258,10 @@ func (t *tap) overloaded() bool {
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
 // commit now, if the checkers cannot replay the model, or if the link is overloaded.
-func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
+func (t *tap) Start(call *openai.Call) (cancel func(wire.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
-		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
+		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	cancel, err = t.start(s, call)
 	if err != nil && s.ticker != nil {
@@ -271,25 +271,25 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 }
 
 // start is Start, for a session that can commit.
-func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReason), err error) {
+func (t *tap) start(s *session, call *openai.Call) (cancel func(wire.FinishReason), err error) {
 	if t.seals.err() != nil || t.relay.Err() != nil {
-		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
+		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	// The quota may have filled while the request was uploaded. The rate limit has counted it already, unless there is a schedule.
 	models, now := t.models(), time.Now()
 	if !t.quota.admitsRequest(now) || s.ticker != nil && !t.limiter.Allow() {
-		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
+		return nil, t.turnAway(wire.ByClient, openai.ErrOverloaded)
 	}
 	a, model := models.accord, models.admitted[call.Request.Model]
 	if model == nil {
-		return nil, t.turnAway(audit.ByTap, errUnattested)
+		return nil, t.turnAway(wire.ByTap, errUnattested)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.MetaSalt[:])
 	_, profile := a.Model(model.Name)
 	x := &exchange{
-		call: call, session: s, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		call: call, session: s, profile: profile, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if _, fresh := request.Nonce(); fresh {
@@ -305,8 +305,8 @@ func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReas
 }
 
 // turnAway counts a request that the tap refuses, and returns err. Such a request gets no record, so that a flood
-// costs the replicas nothing. [audit.Counters.TurnedAway] says what each party stands for.
-func (t *tap) turnAway(by audit.Party, err error) error {
+// costs the replicas nothing. [wire.Counters.TurnedAway] says what each party stands for.
+func (t *tap) turnAway(by wire.Party, err error) error {
 	t.turnedAway[by].Add(1)
 	return err
 }

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file releases answers on the tap's own clock, if the accord sets a release schedule. Package [schedule] has the
@@ -23,7 +23,7 @@ import (
 // Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
 
 const (
-	// Reading prompts takes an engine's time too. So when the tap compares a link's load with [audit.Schedule.Streams], it
+	// Reading prompts takes an engine's time too. So when the tap compares a link's load with [wire.Schedule.Streams], it
 	// counts every promptPerStream bytes of the prompts that came in the last tick as one more stream.
 	promptPerStream = 1024
 	// maxCatchUp is the most ticks that a tap which has fallen behind releases at once.
@@ -37,7 +37,7 @@ const readyWithoutGateway = time.Minute
 // A ticker is a session's state under a schedule. It is guarded by session.mu.
 type ticker struct {
 	schedule.Clock
-	mask          audit.Hash  // of the lane's receipts; never changes
+	mask          wire.Hash   // of the lane's receipts; never changes
 	answers       []*exchange // whose clients have more to get, oldest first
 	admittedBytes uint64      // the lane's AdmittedBytes, at the latest tick
 	held          time.Time   // what quota.lastHeld returned at the latest tick
@@ -57,14 +57,14 @@ type scheduled struct {
 
 // enqueue puts an exchange on the schedule. profile is nil for a request that is turned away.
 // The caller holds s.mu.
-func (s *session) enqueue(x *exchange, r *link.Request, profile *audit.Profile) {
+func (s *session) enqueue(x *exchange, r *link.Request, profile *wire.Profile) {
 	x.scheduled.answer = s.ticker.NewAnswer(r, profile)
 	s.ticker.answers = append(s.ticker.answers, x)
 }
 
 // refuseOnSchedule turns a request away at a tick, and counts that. The operator can make the tap refuse requests from any
 // moment on, for example by saying that it is full. So a refusal that came at once would be a way to signal.
-func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel func(audit.FinishReason), err error) {
+func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel func(wire.FinishReason), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticker.stopped {
@@ -73,7 +73,7 @@ func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel fun
 	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
 	call.Request.Prompt = nil
 	s.enqueue(x, &call.Request, nil)
-	x.scheduled.answer.Add(&link.Piece{Finish: audit.Unavailable})
+	x.scheduled.answer.Add(&link.Piece{Finish: wire.Unavailable})
 	return x.cancel, nil
 }
 
@@ -177,31 +177,31 @@ func (s *session) tick() *commit {
 	if m == nil {
 		return nil
 	}
-	record := audit.Record{Kind: audit.TickRecord}
+	record := wire.Record{Kind: wire.TickRecord}
 	rand.Read(record.Nonce[:])
 	for i, x := range m.exchanges {
 		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
 		admitted, wantsReceipt := x.scheduled.refusal == nil, x.wantsReceipt(&p)
-		if p.Finish > audit.LastPieceReason { // only a gateway's reasons are part of a transcript
-			p.Finish = audit.Open
+		if p.Finish > wire.LastPieceReason { // only a gateway's reasons are part of a transcript
+			p.Finish = wire.Open
 		}
 		if admitted {
 			x.scheduled.released.Add(&p)
 		}
 		if admitted && wantsReceipt {
 			hashes := x.scheduled.released.Hashes()
-			hashed.blinded, hashed.finish = audit.Blind(record.Nonce, hashes.Metadata), p.Finish
-			m.leaves = append(m.leaves, audit.Leaf{Digest: audit.Digest(hashes.Text, hashed.blinded)})
+			hashed.blinded, hashed.finish = wire.Blind(record.Nonce, hashes.Metadata), p.Finish
+			m.leaves = append(m.leaves, wire.Leaf{Digest: wire.Digest(hashes.Text, hashed.blinded)})
 		}
 		m.pieces = append(m.pieces, hashed)
 	}
-	m.tree = audit.FrameTree(record.Nonce, m.leaves, m.tree)
+	m.tree = wire.FrameTree(record.Nonce, m.leaves, m.tree)
 	record.Number, record.Digest = uint64(len(m.leaves)), m.tree.Root()
 
 	defer s.writer.Flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.index, m.end = s.append([]audit.Record{record})
+	m.index, m.end = s.append([]wire.Record{record})
 	return m
 }
 
@@ -230,7 +230,7 @@ func (s *session) takeDue() *commit {
 		if due {
 			m.frame.Pieces, m.exchanges = append(m.frame.Pieces, p), append(m.exchanges, x)
 		}
-		return p.Finish != audit.Open
+		return p.Finish != wire.Open
 	})
 	return m
 }

@@ -14,11 +14,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // serveFastHTTP is the link's server on fasthttp, with the product's parser. It does only the main
 // job: it has no budgets for memory, no errors in OpenAI's form, and no HTTP/2, which fasthttp lacks.
-func serveFastHTTP(l net.Listener, engine link.Engine) error {
+func serveFastHTTP(l net.Listener, engine inference.Engine) error {
 	server := &fasthttp.Server{
 		MaxRequestBodySize: openai.MaxBody, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		Logger: log.New(io.Discard, "", 0),

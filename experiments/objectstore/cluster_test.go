@@ -160,7 +160,7 @@ func startCluster(b *testing.B, d design, s store) *cluster {
 	c.Wipe(c.All()...) // The ring is wanted for its keys and its links, and not for the vaults that it runs in this process.
 	check(b, accord.Save(filepath.Join(c.dataFolder(0), "../accord.toml"), c.Accord.Terms))
 	for _, i := range c.All() {
-		check(b, c.Secrets[vaultName(i)].Save(c.dataFolder(i)+".key"))
+		check(b, accord.SaveSecrets(c.Secrets[vaultName(i)], c.dataFolder(i)+".key"))
 	}
 	if d.buffered {
 		c.bucket = fmt.Sprint("retention-", time.Now().UnixNano())

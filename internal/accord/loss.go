@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 )
 
 // If a majority of the replicas' disks is lost, an accord cannot go on. The office and the operator then
@@ -13,13 +14,13 @@ import (
 // SaveLoss writes a successor accord with its loss, replacing any file at path. The loss may still lack
 // a signature. Once it has both, the file is an accord that [Load] accepts.
 func SaveLoss(path string, successor *audit.Accord, l *audit.Loss) error {
-	return replace(path, file{Terms: successor.Terms, Loss: l}, 0o644)
+	return config.Replace(path, config.AccordFile{Terms: successor.Terms, Loss: l}, 0o644)
 }
 
 // LoadLoss reads what SaveLoss wrote. It does not check the signatures.
 func LoadLoss(path string) (successor *audit.Accord, l *audit.Loss, err error) {
-	var f file
-	if err := read(path, &f); err != nil {
+	var f config.AccordFile
+	if err := config.Read(path, &f); err != nil {
 		return nil, nil, err
 	}
 	if f.Loss == nil {

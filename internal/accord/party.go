@@ -16,6 +16,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 )
 
 // This file has the steps by which parties that distrust each other set up an accord, without any of them
@@ -60,9 +61,9 @@ func Keygen(dir, name string, previous Secrets) error {
 		if err != nil {
 			return fmt.Errorf("%s needs the operator's key to be made first: %w", name, err)
 		}
-		s.copyRetention(operator)
+		copyRetention(&s, operator)
 	case audit.Office:
-		s.retire(s.Draw)
+		retire(&s, s.Draw)
 		s.Draw, public.Draw = NewDrawKey()
 	case audit.Tap, audit.Replica, audit.Checker:
 	case audit.Replayer:
@@ -71,10 +72,10 @@ func Keygen(dir, name string, previous Secrets) error {
 		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, audit.Roles)
 	}
 	public.Key = s.Public()
-	if err := s.Save(filepath.Join(dir, name+".key")); err != nil {
+	if err := SaveSecrets(s, filepath.Join(dir, name+".key")); err != nil {
 		return err
 	}
-	return create(filepath.Join(dir, name+".pub"), public, 0o644)
+	return config.Create(filepath.Join(dir, name+".pub"), public, 0o644)
 }
 
 // ShareOpeningKey makes the checkers' opening key, and writes two files to dir:
@@ -84,7 +85,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	var recipients []age.Recipient
 	for _, path := range checkers {
 		var public Public
-		if err := read(path, &public); err != nil {
+		if err := config.Read(path, &public); err != nil {
 			return err
 		}
 		key, err := ssh.NewPublicKey(ed25519.PublicKey(public.Key[:]))
@@ -106,7 +107,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	if _, err := w.Write(secret[:]); err != nil {
 		return err
 	}
-	if err := errors.Join(w.Close(), create(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
+	if err := errors.Join(w.Close(), config.Create(filepath.Join(dir, openingName+".pub"), Public{Key: opening, Draw: draw}, 0o644)); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, openingName+".age"), encrypted.Bytes(), 0o644)
@@ -128,7 +129,7 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 		return err
 	}
 	defer encrypted.Close()
-	s.retire(s.Opening)
+	retire(&s, s.Opening)
 	plain, err := age.Decrypt(encrypted, identity)
 	if err == nil {
 		_, err = io.ReadFull(plain, s.Opening[:])
@@ -136,7 +137,7 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	if err != nil {
 		return fmt.Errorf("%s holds no opening key for %s: %w", encryptedFile, keyFile, err)
 	}
-	return replace(keyFile, s, 0o600)
+	return config.Replace(keyFile, s, 0o600)
 }
 
 // Assemble fills in the terms' public keys from the .pub files in dir, and gives the terms a random
@@ -144,7 +145,7 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 func Assemble(t *audit.Terms, dir string) error {
 	var errs []error
 	load := func(name string) (public Public) {
-		errs = append(errs, read(filepath.Join(dir, name+".pub"), &public))
+		errs = append(errs, config.Read(filepath.Join(dir, name+".pub"), &public))
 		return public
 	}
 	t.Nonce, t.Operator = audit.Hash(NewSecret()), load(OperatorName).Key
@@ -155,34 +156,4 @@ func Assemble(t *audit.Terms, dir string) error {
 		t.Nodes[i].Key, t.DrawKey = public.Key, cmp.Or(t.DrawKey, public.Draw)
 	}
 	return errors.Join(errs...)
-}
-
-// Identify returns the accord's node whose key is in s. It fails unless s has every secret that the
-// node's role needs. A replayer goes by its checker's name.
-func (s Secrets) Identify(a *audit.Accord) (audit.Node, error) {
-	if s.IsReplayer() {
-		return s.identifyReplayer(a)
-	}
-	n, ok := a.NodeWithKey(s.Public())
-	if !ok {
-		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)
-	}
-	switch n.Role {
-	case audit.Gateway, audit.Vault:
-		if s.Retention == (audit.Key{}) {
-			return n, fmt.Errorf("%s lacks the operator's retention key", n.Name)
-		}
-	case audit.Office:
-		if publicDrawKey(s.For(a).Draw) != a.DrawKey {
-			return n, fmt.Errorf("%s lacks the accord's draw key", n.Name)
-		}
-	case audit.Checker:
-		if publicOpeningKey(s.For(a).Opening) != a.OpeningKey {
-			return n, fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept"`, n.Name)
-		}
-		if publicDrawKey(s.For(a).CheckersDraw()) != a.CheckersDrawKey {
-			return n, errors.New("the accord's checkers_draw_key does not belong to its opening_key: take both from one opening.pub")
-		}
-	}
-	return n, nil
 }

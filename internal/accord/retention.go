@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 )
 
 // This file has the three steps by which the operator rotates the retention key, as changes to its key files.
@@ -18,7 +19,7 @@ import (
 // repeated, so one that was interrupted is simply run again.
 
 // RetentionKeys returns every key that stored data may be under, beginning with the one that gateways encrypt with.
-func (s Secrets) RetentionKeys() []audit.Key {
+func RetentionKeys(s Secrets) []audit.Key {
 	keys := append([]audit.Key{s.Retention}, s.OldRetention...)
 	if s.NextRetention != (audit.Key{}) {
 		keys = append(keys, s.NextRetention)
@@ -27,14 +28,14 @@ func (s Secrets) RetentionKeys() []audit.Key {
 }
 
 // AddRetentionKey makes the next retention key, unless there is one already.
-func (s *Secrets) AddRetentionKey() {
+func AddRetentionKey(s *Secrets) {
 	if s.NextRetention == (audit.Key{}) {
 		s.NextRetention = NewSecret()
 	}
 }
 
 // UseNextRetentionKey makes the next key, if there is one, the key that gateways encrypt with.
-func (s *Secrets) UseNextRetentionKey() {
+func UseNextRetentionKey(s *Secrets) {
 	if s.NextRetention != (audit.Key{}) {
 		s.OldRetention = append(slices.Clip(s.OldRetention), s.Retention)
 		s.Retention, s.NextRetention = s.NextRetention, audit.Key{}
@@ -42,9 +43,9 @@ func (s *Secrets) UseNextRetentionKey() {
 }
 
 // DropOldRetentionKeys forgets the keys that were used before the present one.
-func (s *Secrets) DropOldRetentionKeys() { s.OldRetention = nil }
+func DropOldRetentionKeys(s *Secrets) { s.OldRetention = nil }
 
-func (s *Secrets) copyRetention(from Secrets) {
+func copyRetention(s *Secrets, from Secrets) {
 	s.Retention, s.NextRetention, s.OldRetention = from.Retention, from.NextRetention, from.OldRetention
 }
 
@@ -62,9 +63,9 @@ func ChangeRetentionKeys(dir string, nodes []string, step func(*Secrets)) error 
 			return fmt.Errorf("a rotation needs the key files of the operator and of all its nodes: %w", err)
 		}
 		files[i] = s
-		s.DropOldRetentionKeys()
-		for _, key := range s.RetentionKeys() {
-			if !slices.Contains(files[0].RetentionKeys(), key) {
+		DropOldRetentionKeys(&s)
+		for _, key := range RetentionKeys(s) {
+			if !slices.Contains(RetentionKeys(files[0]), key) {
 				return fmt.Errorf("%s has a retention key that %s lacks, so one of them is an old copy: put the latest in its place", path(name), path(OperatorName))
 			}
 		}
@@ -76,9 +77,9 @@ func ChangeRetentionKeys(dir string, nodes []string, step func(*Secrets)) error 
 	}
 	defer folder.Close()
 	for i, name := range names {
-		files[i].copyRetention(files[0])
+		copyRetention(&files[i], files[0])
 		// Sync each rename, so that after a crash no node's file is ahead of the operator's.
-		if err := errors.Join(replace(path(name), files[i], 0o600), folder.Sync()); err != nil {
+		if err := errors.Join(config.Replace(path(name), files[i], 0o600), folder.Sync()); err != nil {
 			return err
 		}
 	}

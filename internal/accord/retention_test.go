@@ -31,9 +31,9 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 		apply   func(*Secrets)
 		keys    int
 		usesOld bool
-	}{{(*Secrets).AddRetentionKey, 2, true}, {(*Secrets).UseNextRetentionKey, 2, false}, {(*Secrets).DropOldRetentionKeys, 1, false}} {
+	}{{AddRetentionKey, 2, true}, {UseNextRetentionKey, 2, false}, {DropOldRetentionKeys, 1, false}} {
 		check(ChangeRetentionKeys(dir, nodes[:1], step.apply)) // as if it had stopped before the vault's file
-		want := load(OperatorName).RetentionKeys()
+		want := RetentionKeys(load(OperatorName))
 		check(ChangeRetentionKeys(dir, nodes, step.apply))
 		if len(want) != step.keys || (want[0] == oldOperator.Retention) != step.usesOld {
 			t.Fatalf("step %d leaves %d keys, or encrypts with the wrong one", i, len(want))
@@ -41,7 +41,7 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 		added := "vault-" + string(rune('1'+i))
 		check(Keygen(dir, added, Secrets{}))
 		for _, name := range []string{OperatorName, "gateway-0", "vault-0", added} {
-			if !slices.Equal(load(name).RetentionKeys(), want) {
+			if !slices.Equal(RetentionKeys(load(name)), want) {
 				t.Errorf("after step %d, %s has other keys", i, name)
 			}
 		}
@@ -52,8 +52,8 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 
 	current := load("vault-0").Retention
 	check(os.Remove(path(OperatorName)))
-	check(oldOperator.Save(path(OperatorName)))
-	err := ChangeRetentionKeys(dir, nodes, (*Secrets).AddRetentionKey)
+	check(SaveSecrets(oldOperator, path(OperatorName)))
+	err := ChangeRetentionKeys(dir, nodes, AddRetentionKey)
 	if err == nil || !strings.Contains(err.Error(), "an old copy") || load("vault-0").Retention != current {
 		t.Errorf("with an old operator.key: %v", err)
 	}

@@ -52,9 +52,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -290,7 +290,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	}
 	defer release()
 	a := ch.drawn.Accord
-	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job, confirm bool) (result, error) {
+	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j, confirm)

@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -20,15 +21,15 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 	results := link.IdleResults(opening.Answer.Metadata)
 	done := results.Done()
 
-	job := &link.Job{Exchange: opening.Exchange, Profile: link.IdleProfile}
+	job := &inference.Job{Exchange: opening.Exchange, Profile: inference.IdleProfile}
 	unitAt := map[uint64]uint32{} // by a sample's position
 	for _, s := range drawn.Samples {
 		if s.By == audit.ByCredit && s.Lane == lane && s.Holds(record) {
-			unitAt[s.Position] = uint32(link.DrawnUnit(s, record, done))
+			unitAt[s.Position] = uint32(inference.DrawnUnit(s, record, done))
 			job.Units = append(job.Units, unitAt[s.Position])
 		}
 	}
-	_, err := link.IdleWorkOf(&opening.Exchange)
+	_, err := inference.IdleWorkOf(&opening.Exchange)
 	if err != nil || len(job.Units) == 0 { // only a tap that was tampered with commits such a seed
 		return nil, nil
 	}
@@ -47,7 +48,7 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 		return true
 	})
 	if err != nil {
-		return nil, &replayError{err, link.IdleProfile}
+		return nil, &replayError{err, inference.IdleProfile}
 	}
 	var rs rulings
 	for position, unit := range unitAt {
@@ -62,8 +63,8 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 }
 
 // replayIdle computes the units of a job. The result has each unit's hash in the place of a text's.
-func replayIdle(ctx context.Context, worker idle.Worker, j *link.Job) (result, error) {
-	work, err := link.IdleWorkOf(&j.Exchange)
+func replayIdle(ctx context.Context, worker idle.Worker, j *inference.Job) (result, error) {
+	work, err := inference.IdleWorkOf(&j.Exchange)
 	if err != nil {
 		return result{}, err
 	}

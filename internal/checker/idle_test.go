@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -35,9 +36,9 @@ func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (r
 
 func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	b := newBench(t)
-	seed := func(salt byte) (*link.Opening, link.IdleWork) {
+	seed := func(salt byte) (*link.Opening, inference.IdleWork) {
 		o := &link.Opening{Exchange: link.Exchange{TextSalt: audit.Salt{salt}, Request: link.SeedRequest(nodetest.Compute().Idle)}}
-		work, _ := link.IdleWorkOf(&o.Exchange)
+		work, _ := inference.IdleWorkOf(&o.Exchange)
 		return o, work
 	}
 	o, work := seed(1)
@@ -51,7 +52,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	o.Answer = *results.Piece(0)
 
 	confirmed := 0
-	reasons, traces := b.judgeByCredit(o, 5, func(j *link.Job, confirm bool) (result, error) {
+	reasons, traces := b.judgeByCredit(o, 5, func(j *inference.Job, confirm bool) (result, error) {
 		if len(j.Metadata) > 0 {
 			t.Error("the replayer was told the results")
 		}
@@ -68,7 +69,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 		t.Error("a match must have the unit's whole hash as its trace, and a mismatch none")
 	}
 
-	reasons, _ = b.judgeByCredit(o, 1, func(j *link.Job, confirm bool) (result, error) {
+	reasons, _ = b.judgeByCredit(o, 1, func(j *inference.Job, confirm bool) (result, error) {
 		if len(j.Units) != 1 {
 			t.Errorf("one sample cost %d units", len(j.Units))
 		}

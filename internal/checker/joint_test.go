@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 )
@@ -71,7 +72,7 @@ func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reaso
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *link.Job, confirm bool) (result, error) {
+	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *inference.Job, confirm bool) (result, error) {
 		if !confirm {
 			replays++
 		}

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
@@ -25,7 +25,7 @@ func TestAReplayersKeyFileCanNeitherSignNorDecrypt(t *testing.T) {
 	b, dir := newBench(t), t.TempDir()
 	checker, checkerFile, file := b.Secrets["checker-0"], filepath.Join(dir, "checker.key"), filepath.Join(dir, "replayer.key")
 	checker.Retired = []audit.Key{accord.NewSecret()}
-	if err := checker.Save(checkerFile); err != nil {
+	if err := accord.SaveSecrets(checker, checkerFile); err != nil {
 		t.Fatal(err)
 	}
 	if err := accord.WriteReplayerKey(checkerFile, file); err != nil {
@@ -57,7 +57,7 @@ func TestAReplayersKeyFileCanNeitherSignNorDecrypt(t *testing.T) {
 	}
 	blob := b.blob(byRequest, served(model.Named("nano")))
 	for _, key := range []audit.Key{replayer.For(b.Accord).Opening, replayer.Signing, replayer.ReplaysFor} {
-		if _, err := link.DecryptOpening(b.Accord, key, byRequest.Epoch, blob); err == nil {
+		if _, err := inference.DecryptOpening(b.Accord, key, byRequest.Epoch, blob); err == nil {
 			t.Error("a replayer decrypted an opening")
 		}
 	}

@@ -17,10 +17,11 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
-// This file is the checker's end of a replay. A [link.Job] asks for one exchange to be run through the
+// This file is the checker's end of a replay. A [inference.Job] asks for one exchange to be run through the
 // model again. The work is done by replayers, which are separate processes that connect to their checker.
 // replayer.go is their end.
 
@@ -147,7 +148,7 @@ func (p *pool) server() *rpc.Server {
 //
 // It waits for a slot while all are busy, or while there is no replayer at all. It returns errLacking if
 // the replayers do not have the job's profile, or if the job is pinned to one that does not have it now.
-func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, error) {
+func (p *pool) replay(ctx context.Context, j *inference.Job, confirm bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
 	o := offer{
 		exchange: exchangeID{j.Exchange.TextSalt, j.Exchange.Number},
@@ -217,7 +218,7 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	}
 	var profile audit.Hash
 	copy(profile[:], hello.Profile)
-	if profile != noProfile && profile != link.IdleProfile && p.self.Accord().Profile(profile) == nil {
+	if profile != noProfile && profile != inference.IdleProfile && p.self.Accord().Profile(profile) == nil {
 		return status.Error(codes.NotFound, "this checker does not know that profile yet")
 	}
 	// The header tells the replayer that its slot was accepted, without its having to wait for a job.

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -42,8 +43,8 @@ func (b bench) pool() *pool {
 }
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
-func (b bench) replayer(slots int, work func(context.Context, *link.Job)) (stop func()) {
-	r := &replayer{self: b.Replayer("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ link.Replayer, j *link.Job) (result, error) {
+func (b bench) replayer(slots int, work func(context.Context, *inference.Job)) (stop func()) {
+	r := &replayer{self: b.Replayer("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ inference.Replayer, j *inference.Job) (result, error) {
 		work(ctx, j)
 		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
@@ -61,7 +62,7 @@ func (b bench) run(r *replayer) (stop func()) {
 func (b bench) start(p *pool, number byte) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		job := &link.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)}
+		job := &inference.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)}
 		r, err := p.replay(b.t.Context(), job, false)
 		for errors.Is(err, errLacking) { // a replayer has connected, and is still checking its known answers
 			time.Sleep(time.Millisecond)
@@ -105,13 +106,13 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b, engine := newBench(t), new(swappable)
 		engine.Store(model.Named("nano"))
-		p, job := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
-		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
-			return map[string]link.Replayer{"nano": engine}[m.Name]
+		p, job := b.pool(), inference.NewJob(alone(byRequest, served(model.Named("nano"))))
+		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) inference.Replayer {
+			return map[string]inference.Replayer{"nano": engine}[m.Name]
 		}}
 		b.run(r)
 		nodetest.Eventually(t, "the pool to see the replayer", p.connected)
-		if _, err := p.replay(t.Context(), &link.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
+		if _, err := p.replay(t.Context(), &inference.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
 			t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
 		}
 		if n := p.begun.Load(); n != 0 {
@@ -123,7 +124,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 			t.Error("other weights confirmed a replay")
 		}
 		nodetest.Eventually(t, "the replayer to abstain", func() bool {
-			return p.lacks(nano.Digest()) && errors.Is(r.self.Ready(), link.ErrWrongAnswer)
+			return p.lacks(nano.Digest()) && errors.Is(r.self.Ready(), inference.ErrWrongAnswer)
 		})
 
 		engine.Store(model.Named("nano"))
@@ -138,7 +139,7 @@ func TestAVeryLongReplayHoldsUpNothingAndIsNotCutOff(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		p, began, finish := b.pool(), make(chan error, 1), make(chan struct{})
-		b.replayer(2, func(ctx context.Context, j *link.Job) {
+		b.replayer(2, func(ctx context.Context, j *inference.Job) {
 			if j.Exchange.Number == 0 {
 				began <- nil
 				hold(ctx, finish)
@@ -165,7 +166,7 @@ func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
 			jobs = append(jobs, b.start(p, number))
 		}
 		for range 4 {
-			b.replayer(3, func(ctx context.Context, _ *link.Job) { began <- nil; hold(ctx, finish) })
+			b.replayer(3, func(ctx context.Context, _ *inference.Job) { began <- nil; hold(ctx, finish) })
 			for range 3 {
 				b.await("the wait for a new slot to take a job", began, nil)
 			}
@@ -189,7 +190,7 @@ func TestJobsAreTakenInTheOrderInWhichTheyCame(t *testing.T) {
 		}
 		q := p.queue(nano.Digest())
 		for want := range uint64(jobs) {
-			var j link.Job
+			var j inference.Job
 			o := <-q.offers
 			if err := canon.Decode(o.job.Data, j.Code); err != nil || j.Exchange.Number != want {
 				t.Fatalf("job %d was taken in place %d: %v", j.Exchange.Number, want, err)
@@ -202,7 +203,7 @@ func TestALostReplayerGivesItsJobBack(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		p, began := b.pool(), make(chan error, 1)
-		stop := b.replayer(1, func(ctx context.Context, _ *link.Job) { began <- nil; <-ctx.Done() })
+		stop := b.replayer(1, func(ctx context.Context, _ *inference.Job) { began <- nil; <-ctx.Done() })
 		done := b.start(p, 1)
 		b.await("the wait for the replay to begin", began, nil)
 		stop()
@@ -228,14 +229,14 @@ func (f *fragile) Replay(ctx context.Context, x *link.Exchange, metadata []byte,
 func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b := newBench(t)
-		p, fatal := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
+		p, fatal := b.pool(), inference.NewJob(alone(byRequest, served(model.Named("nano"))))
 		harmless := *fatal
 		harmless.Exchange.Number++
 		var engines [2]fragile
 		var stops [2]func()
 		for i := range engines {
-			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
-				return map[string]link.Replayer{"nano": &engines[i]}[m.Name]
+			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) inference.Replayer {
+				return map[string]inference.Replayer{"nano": &engines[i]}[m.Name]
 			}})
 		}
 		nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })

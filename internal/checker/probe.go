@@ -241,7 +241,7 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 			return found, nil, false
 		}
 	}
-	if release == nil || release.VerifyIn(a, math.MaxUint64) == nil {
+	if release == nil || audit.VerifyReleaseIn(release, a, math.MaxUint64) == nil {
 		return found, release, true
 	}
 

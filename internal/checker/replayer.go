@@ -14,15 +14,15 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
 // This file is the replayer, a process that runs the model again for one checker. It opens several
-// streams to its checker, called slots, and each slot carries one [link.Job] at a time. pool.go is the
+// streams to its checker, called slots, and each slot carries one [inference.Job] at a time. pool.go is the
 // checker's end of the slots.
 //
 // A replayer offers slots for a profile only while its engine gives that profile's known answers.
@@ -45,7 +45,7 @@ const (
 // openings in progress also bounds the size of the jobs that its replayers hold.
 //
 // engines returns the engine that replays a declared model, or nil if this replayer has none. worker replays idle work.
-func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer, worker idle.Worker) error {
+func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) inference.Replayer, worker idle.Worker) error {
 	r := &replayer{self: self, engines: engines, worker: worker, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
 	r.run(ctx)
 	return nil
@@ -54,12 +54,12 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model
 // A replayer offers slots to its checker.
 type replayer struct {
 	self    *node.Self
-	engines func(*audit.Model) link.Replayer
+	engines func(*audit.Model) inference.Replayer
 	worker  idle.Worker
 	slots   int // for each profile
 
 	// replay is a field so that tests can replace it.
-	replay func(context.Context, *audit.Accord, link.Replayer, *link.Job) (result, error)
+	replay func(context.Context, *audit.Accord, inference.Replayer, *inference.Job) (result, error)
 
 	connected, busy atomic.Int64
 	failures        sync.Map // from a profile's digest to the error of its known answers, while they fail
@@ -79,14 +79,14 @@ func (r *replayer) run(ctx context.Context) {
 			}
 			started[profile] = true
 			if engine := r.engines(model); engine != nil {
-				check := func(ctx context.Context) error { return link.CheckKnownAnswers(ctx, engine, model) }
+				check := func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, model) }
 				wg.Go(func() { r.serveProfile(ctx, profile, model.Name, engine, check) })
 			}
 		}
-		if !started[link.IdleProfile] && r.self.Accord().AccountsForCompute() {
-			started[link.IdleProfile] = true
+		if !started[inference.IdleProfile] && audit.AccountsForCompute(r.self.Accord()) {
+			started[inference.IdleProfile] = true
 			check := func(ctx context.Context) error { return idle.Check(ctx, r.worker) }
-			wg.Go(func() { r.serveProfile(ctx, link.IdleProfile, "idle work", nil, check) })
+			wg.Go(func() { r.serveProfile(ctx, inference.IdleProfile, "idle work", nil, check) })
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (r *replayer) ready() error {
 			return err.(error)
 		}
 	}
-	if err, failing := r.failures.Load(link.IdleProfile); failing {
+	if err, failing := r.failures.Load(inference.IdleProfile); failing {
 		return err.(error)
 	}
 	if r.connected.Load() == 0 {
@@ -111,7 +111,7 @@ func (r *replayer) ready() error {
 
 // serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends. check asks
 // for them. Idle work has no engine, since r.worker replays it.
-func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, engine link.Replayer, check func(context.Context) error) {
+func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, engine inference.Replayer, check func(context.Context) error) {
 	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile, name)) {
 		err := check(ctx)
 		if err == nil {
@@ -128,14 +128,14 @@ func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name st
 
 // recheckAfter returns how long to wait before trying a profile's known answers again.
 func (r *replayer) recheckAfter(profile audit.Hash, name string) time.Duration {
-	if _, declared := r.self.Accord().Model(name); declared != profile && profile != link.IdleProfile {
+	if _, declared := r.self.Accord().Model(name); declared != profile && profile != inference.IdleProfile {
 		return recheckRetiredEvery
 	}
 	return recheckEvery
 }
 
 // offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
-func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine link.Replayer, check func(context.Context) error) error {
+func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine inference.Replayer, check func(context.Context) error) error {
 	ctx, withdraw := context.WithCancelCause(ctx)
 	defer withdraw(nil)
 	e := &trustedEngine{Replayer: engine, check: func() error {
@@ -155,7 +155,7 @@ func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine li
 
 // A trustedEngine is an engine that gave the known answers when it was last asked.
 type trustedEngine struct {
-	link.Replayer
+	inference.Replayer
 	check func() error // asks it again, and withdraws its slots if it fails
 
 	mu        sleep.Mutex // held during a check
@@ -256,7 +256,7 @@ func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *check
 // runJob replays one job, and checks the known answers around it if the checker asks for that. It also checks them after
 // a failure, because only they can tell an engine that is broken from one that cannot handle this input.
 func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) (result, error) {
-	var j link.Job
+	var j inference.Job
 	if err := canon.Decode(job.Data, j.Code); err != nil {
 		return result{}, err
 	}
@@ -280,9 +280,9 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 
 // replay runs a job on an engine. It returns the hashes of each prefix of the answer that the job's extents ask for, and the
 // engine's trace.
-func replay(ctx context.Context, a *audit.Accord, engine link.Replayer, j *link.Job) (result, error) {
+func replay(ctx context.Context, a *audit.Accord, engine inference.Replayer, j *inference.Job) (result, error) {
 	hashes, trace, err := j.Run(ctx, a, engine)
-	if errors.Is(err, link.ErrImpossible) {
+	if errors.Is(err, inference.ErrImpossible) {
 		return result{impossible: true}, nil
 	}
 	return result{hashes: hashes, trace: trace}, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -83,8 +84,8 @@ func newRulings(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d dec
 // checker's own fault, and never becomes a vote.
 func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay replayFunc) (rulings, error) {
 	epoch := drawn.Draw.Epoch
-	opening, err := link.DecryptOpening(a, secret, epoch, blob)
-	if errors.Is(err, link.ErrBadBlob) {
+	opening, err := inference.DecryptOpening(a, secret, epoch, blob)
+	if errors.Is(err, inference.ErrBadBlob) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -101,13 +102,13 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replayAndConfirm(opening.Job(), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
+		replayed, err = replayAndConfirm(inference.NewJob(opening), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
 		if err != nil {
 			return nil, &replayError{err, opening.Answer.Profile}
 		}
 	}
 	var rs rulings
-	model, trace := a.At(epoch).ModelNumber(opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
+	model, trace := audit.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
 		reason := audit.Replayed
 		switch {
@@ -143,14 +144,14 @@ func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed res
 
 // A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and
 // just after.
-type replayFunc func(j *link.Job, confirm bool) (result, error)
+type replayFunc func(j *inference.Job, confirm bool) (result, error)
 
 var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
 
 // replayAndConfirm returns a result that may be believed. One that agrees with what the operator claimed is
 // believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
 // engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
-func replayAndConfirm(j *link.Job, replay replayFunc, agrees func(result) bool) (result, error) {
+func replayAndConfirm(j *inference.Job, replay replayFunc, agrees func(result) bool) (result, error) {
 	first, err := replay(j, false)
 	if err != nil || agrees(first) {
 		return first, err

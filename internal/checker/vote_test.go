@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -93,7 +94,7 @@ func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (au
 }
 
 // replay does what a replayer does with a job.
-func (b bench) replay(j *link.Job, _ bool) (result, error) {
+func (b bench) replay(j *inference.Job, _ bool) (result, error) {
 	engine := model.Replayer(b.Accord.Profile(j.Profile))
 	if engine == nil {
 		return result{}, errLacking
@@ -150,7 +151,7 @@ func TestAnAnswerToARequestThatTheAdapterRejectsIsAMismatch(t *testing.T) {
 	}))
 	defer rejecting.Close()
 	server, _ := engine.NewServer(rejecting.URL, engine.Options{})
-	onServer := func(j *link.Job, _ bool) (result, error) {
+	onServer := func(j *inference.Job, _ bool) (result, error) {
 		return replay(t.Context(), b.Accord, server.Replayer(&outside), j)
 	}
 
@@ -259,7 +260,7 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 	reason, err := judgeOne(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
 	wantFault("the wrong opening key", reason, err)
 
-	lost := func(*link.Job, bool) (result, error) { return result{}, errors.New("lost") }
+	lost := func(*inference.Job, bool) (result, error) { return result{}, errors.New("lost") }
 	reason, err = judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
 	wantFault("a lost replayer", reason, err)
 
@@ -281,7 +282,7 @@ func TestADifferenceIsBelievedOnlyIfAConfirmedReplayRepeatsIt(t *testing.T) {
 		"the engine is never steady":  {nano, wrong, otherWrong, audit.Undecided},
 	} {
 		b, o := newBench(t), served(c.served)
-		reason, _ := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), func(j *link.Job, confirm bool) (result, error) {
+		reason, _ := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), func(j *inference.Job, confirm bool) (result, error) {
 			if !confirm {
 				return replay(t.Context(), b.Accord, c.first, j)
 			} else if c.second == nil {
@@ -298,7 +299,7 @@ func TestADifferenceIsBelievedOnlyIfAConfirmedReplayRepeatsIt(t *testing.T) {
 func TestAJobHoldsNoneOfTheTextThatWasClaimed(t *testing.T) {
 	one, other := served(model.Named("nano")), served(model.Named("nano"))
 	other.Answer.Text, other.Answer.Usage = bytes.Repeat([]byte("a"), len(one.Answer.Text)), audit.Usage{}
-	if !bytes.Equal(canon.Encode(alone(byRequest, one).Job().Code), canon.Encode(alone(byRequest, other).Job().Code)) {
+	if !bytes.Equal(canon.Encode(inference.NewJob(alone(byRequest, one)).Code), canon.Encode(inference.NewJob(alone(byRequest, other)).Code)) {
 		t.Error("a replayer can tell what the operator claimed")
 	}
 }
@@ -328,9 +329,9 @@ func FuzzJudge(f *testing.F) {
 
 func FuzzJob(f *testing.F) {
 	a := newBench(f).Accord
-	f.Add(canon.Encode(alone(byRequest, served(model.Named("nano"))).Job().Code))
+	f.Add(canon.Encode(inference.NewJob(alone(byRequest, served(model.Named("nano")))).Code))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var j link.Job
+		var j inference.Job
 		if canon.Decode(data, j.Code) != nil {
 			return
 		}

@@ -110,7 +110,7 @@ func describe(a *audit.Accord) {
 	}
 	if c := a.Policy.Compute; c.Declared() {
 		fmt.Printf("compute   %d %ss of %.4g multiply-adds a second, of which answers may explain %.4g%%, and %.4g%% may stay unexplained\n",
-			c.Accelerators, c.Noun(), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
+			c.Accelerators, audit.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
 		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
 			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
 	}

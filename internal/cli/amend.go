@@ -91,7 +91,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
 		return err
 	}
-	if err := a.CheckChange(m.Terms); err != nil {
+	if err := audit.CheckChange(a, m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
 	}
 	if len(accord.Changes(a.Terms, m.Terms)) == 0 {
@@ -125,7 +125,7 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t au
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
-	earliest := a.Earliest(&m.Terms, status.Sealed)
+	earliest := audit.EarliestEpoch(a, &m.Terms, status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
@@ -167,7 +167,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if amended != a { // if they are the same, an earlier run has already put m in the ledger
-		if err := a.CheckChange(m.Terms); err != nil {
+		if err := audit.CheckChange(a, m.Terms); err != nil {
 			return err
 		}
 		if err := review(a, m, status); err != nil {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/engine/soak"
@@ -65,7 +65,7 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := link.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, link.ErrWrongAnswer) {
+	if err := inference.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, inference.ErrWrongAnswer) {
 		return Failed(fmt.Errorf("the engine at %s does not even repeat its own answers; see docs/engines.md for its flags", server))
 	} else if err != nil {
 		return err
@@ -146,8 +146,8 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	}
 	m := config.Model
 	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, config.Seed)
-	wrongAnswer := link.CheckKnownAnswers(ctx, config.Serve.Replayer(m), m)
-	if errors.Is(wrongAnswer, link.ErrWrongAnswer) {
+	wrongAnswer := inference.CheckKnownAnswers(ctx, config.Serve.Replayer(m), m)
+	if errors.Is(wrongAnswer, inference.ErrWrongAnswer) {
 		fmt.Printf("Even when idle, the serving engine differs: %v.\n", wrongAnswer)
 	} else if wrongAnswer != nil {
 		return fmt.Errorf("the serving engine: %w", engine.Explain(wrongAnswer))

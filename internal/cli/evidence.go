@@ -48,7 +48,7 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return published.Checkpoint(self.Accord())
+		return audit.Checkpoint(published, self.Accord())
 	}
 	if c.Saved {
 		bundle, err := ledger.New(self).Failure(ctx, c.Epoch)

@@ -142,7 +142,7 @@ func (c lossAcceptCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(a.CheckSuccessor(successor, loss), loss.VerifyOffice(successor)); err != nil {
+	if err := errors.Join(audit.CheckSuccessor(a, successor, loss), loss.VerifyOffice(successor)); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	describe(successor)
@@ -180,7 +180,7 @@ func (c lossResumeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err = a.CheckSuccessor(successor, loss); err == nil {
+	if err = audit.CheckSuccessor(a, successor, loss); err == nil {
 		successor, err = successor.WithLoss(loss)
 	}
 	if err == nil {

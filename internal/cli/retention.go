@@ -72,20 +72,20 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 type retentionAddCmd struct{ retentionFlags }
 
 func (c retentionAddCmd) Run(ctx context.Context) error {
-	return c.rotate(ctx, nil, (*accord.Secrets).AddRetentionKey, audit.Vault)
+	return c.rotate(ctx, nil, accord.AddRetentionKey, audit.Vault)
 }
 
 type retentionUseCmd struct{ retentionFlags }
 
 func (c retentionUseCmd) Run(ctx context.Context) error {
 	check := func(ctx context.Context, self *node.Self, operator accord.Secrets) error {
-		if len(operator.RetentionKeys()) == 1 {
+		if len(accord.RetentionKeys(operator)) == 1 {
 			return errors.New(`there is no new key: run "tapseal keys retention add" first`)
 		}
-		operator.UseNextRetentionKey()
+		accord.UseNextRetentionKey(&operator)
 		return retention.CheckVaultsHave(ctx, self, operator.Retention)
 	}
-	return c.rotate(ctx, check, (*accord.Secrets).UseNextRetentionKey, audit.Gateway)
+	return c.rotate(ctx, check, accord.UseNextRetentionKey, audit.Gateway)
 }
 
 type retentionDropCmd struct{ retentionFlags }
@@ -97,5 +97,5 @@ func (c retentionDropCmd) Run(ctx context.Context) error {
 		}
 		return retention.CheckOnlyKey(ctx, self, operator.Retention)
 	}
-	return c.rotate(ctx, check, (*accord.Secrets).DropOldRetentionKeys, audit.Vault)
+	return c.rotate(ctx, check, accord.DropOldRetentionKeys, audit.Vault)
 }

@@ -17,7 +17,7 @@ import (
 func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {
 	c, dir := nodetest.New(t, nil), site.Dir(t.TempDir())
 	key := dir.Key("office-0")
-	err := errors.Join(os.MkdirAll(filepath.Dir(key), 0o700), c.Secrets["office-0"].Save(key), accord.Save(dir.Accord(), c.Accord.Terms))
+	err := errors.Join(os.MkdirAll(filepath.Dir(key), 0o700), accord.SaveSecrets(c.Secrets["office-0"], key), accord.Save(dir.Accord(), c.Accord.Terms))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // These tests run the adapter against scripted servers, so they need no engine.
@@ -181,7 +182,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 				t.Errorf("the replay is %+v, %v", replayed, err)
 			} else if !r.finish.Complete() && (err == nil || strings.Contains(err.Error(), "SECRET")) {
 				t.Errorf("the replay must fail, and without quoting the engine: %v", err)
-			} else if errors.Is(err, link.ErrImpossible) {
+			} else if errors.Is(err, inference.ErrImpossible) {
 				t.Errorf("what one server makes of a request must accuse nobody: %v", err)
 			}
 		})
@@ -210,7 +211,7 @@ func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
 	cut := &link.Piece{Profile: whole.Profile, Text: []byte("ab"), Metadata: whole.Metadata[:3*metadataPerToken], Finish: audit.Cancelled}
 	traces := map[*link.Piece]audit.Hash{}
 	for _, answer := range []*link.Piece{whole, cut} {
-		job := link.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
+		job := inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
 		for i, s := range servers {
 			hashes, trace, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m))
 			if err != nil || hashes[0] != link.HashPrefixes(new(audit.Accord), x, answer, job.Extents)[0] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
@@ -43,8 +44,8 @@ func TestWhatTheRulesRejectReachesNoServerAndCannotHaveBeenAnswered(t *testing.T
 		if got := serve(t, m, x, nil, s); got.Finish != audit.Rejected || got.Size() > 0 {
 			t.Errorf("%s: a gateway ends it as %v, with %q", name, got.Finish, got.Text)
 		}
-		job := link.Job{Exchange: *x, Profile: m.Digest(), Finish: audit.Stop, Extents: []link.Extent{{Text: 6}}}
-		if _, _, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m)); !errors.Is(err, link.ErrImpossible) {
+		job := inference.Job{Exchange: *x, Profile: m.Digest(), Finish: audit.Stop, Extents: []link.Extent{{Text: 6}}}
+		if _, _, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m)); !errors.Is(err, inference.ErrImpossible) {
 			t.Errorf("%s: the replay of an answer gives %v", name, err)
 		}
 	}

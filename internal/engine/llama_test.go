@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
@@ -61,7 +62,7 @@ func TestKnownAnswersTellEnginesApart(t *testing.T) {
 		t.Errorf("%v; it accepts %v", err, m.Accepts)
 	}
 	same := enginetest.Config{Slots: 1, Flags: []string{"--ubatch-size", "32", "--temp", "2", "--top-k", "1", "--mirostat", "2", "--dynatemp-range", "1", "--logit-bias", "300+9"}}
-	if err := link.CheckKnownAnswers(t.Context(), startLlama(t, same).Replayer(m), m); err != nil {
+	if err := inference.CheckKnownAnswers(t.Context(), startLlama(t, same).Replayer(m), m); err != nil {
 		t.Errorf("with other slots and other default samplers: %v", err)
 	}
 	for what, c := range map[string]enginetest.Config{
@@ -73,7 +74,7 @@ func TestKnownAnswersTellEnginesApart(t *testing.T) {
 		"another template":  withTemplate(t, "Hello."),
 	} {
 		t.Run(what, func(t *testing.T) {
-			if err := link.CheckKnownAnswers(t.Context(), startLlama(t, c).Replayer(m), m); !errors.Is(err, link.ErrWrongAnswer) {
+			if err := inference.CheckKnownAnswers(t.Context(), startLlama(t, c).Replayer(m), m); !errors.Is(err, inference.ErrWrongAnswer) {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
 
@@ -79,7 +80,7 @@ func TestTheNonceEntersARealEnginesArithmetic(t *testing.T) {
 	s := startLlama(t, enginetest.Config{})
 	m := describe(t, s)
 	err := s.DeclareWork(t.Context(), m, 1000, 1000)
-	if err != nil || m.Check() != nil || link.CheckKnownAnswers(t.Context(), s.Replayer(m), m) != nil {
+	if err != nil || m.Check() != nil || inference.CheckKnownAnswers(t.Context(), s.Replayer(m), m) != nil {
 		t.Fatal("the profile with its work is not usable: ", err)
 	}
 	// The two salts have the same sampling seed. With one token asked for, the states can differ only through the nonce.
@@ -91,7 +92,7 @@ func TestTheNonceEntersARealEnginesArithmetic(t *testing.T) {
 		t.Error("the nonce did not change the engine's state")
 	}
 	m.TokenWork = 0
-	if link.CheckKnownAnswers(t.Context(), s.Replayer(m), m) == nil {
+	if inference.CheckKnownAnswers(t.Context(), s.Replayer(m), m) == nil {
 		t.Error("a replayer that leaves the nonce out gives the known answers")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
 )
 
 const (
@@ -45,7 +46,7 @@ type PoolConfig struct {
 	Log         *slog.Logger
 }
 
-// A Pool is the [link.Engine] of one model. It gives each exchange to the least busy of its servers that is in
+// A Pool is the [inference.Engine] of one model. It gives each exchange to the least busy of its servers that is in
 // service. A server enters service by giving the profile's known answers, and leaves when it stops responding or
 // the profile changes.
 //
@@ -135,7 +136,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		if works {
 			lastWorked = time.Now()
 		}
-		misconfigured := errors.Is(err, link.ErrWrongAnswer) || errors.Is(err, errUndeclared)
+		misconfigured := errors.Is(err, inference.ErrWrongAnswer) || errors.Is(err, errUndeclared)
 		m.excused.Store(works || !misconfigured && time.Since(lastWorked) < p.config.RestartTime)
 		if err != nil {
 			m.inService.Store(nil)
@@ -155,7 +156,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 			}
 		}
 		checked()
-		if refusalIn(err) != audit.Open || errors.Is(err, link.ErrWrongAnswer) {
+		if refusalIn(err) != audit.Open || errors.Is(err, inference.ErrWrongAnswer) {
 			sleep.For(ctx, recheckInterval)
 		}
 		select {
@@ -190,7 +191,7 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 		return nil
 	}
 	if !p.config.Unchecked {
-		if err := link.CheckKnownAnswers(ctx, m.server.Replayer(model), model); err != nil {
+		if err := inference.CheckKnownAnswers(ctx, m.server.Replayer(model), model); err != nil {
 			return Explain(err)
 		}
 	}
@@ -212,7 +213,7 @@ func (p *Pool) pick(except []*member) (best *member, t *target) {
 	return best, t
 }
 
-// Start implements [link.Engine].
+// Start implements [inference.Engine].
 func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // metadataPerToken is the bytes of running hash that each token commits. With two, an answer from other weights
@@ -123,7 +124,7 @@ func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, k audit.Kno
 	var counter metadataCounter
 	for k.Seed = range uint32(4) {
 		counter = metadataCounter{Replayer: s.Replayer(m)}
-		k.Answer, err = link.HashKnownAnswer(ctx, &counter, m.Name, &k)
+		k.Answer, err = inference.HashKnownAnswer(ctx, &counter, m.Name, &k)
 		if !IsRejection(err) {
 			break
 		}
@@ -140,7 +141,7 @@ func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, k audit.Kno
 
 // A metadataCounter counts the bytes of metadata that a replayer emits.
 type metadataCounter struct {
-	link.Replayer
+	inference.Replayer
 	bytes int
 }
 

@@ -26,6 +26,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 const (
@@ -103,7 +104,7 @@ type refusal struct {
 func (r *refusal) Error() string { return r.what }
 
 // A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
-// profile, so no honest gateway can have answered the request, and the error is a [link.ErrImpossible].
+// profile, so no honest gateway can have answered the request, and the error is a [inference.ErrImpossible].
 //
 // A gateway and a replayer must therefore have the same rules. Raise rulesVersion with any change to them.
 type brokenRule string
@@ -112,7 +113,7 @@ type brokenRule string
 const rulesVersion = 1
 
 func (r brokenRule) Error() string        { return string(r) }
-func (r brokenRule) Is(target error) bool { return target == link.ErrImpossible }
+func (r brokenRule) Is(target error) bool { return target == inference.ErrImpossible }
 
 // refusalIn returns the reason with which err declines an exchange, or Open if err is a failure of the server's.
 func refusalIn(err error) audit.FinishReason {
@@ -173,7 +174,7 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 // check returns an error if the server differs from a profile in a way that known answers cannot show.
 func (st status) check(m *audit.Model) error {
 	if st.context != m.Context {
-		return fmt.Errorf("%w: its context is %d tokens, and that of %s is %d; long answers would end elsewhere", link.ErrWrongAnswer, st.context, m.Name, m.Context)
+		return fmt.Errorf("%w: its context is %d tokens, and that of %s is %d; long answers would end elsewhere", inference.ErrWrongAnswer, st.context, m.Name, m.Context)
 	}
 	return nil
 }
@@ -327,13 +328,13 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 }
 
 // Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
-func (s *Server) Replayer(m *audit.Model) link.Replayer {
+func (s *Server) Replayer(m *audit.Model) inference.Replayer {
 	return replayer{Server: s, model: m, digest: m.Digest()}
 }
 
 type replayer target
 
-// Replay implements [link.Replayer]. It asks for the size of the server's context every time, because the
+// Replay implements [inference.Replayer]. It asks for the size of the server's context every time, because the
 // server may have been restarted with another.
 func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
 	st, err := r.status(ctx, r.model.Name)

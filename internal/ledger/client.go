@@ -1,405 +1,53 @@
-// Package ledger is the client of the replicas. Taps, vaults, checkers, the office and the command line all use it to
-// read and write the ledger, which is the replicas' store of signed statements, called facts.
+// Package ledger is the client of the replicas for every node but the taps: vaults, checkers, the office and the command
+// line. It adds their calls to those of package quorum, which has the failover and the calls that a tap needs.
 //
-// Every answer is linearizable, whichever replica gives it, and the client checks the signatures of
-// every fact that it returns. A call fails over to the next replica at once if one is down, and within
-// a second if one is paused or partitioned.
-//
-// That holds for honest replicas. The calls that a lying one must not be able to decide ask several: see majority.go and
-// reveals.go. Those in failures.go read what each replica has saved for itself, and need no quorum.
-//
-// Every write is idempotent. [ErrUnavailable] leaves it unknown whether a write happened, and the
-// remedy is to make the same call again.
+// The calls that a lying replica must not be able to decide ask several: see majority.go and reveals.go. Those in
+// failures.go read what each replica has saved for itself, and need no quorum.
 //
 // The operator's nodes cannot reach the replicas. Their client asks the taps instead, and has only the calls that a
 // tap passes on, and those in relay.go.
-//
-// Read client.go first: it has the failover that every method goes through. epochs.go and facts.go have
-// the main methods.
 package ledger
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
-	"math"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/core/sleep"
-)
-
-var (
-	// ErrUnavailable means that no replica answered. The call may be retried.
-	ErrUnavailable = errors.New("no replica can answer")
-	// ErrNotYet means that the epoch has not reached the stage that the call needs: it is not
-	// published, not drawn, or may not be drawn yet.
-	ErrNotYet = errors.New("not yet")
-	// ErrFrozen means that the epoch takes no more votes, and that its facts must be read from its
-	// bundle.
-	ErrFrozen = errors.New("the epoch is frozen")
-	// ErrConflict means that the ledger has a different fact under the same key.
-	ErrConflict = errors.New("the ledger holds another fact there")
-	// ErrRejected means that the request is invalid, or that the caller's role may not make it. For one opening of
-	// [Client.Reveal] it can also mean "offer it again"; see there.
-	ErrRejected = errors.New("rejected")
-)
-
-// PollHold is the longest that a replica holds a long poll before it answers that nothing has changed.
-const PollHold = time.Second
-
-const (
-	// A slow call looks the same as a replica that is paused or partitioned. To tell them apart, the
-	// client asks the replica for its status every checkEvery during a call, and allows it that long to
-	// answer.
-	checkEvery = 400 * time.Millisecond
-	// After stuckAfter the client also asks the next replica, even if this one passes its checks.
-	stuckAfter = 5 * time.Second
-	// A wary client begins its next call with another replica, if this one took slowAfter.
-	slowAfter = checkEvery
-
-	// retryDelay separates further attempts, once every replica has been asked.
-	retryDelay = 50 * time.Millisecond
-	// A call fails once no replica has passed a check for unresponsiveTimeout, and in any case after
-	// callTimeout.
-	unresponsiveTimeout = 10 * time.Second
-	callTimeout         = time.Minute
+	"github.com/tapseal/tapseal/core/quorum"
 )
 
 // A Client calls the replicas on behalf of one node. It is safe for concurrent use.
-type Client struct {
-	self      *node.Self
-	replicas  []string            // nil for one of the operator's nodes; see servers
-	preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
-	uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
-	wary      bool                // see NewWary
-	checked   *sync.Map           // from a factID to its verification; nil unless made by VerifyingOnce
-}
+type Client struct{ *quorum.Client }
 
-// New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has
-// amendments that self lacks, the client fetches them and updates self's accord.
-func New(self *node.Self) *Client {
-	c := &Client{self: self, uploads: semaphore.NewWeighted(maxUploads)}
-	if !self.Node().Role.Inside() {
-		c.replicas = self.Accord().Names(audit.Replica)
-	}
-	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
-	return c
-}
+// New returns a client that calls the replicas as self: see [quorum.New].
+func New(self *node.Self) *Client { return &Client{quorum.New(self)} }
 
 // NewWary is like [New], but the client does not stay with a slow replica. It is for a checker, which one replica could
 // otherwise make late.
 func NewWary(self *node.Self) *Client {
 	c := New(self)
-	c.wary = true
+	c.Wary = true
 	return c
 }
 
-// patience returns how long one replica may keep the client from asking another. For a wary client that is a small part of the
-// policy's grace, after which a checker is called absent, but longer than an honest replica holds a poll.
-func (c *Client) patience() time.Duration {
-	if !c.wary {
-		return stuckAfter
-	}
-	return min(stuckAfter, max(c.self.Accord().Policy.Grace.Duration/4, PollHold+PollHold/4))
-}
-
-// servers returns the nodes that the client asks: the replicas, or else the taps, of which an amendment may add more.
-func (c *Client) servers() []string {
-	if c.replicas == nil {
-		return c.self.Admitted(audit.Tap)
-	}
-	return c.replicas
-}
-
-// AskAnother makes the next call start with another server than the one that answered last.
-func (c *Client) AskAnother() { c.preferred.Add(1) }
-
 // Pinned returns a client that asks only the named replica, and only once for each call.
-func (c *Client) Pinned(replica string) *Client {
-	return &Client{self: c.self, replicas: []string{replica}, uploads: c.uploads, checked: c.checked}
-}
+func (c *Client) Pinned(replica string) *Client { return &Client{c.Client.Pinned(replica)} }
 
 // VerifyingOnce returns a client that verifies each distinct fact only once, even if it is pinned to several
 // replicas that all list that fact. It remembers every fact that it sees, so use it for one task and then drop it.
 func (c *Client) VerifyingOnce() *Client {
-	once := &Client{self: c.self, replicas: c.replicas, uploads: c.uploads, checked: new(sync.Map)}
-	once.preferred.Store(c.preferred.Load())
-	return once
+	once := &quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads, Checked: new(sync.Map)}
+	once.Preferred.Store(c.Preferred.Load())
+	return &Client{once}
 }
 
-// A factID identifies the inputs of a verification: an encoded fact, and the accord with its amendments.
-type factID struct {
-	hash   audit.Hash
-	accord *audit.Accord
+// call is [quorum.Call] for this package's client.
+func call[T any](ctx context.Context, c *Client, try func(context.Context, replicapb.ReplicaClient) (T, error)) (T, error) {
+	return quorum.Call(ctx, c.Client, try)
 }
 
-// verify returns the result of check, which must verify the fact that data encodes.
-func (c *Client) verify(a *audit.Accord, data []byte, check func(*audit.Accord) error) error {
-	if c.checked == nil {
-		return check(a)
-	}
-	once, _ := c.checked.LoadOrStore(factID{sha256.Sum256(data), a}, sync.OnceValue(func() error { return check(a) }))
-	return once.(func() error)()
-}
-
-// A server is the connection to one replica or tap. Only a tap answers the calls of its relay.
-type server struct {
-	name string
-	replicapb.ReplicaClient
-	relay replicapb.RelayClient
-}
-
-// An attempt makes a call on one replica and verifies the reply. Several attempts of one call may run
-// at once.
-type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
-
-// call runs try on the replicas until one succeeds, or returns an error that every replica would
-// return.
-//
-// It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on the next
-// replica. A stalled attempt is not cancelled, and may still be the first to answer. If try finds that a reply fails
-// verification, that counts as a failure of that replica only, and the next one is asked. A refusal such as ErrNotYet
-// is unsigned, so it is believed only once two replicas have given it. Otherwise one could talk any node out of its work.
-func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(caller, callTimeout)
-	defer cancel()
-	type answer struct {
-		replica int
-		value   T
-		err     error
-	}
-	var (
-		servers   = c.servers()
-		n         = len(servers)
-		answers   = make(chan answer, n)
-		stalls    = make(chan struct{})
-		busy      = make([]bool, n)
-		errs      = make([]error, n)
-		refusedBy = map[codes.Code]int{} // for each kind of refusal, the last replica that gave it
-		next      = int(c.preferred.Load() % uint32(n))
-		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
-		askNext   = time.NewTimer(0)
-		began     = time.Now()
-	)
-	defer askNext.Stop()
-	lastAlive.Store(new(time.Now()))
-	ask := func(i int) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		conn := c.self.RPC.Dial(servers[i])
-		r := server{servers[i], replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
-		go monitor(ctx, r, c.patience(), &lastAlive, stalls)
-		value, err := try(ctx, r)
-		answers <- answer{i, value, err}
-	}
-	for asked := 0; ; {
-		select {
-		case <-askNext.C:
-			for range n {
-				i := next
-				next = (next + 1) % n
-				if !busy[i] {
-					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", servers[i])
-					asked++
-					go ask(i)
-					// There may be dozens of taps and only one that works, so after the first they are all asked at once.
-					if c.replicas != nil || asked == 1 {
-						break
-					}
-				}
-			}
-			continue
-		case <-stalls:
-		case a := <-answers:
-			refusal := permanentError(a.err)
-			if code := status.Code(a.err); refusal != nil && len(c.replicas) > 1 {
-				if other, given := refusedBy[code]; !given || other == a.replica {
-					refusedBy[code], refusal = a.replica, nil
-				}
-			}
-			if a.err == nil || refusal != nil {
-				c.preferred.Store(uint32(a.replica))
-				if c.wary && time.Since(began) > slowAfter {
-					c.AskAnother()
-				}
-				return a.value, refusal
-			}
-			busy[a.replica] = false
-			errs[a.replica] = replicaError(servers[a.replica], a.err)
-			if n == 1 {
-				return none, unavailable(caller, errs)
-			}
-		case <-ctx.Done():
-			return none, unavailable(caller, errs)
-		}
-		switch {
-		case asked < n:
-			askNext.Reset(0)
-		case time.Since(*lastAlive.Load()) < unresponsiveTimeout:
-			askNext.Reset(retryDelay)
-		default:
-			return none, unavailable(caller, errs)
-		}
-	}
-}
-
-// monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
-// passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
-// for patience.
-func monitor(ctx context.Context, r replicapb.ReplicaClient, patience time.Duration, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
-	for stuck := time.After(patience); ; {
-		select {
-		case <-time.After(checkEvery):
-			check, cancel := context.WithTimeout(ctx, checkEvery)
-			_, err := r.Status(check, &replicapb.StatusRequest{})
-			cancel()
-			if ctx.Err() != nil {
-				return
-			}
-			if err == nil {
-				lastAlive.Store(new(time.Now()))
-				continue
-			}
-		case <-stuck:
-		case <-ctx.Done():
-			return
-		}
-		select {
-		case stalls <- struct{}{}:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// unavailable returns ErrUnavailable, joined with the reason why each replica gave no answer.
-func unavailable(ctx context.Context, errs []error) error {
-	return errors.Join(append([]error{ErrUnavailable, ctx.Err()}, errs...)...)
-}
-
-// permanentError translates a gRPC error that any replica would return into one of this package's
-// errors. It returns nil for an error that another replica might not return.
-func permanentError(err error) error {
-	s := status.Convert(err)
-	switch s.Code() {
-	case codes.FailedPrecondition:
-		return fmt.Errorf("%w: %s", ErrNotYet, s.Message())
-	case codes.OutOfRange:
-		return ErrFrozen
-	case codes.InvalidArgument, codes.PermissionDenied:
-		return fmt.Errorf("%w: %s", ErrRejected, s.Message())
-	}
-	return nil
-}
-
-// retry calls do until it returns anything but ErrUnavailable, or until ctx ends.
-func retry[T any](ctx context.Context, do func() (T, error)) (T, error) {
-	for {
-		value, err := do()
-		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, retryDelay) {
-			return value, err
-		}
-	}
-}
-
-// fact constrains a type parameter to *T, where *T implements audit.Fact.
-type fact[T any] interface {
-	*T
-	audit.Fact
-}
-
-// verified parses and verifies the facts in a reply from r, which must all be of type T. It first fetches from r any
-// amendments that this node lacks, since they may have changed the signers' keys.
-func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.ReplicaClient, reply *replicapb.Facts) ([]T, error) {
-	a, err := c.accord(ctx, r, reply.Amendments)
-	if err != nil {
-		return nil, err
-	}
-	facts := make([]T, len(reply.Facts))
-	for i, data := range reply.Facts {
-		if err := audit.Unmarshal(data, F(&facts[i])); err != nil {
-			return nil, err
-		}
-		if err := c.verify(a, data, F(&facts[i]).Verify); err != nil {
-			return nil, err
-		}
-	}
-	return facts, nil
-}
-
-// streamLimit returns more bytes than any bundle can have under a policy, so that a liar cannot fill a reader's memory with
-// an endless stream. A challenge takes under 3 kB. A very long epoch has 64 times the policy's samples of its answers, and as
-// many of its credit.
-func streamLimit(p audit.Policy) int64 {
-	const spare = 64 << 20 // for the seals and the amendments
-	return spare + 3<<10*(128*int64(p.Samples)+int64(p.MaxSamples))
-}
-
-// An epochStream is a call that streams an epoch's proofs or its bundle.
-type epochStream func(context.Context, *replicapb.Epoch, ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error)
-
-// readEpoch makes such a call, and returns the concatenated data.
-func (c *Client) readEpoch(ctx context.Context, open epochStream, epoch uint64) ([]byte, error) {
-	limit := streamLimit(c.self.Accord().At(epoch).Policy)
-	stream, err := open(ctx, &replicapb.Epoch{Epoch: epoch})
-	var all []byte
-	for err == nil {
-		if int64(len(all)) > limit {
-			return nil, fmt.Errorf("a replica sent more than %d bytes for epoch %d", limit, epoch)
-		}
-		var part *replicapb.Data
-		part, err = stream.Recv()
-		all = append(all, part.GetData()...)
-	}
-	if err == io.EOF {
-		return all, nil
-	}
-	return nil, err
-}
-
-// accord returns self's accord. If that has fewer than the given number of amendments, it first fetches
-// them from r.
-func (c *Client) accord(ctx context.Context, r replicapb.ReplicaClient, amendments uint64) (*audit.Accord, error) {
-	if a := c.self.Accord(); a.AmendmentCount() >= amendments {
-		return a, nil
-	}
-	reply, err := r.Amendments(ctx, &replicapb.Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return Adopt(c.self, reply.Facts)
-}
-
-// Adopt is [node.Self.Adopt] for amendments as the ledger stores them.
-func Adopt(self *node.Self, facts [][]byte) (*audit.Accord, error) {
-	amendments := make([]audit.Amendment, len(facts))
-	for i, data := range facts {
-		if err := audit.Unmarshal(data, &amendments[i]); err != nil {
-			return nil, err
-		}
-	}
-	return self.Adopt(amendments)
-}
-
-// Amendments brings self's accord up to date, and returns all its amendments.
-func (c *Client) Amendments(ctx context.Context) ([]audit.Amendment, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Amendment, error) {
-		a, err := c.accord(ctx, r, math.MaxUint64)
-		if err != nil {
-			return nil, err
-		}
-		return a.Amendments(), nil
-	})
+// fromMajority is [quorum.FromMajority] for this package's client.
+func fromMajority[T any](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) ([]T, error) {
+	return quorum.FromMajority(ctx, c.Client, func(ctx context.Context, replica *quorum.Client) (T, error) { return ask(ctx, &Client{replica}) })
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -70,7 +71,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 		t.Cleanup(func() { srv.Stop(); running.Wait() })
 	}
 	client := New(c.Self("office-0"))
-	client.preferred.Store(0)
+	client.Preferred.Store(0)
 	return client
 }
 
@@ -99,7 +100,7 @@ func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
 		if p, err := client.Seal(t.Context(), 1); err != nil || p.Seal.Length != time.Second {
 			t.Fatal(p, err)
 		}
-		if client.preferred.Load() != 4 {
+		if client.Preferred.Load() != 4 {
 			t.Fatal("the next call would not start with the replica that answered")
 		}
 		for _, name := range []string{"replica-0", "replica-2", "replica-3"} {
@@ -148,7 +149,7 @@ func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
 	client, checks, forged := New(c.Self("office-0")).VerifyingOnce(), 0, errors.New("forged")
 	for _, replica := range c.Accord.Names(audit.Replica) {
 		for data, want := range map[string]error{"sound": nil, "unsound": forged} {
-			got := client.Pinned(replica).verify(c.Accord, []byte(data), func(*audit.Accord) error { checks++; return want })
+			got := client.Pinned(replica).Verify(c.Accord, []byte(data), func(*audit.Accord) error { checks++; return want })
 			if got != want {
 				t.Errorf("the %s fact from %s gave %v", data, replica, got)
 			}
@@ -162,7 +163,7 @@ func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
 func TestASlowAnswerIsStillTaken(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := nodetest.New(t, nil)
-		slow := &fake{delay: 4 * checkEvery, facts: published(c, time.Second, "replica-0", "replica-1")}
+		slow := &fake{delay: 4 * quorum.CheckEvery, facts: published(c, time.Second, "replica-0", "replica-1")}
 		if _, err := serve(t, c, slow, nil, nil).Seal(t.Context(), 1); err != nil || slow.calls.Load() != 1 {
 			t.Fatal(err, slow.calls.Load())
 		}
@@ -183,7 +184,7 @@ func TestARefusalByTwoReplicasIsFinal(t *testing.T) {
 func TestACallGivesUpWhenEveryReplicaIsPaused(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
-		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callTimeout {
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= quorum.CallTimeout {
 			t.Fatal(err, time.Since(start))
 		}
 	})

@@ -3,135 +3,12 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 )
-
-// This file has the calls that follow an epoch through its stages. The replicas seal the epoch, and a majority's
-// cosignatures publish the seal. The office then draws samples, called challenges. The vaults reveal them, and the
-// checkers vote. Last the epoch is frozen, and its facts move into an evidence bundle. Package replica/rules describes
-// each stage.
-
-// Status says how far the audit has progressed. Epochs pass through each stage in order, so a stage is
-// described by the last epoch that has passed it, or 0 if none has. No field ever decreases.
-type Status struct {
-	Time      time.Duration // ledger time
-	Sealed    uint64
-	Published uint64
-	Drawn     uint64
-	Settled   uint64 // every challenge has its reveal fact
-	Frozen    uint64 // no more votes are taken
-
-	Amendments uint64 // the number of amendments
-}
-
-// Status returns the ledger's status.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	p, err := c.progress(ctx, nil)
-	return statusOf(p), err
-}
-
-// Await long-polls the ledger's status, and returns the first that satisfies done. It retries through
-// any outage, until ctx ends. While the replicas answer, it calls done at least once every [PollHold].
-func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, error) {
-	var known *replicapb.Progress
-	for {
-		p, err := retry(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, known) })
-		if err != nil || done(statusOf(p)) {
-			return statusOf(p), err
-		}
-		if c.replicas == nil && known != nil && statusOf(p).Drawn == known.Drawn {
-			c.AskAnother() // Unlike a replica's, a tap's answer can be out of date.
-		}
-		known = p
-	}
-}
-
-// progress fetches the status. If known is not nil, the replica waits up to PollHold for the status to
-// differ from it.
-func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*replicapb.Progress, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Progress, error) {
-		p, err := r.Status(ctx, &replicapb.StatusRequest{Known: known})
-		if err == nil {
-			_, err = c.accord(ctx, r, p.Amendments)
-		}
-		return p, err
-	})
-}
-
-// Message returns the status as it travels.
-func (s Status) Message() *replicapb.Progress {
-	return &replicapb.Progress{
-		Time: int64(s.Time), Sealed: s.Sealed, Published: s.Published, Drawn: s.Drawn,
-		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments,
-	}
-}
-
-func statusOf(p *replicapb.Progress) Status {
-	if p == nil {
-		return Status{}
-	}
-	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments}
-}
-
-// Seal returns an epoch's published seal, however old, or ErrNotYet.
-func (c *Client) Seal(ctx context.Context, epoch uint64) (*audit.Published, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Published, error) {
-		p, _, err := c.seal(ctx, r, epoch)
-		return p, err
-	})
-}
-
-// seal fetches an epoch's seal from one replica and verifies it. It also returns the epoch's draw,
-// unverified, if there is one.
-func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64) (p *audit.Published, d *audit.Draw, err error) {
-	reply, err := r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
-	if err != nil {
-		return nil, nil, err
-	}
-	return c.parseSeal(ctx, r, epoch, reply)
-}
-
-// maxSealReply leaves ample room for the largest seal, with its cosignatures and draw.
-const maxSealReply = 2 * audit.MaxSeal
-
-// parseSeal is the part of [Client.seal] that follows the reply.
-func (c *Client) parseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64, reply *replicapb.Facts) (p *audit.Published, d *audit.Draw, err error) {
-	a, err := c.accord(ctx, r, reply.Amendments)
-	if err != nil {
-		return nil, nil, err
-	}
-	// A tap passes the reply on as it is, so padding would use up the vaults' time to reveal.
-	if len(reply.Facts) > len(a.Names(audit.Replica))+2 || proto.Size(reply) > maxSealReply {
-		return nil, nil, errors.New("the answer is larger than a seal with its cosignatures and draw")
-	}
-	p = new(audit.Published)
-	for _, data := range reply.Facts {
-		f, err := audit.ParseFact(data)
-		if err != nil {
-			return nil, nil, err
-		}
-		switch f := f.(type) {
-		case *audit.Seal:
-			p.Seal = *f
-		case *audit.Cosignature:
-			p.Cosignatures = append(p.Cosignatures, *f)
-		case *audit.Draw:
-			d = f
-		}
-	}
-	if p.Seal.Epoch != epoch {
-		return nil, nil, fmt.Errorf("the answer lacks the seal of epoch %d", epoch)
-	}
-	return p, d, p.Verify(a)
-}
 
 // Draw submits the office's half of a draw, and returns the draw as the ledger holds it, with its times and a
 // replica's signature. It returns ErrNotYet if the epoch is not published, if the epoch before it is not drawn, if the
@@ -144,7 +21,7 @@ func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 		if err != nil {
 			return nil, err
 		}
-		draws, err := verified[audit.Draw](ctx, c, r, reply)
+		draws, err := quorum.Verified[audit.Draw](ctx, c.Client, r, reply)
 		if err != nil {
 			return nil, err
 		}
@@ -161,87 +38,12 @@ func (c *Client) OfferDraw(ctx context.Context, d *audit.Draw) {
 	ctx, cancel := context.WithTimeout(ctx, PollHold)
 	defer cancel()
 	var wg sync.WaitGroup
-	for _, replica := range c.replicas {
+	for _, replica := range c.Replicas {
 		wg.Go(func() {
-			replicapb.NewReplicaClient(c.self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: audit.Marshal(d)})
+			replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: audit.Marshal(d)})
 		})
 	}
 	wg.Wait()
-}
-
-// Challenges is what was drawn in an epoch. Samples and Proofs are indexed by the challenge's index.
-type Challenges struct {
-	// Accord has the terms that the seal names. Open and judge the challenges under these, and not under the node's latest,
-	// to which a lying replica may since have added an amendment that the ledger refused.
-	Accord *audit.Accord
-
-	Published *audit.Published
-	Draw      *audit.Draw
-	Samples   []audit.Sample
-	Proofs    []audit.Proof
-
-	SealReply *replicapb.Facts // the reply that held Published and Draw, which a tap passes on
-}
-
-// Challenges returns an epoch's draw, with its samples and the record that each falls in. It has verified the seal,
-// the proofs that the draw follows from the seal's root, and that each record is the one that was drawn. It
-// returns ErrNotYet before the draw, and ErrFrozen once the epoch is frozen.
-func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
-		data, err := c.readEpoch(ctx, r.Proofs, epoch)
-		if err != nil {
-			return nil, err
-		}
-		ch := new(Challenges)
-		if ch.Proofs, err = ParseProofs(data); err != nil {
-			return nil, err
-		}
-		if ch.SealReply, err = r.Seal(ctx, &replicapb.Epoch{Epoch: epoch}); err != nil {
-			return nil, err
-		}
-		if ch.Published, ch.Draw, err = c.parseSeal(ctx, r, epoch, ch.SealReply); err != nil {
-			return nil, err
-		}
-		return ch, ch.check(c.self.Accord())
-	})
-}
-
-// check verifies the draw and the proofs against the seal, and fills in the accord and the samples.
-func (ch *Challenges) check(a *audit.Accord) (err error) {
-	if ch.Draw == nil {
-		return errors.New("the answer lacks the draw")
-	}
-	if err := errors.Join(a.CheckVersion(&ch.Published.Seal), ch.Draw.Verify(a)); err != nil {
-		return err
-	}
-	ch.Accord = a
-	if ch.Samples, err = ch.Draw.Samples(a, &ch.Published.Seal); err != nil {
-		return err
-	}
-	if len(ch.Proofs) != len(ch.Samples) {
-		return fmt.Errorf("%d proofs for %d samples", len(ch.Proofs), len(ch.Samples))
-	}
-	for i, sample := range ch.Samples {
-		if err := ch.Proofs[i].Check(&ch.Published.Seal, sample); err != nil {
-			return fmt.Errorf("challenge %d: %w", i, err)
-		}
-	}
-	return nil
-}
-
-func codeProofs(proofs *[]audit.Proof) func(*canon.Coder) {
-	return func(c *canon.Coder) {
-		canon.List(c, proofs, func(p *audit.Proof, c *canon.Coder) { c.Nested(p.Marshal, p.Unmarshal) })
-	}
-}
-
-// MarshalProofs encodes an epoch's proofs, as replicas store and send them.
-func MarshalProofs(proofs []audit.Proof) []byte { return canon.Encode(codeProofs(&proofs)) }
-
-// ParseProofs reverses MarshalProofs.
-func ParseProofs(data []byte) (proofs []audit.Proof, err error) {
-	err = canon.Decode(data, codeProofs(&proofs))
-	return proofs, err
 }
 
 // Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.
@@ -258,7 +60,7 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 			if err != nil {
 				return nil, err
 			}
-			some, err := verified[audit.Summary](ctx, c, r, reply)
+			some, err := quorum.Verified[audit.Summary](ctx, c.Client, r, reply)
 			for i := range some {
 				if some[i].Epoch != after+1+uint64(i) {
 					return nil, errors.New("the summaries are out of order")

@@ -32,9 +32,9 @@ func (c *Client) Failures(ctx context.Context) ([]uint64, error) {
 func (c *Client) Failure(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
 	var answers [][]byte
 	var errs []error
-	for _, replica := range c.replicas {
+	for _, replica := range c.Replicas {
 		data, err := call(ctx, c.Pinned(replica), func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-			return c.readEpoch(ctx, r.Failure, epoch)
+			return c.ReadEpoch(ctx, r.Failure, epoch)
 		})
 		if err != nil {
 			errs = append(errs, err)

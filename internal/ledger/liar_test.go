@@ -68,7 +68,7 @@ func TestNoNodeTakesASealUnderOtherTermsThanItNames(t *testing.T) {
 				}
 				client := serve(t, nodes, &fake{facts: published(&sealer, time.Second, "replica-0", "replica-1")})
 				if c.known > 0 {
-					client.self.SetAccord(amended(t, nodes, c.from, c.known))
+					client.Self.SetAccord(amended(t, nodes, c.from, c.known))
 				}
 				if _, err := client.Pinned("replica-0").Seal(t.Context(), 1); (err == nil) != c.ok {
 					t.Errorf("got the error %v", err)

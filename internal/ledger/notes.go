@@ -6,6 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
@@ -17,14 +18,14 @@ import (
 // more than once.
 func (c *Client) FollowNotes(ctx context.Context, replica string, pause time.Duration, take func([]audit.Note)) {
 	for after := uint64(0); ; {
-		p, err := fetch[audit.Note](ctx, c.Pinned(replica), replicapb.ReplicaClient.Notes, after)
+		p, err := quorum.Fetch[audit.Note](ctx, c.Pinned(replica).Client, replicapb.ReplicaClient.Notes, after)
 		if err == nil {
-			take(p.facts)
-			after = p.cursor
+			take(p.Facts)
+			after = p.Cursor
 		}
 		wait := pause
-		if err == nil && len(p.facts) > 0 {
-			wait = retryDelay // not zero, or a liar with an endless list could keep a core busy
+		if err == nil && len(p.Facts) > 0 {
+			wait = quorum.RetryDelay // not zero, or a liar with an endless list could keep a core busy
 		}
 		if !sleep.For(ctx, wait) {
 			return

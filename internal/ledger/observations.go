@@ -6,6 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 )
 
 // Observations are the evidence for coverage, which is the share of real time in which each link's tap was recording.
@@ -42,7 +43,7 @@ func (r EpochRange) HasObservation(f audit.Fact) bool {
 // lists everything again. An observation that is replaced during the call may be listed twice.
 func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint64) (o Observations, cursor uint64, _ error) {
 	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.HasObservation)
-	for _, f := range all.facts {
+	for _, f := range all.Facts {
 		switch f := f.(type) {
 		case *audit.Watch:
 			o.Watches = append(o.Watches, f)
@@ -50,8 +51,8 @@ func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint
 			o.Reports = append(o.Reports, f)
 		}
 	}
-	o.Time = all.time
-	return o, all.cursor, err
+	o.Time = all.Time
+	return o, all.Cursor, err
 }
 
 // ProbeReports returns the latest probe report of each checker that has made one. The operator's nodes may not ask.
@@ -61,6 +62,6 @@ func (c *Client) ProbeReports(ctx context.Context) ([]audit.ProbeReport, error) 
 		if err != nil {
 			return nil, err
 		}
-		return verified[audit.ProbeReport](ctx, c, r, reply)
+		return quorum.Verified[audit.ProbeReport](ctx, c.Client, r, reply)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 )
 
 const (
@@ -38,9 +39,9 @@ type revealID struct {
 
 // Unvoted returns a queue that starts from the oldest reveal that lacks self's vote.
 func (c *Client) Unvoted() *Queue {
-	own := &Client{self: c.self, replicas: c.replicas, uploads: c.uploads, wary: c.wary}
-	own.preferred.Store(c.preferred.Load())
-	return &Queue{client: own, turn: c.patience(), turnEnds: time.Now().Add(c.patience()), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
+	own := &Client{&quorum.Client{Self: c.Self, Replicas: c.Replicas, Uploads: c.Uploads, Wary: c.Wary}}
+	own.Preferred.Store(c.Preferred.Load())
+	return &Queue{client: own, turn: c.Patience(), turnEnds: time.Now().Add(c.Patience()), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
 }
 
 // Next returns from 1 to MaxBatch reveals that it has not returned before.
@@ -51,7 +52,7 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 			q.client.AskAnother()
 			q.turnEnds = time.Now().Add(q.turn)
 		}
-		reveals, err := retry(ctx, func() ([]audit.Reveal, error) { return q.nextPage(ctx) })
+		reveals, err := quorum.Retry(ctx, func() ([]audit.Reveal, error) { return q.nextPage(ctx) })
 		if err != nil {
 			return nil, err
 		}
@@ -71,12 +72,12 @@ func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
 	}
 	cursors := maps.Clone(q.cursors) // An attempt may outlive the call.
 	a, err := call(ctx, q.client, func(ctx context.Context, r replicapb.ReplicaClient) (answer, error) {
-		name := r.(server).name
+		name := r.(quorum.Server).Name
 		reply, err := r.Unvoted(ctx, &replicapb.Cursor{After: cursors[name]})
 		if err != nil {
 			return answer{}, err
 		}
-		reveals, err := verified[audit.Reveal](ctx, q.client, r, reply)
+		reveals, err := quorum.Verified[audit.Reveal](ctx, q.client.Client, r, reply)
 		return answer{name, reply.Cursor, reveals}, err
 	})
 	if err != nil {

@@ -37,7 +37,7 @@ func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
 		}
 		queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
 		queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
-		queue.client.preferred.Store(2)             // beginning with the liar.
+		queue.client.Preferred.Store(2)             // beginning with the liar.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for index := range uint32(len(reveals)) {
@@ -70,7 +70,7 @@ func TestASlowReplicaCannotUseUpACheckersGrace(t *testing.T) {
 		c := nodetest.New(t, nil, func(t *audit.Terms) { t.Policy.Grace.Duration = 5 * time.Second })
 		facts := published(c, time.Second, "replica-0", "replica-1")
 		client, began := serve(t, c, &fake{facts: facts, delay: 4 * time.Second}, &fake{facts: facts}, nil), time.Now()
-		client.wary = true
+		client.Wary = true
 		if _, err := client.Seal(t.Context(), 1); err != nil || time.Since(began) > 2*time.Second || client.Unvoted().turn > 2*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}

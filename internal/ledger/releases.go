@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
@@ -65,20 +66,20 @@ func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseSt
 // Honest replicas can differ too, because a status moves on with time. So it keeps asking, each time another replica than
 // the last, until every release has two equal answers.
 func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout)
 	defer cancel()
 	agreed, answers := make([]ReleaseStatus, len(releases)), map[string][]ReleaseStatus{}
-	asked := &Client{self: c.self, replicas: c.replicas} // a client of its own, so that preferred says who answered
-	asked.preferred.Store(c.preferred.Load())
+	asked := &Client{&quorum.Client{Self: c.Self, Replicas: c.Replicas}} // a client of its own, so that preferred says who answered
+	asked.Preferred.Store(c.Preferred.Load())
 	for {
 		statuses, err := asked.askReleases(ctx, releases, complain)
-		if err != nil || len(c.replicas) == 1 {
+		if err != nil || len(c.Replicas) == 1 {
 			return statuses, err
 		}
-		name := asked.replicas[asked.preferred.Load()]
+		name := asked.Replicas[asked.Preferred.Load()]
 		// Go round the other replicas, starting after this one.
-		at := slices.Index(c.replicas, name)
-		asked = &Client{self: c.self, replicas: slices.Concat(c.replicas[at+1:], c.replicas[:at])}
+		at := slices.Index(c.Replicas, name)
+		asked = &Client{&quorum.Client{Self: c.Self, Replicas: slices.Concat(c.Replicas[at+1:], c.Replicas[:at])}}
 		delete(answers, name)
 		for _, earlier := range answers {
 			for i := range earlier {
@@ -91,7 +92,7 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 			return agreed, nil
 		}
 		answers[name] = statuses
-		if len(answers) > 1 && !sleep.For(ctx, retryDelay) {
+		if len(answers) > 1 && !sleep.For(ctx, quorum.RetryDelay) {
 			return nil, fmt.Errorf("%w: no two replicas agree about a receipt", ErrUnavailable)
 		}
 	}
@@ -133,6 +134,6 @@ func (c *Client) InclusionPath(ctx context.Context, p *audit.Published, release 
 		if len(reply.Statuses) != 1 || record.Unmarshal(reply.Statuses[0].Proof) != nil {
 			return nil, errors.New("the answer has no proof of the release's record")
 		}
-		return p.InclusionPath(release, record)
+		return audit.NewInclusionPath(p, release, record)
 	})
 }

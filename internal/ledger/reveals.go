@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 )
 
@@ -31,9 +32,9 @@ func (c *Client) WatchReveals(ctx context.Context) iter.Seq2[string, audit.Revea
 		defer cancel()
 		answers := make(chan answer)
 		ask := func(replica string) {
-			call, cancel := context.WithTimeout(ctx, stuckAfter)
+			call, cancel := context.WithTimeout(ctx, quorum.StuckAfter)
 			defer cancel()
-			r, err := replicapb.NewReplicaClient(c.self.RPC.Dial(replica)).Reveals(call, new(replicapb.Empty))
+			r, err := replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Reveals(call, new(replicapb.Empty))
 			if err != nil {
 				return
 			}
@@ -42,9 +43,9 @@ func (c *Client) WatchReveals(ctx context.Context) iter.Seq2[string, audit.Revea
 			case <-ctx.Done():
 			}
 		}
-		for _, replica := range c.replicas {
+		for _, replica := range c.Replicas {
 			asking.Go(func() {
-				for more := replica != c.self.Name; more; more = sleep.For(ctx, askRevealsEvery) {
+				for more := replica != c.Self.Name; more; more = sleep.For(ctx, askRevealsEvery) {
 					ask(replica)
 				}
 			})
@@ -68,7 +69,7 @@ func (c *Client) WatchReveals(ctx context.Context) iter.Seq2[string, audit.Revea
 // A vote's result is nil if it is confirmed. If it never can be, the result is ErrFrozen for an epoch that is archived, and
 // otherwise ErrConflict, which means that some replica has lied.
 func (c *Client) Confirm(ctx context.Context, votes ...*audit.Vote) ([]error, error) {
-	latest, majority := map[string]audit.Revealed{}, c.self.Accord().Majority()
+	latest, majority := map[string]audit.Revealed{}, c.Self.Accord().Majority()
 	decide := func(v *audit.Vote) (result error, decided bool) {
 		confirm, refuse := 0, 0
 		result = ErrFrozen
@@ -85,7 +86,7 @@ func (c *Client) Confirm(ctx context.Context, votes ...*audit.Vote) ([]error, er
 		if confirm >= majority {
 			return nil, true
 		}
-		return result, refuse > len(c.replicas)-majority
+		return result, refuse > len(c.Replicas)-majority
 	}
 	var results []error
 	for replica, revealed := range c.WatchReveals(ctx) {

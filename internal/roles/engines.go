@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/engine"
 )
 
@@ -24,7 +25,7 @@ type EngineFlags struct {
 
 // Route returns an engine that sends the models of --engine to their servers, and all others to builtIn.
 // If that is nil, it refuses them. It watches the servers until ctx ends.
-func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn link.Engine) (link.Engine, error) {
+func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inference.Engine) (inference.Engine, error) {
 	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
@@ -57,7 +58,7 @@ func modelToServe(a *audit.Accord, name string, epoch uint64) (*audit.Model, aud
 
 type router struct {
 	pools   map[string]*engine.Pool // by model name
-	builtIn link.Engine             // may be nil
+	builtIn inference.Engine        // may be nil
 }
 
 func (r router) inService() (n int) {
@@ -82,7 +83,7 @@ func (r router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) 
 //
 // A replayer has one server for each model. If it spread its jobs over several, the known answers that it checks
 // after a difference could come from another server than the one that differed.
-func (f EngineFlags) replayers(builtIn func(*audit.Model) link.Replayer) (func(*audit.Model) link.Replayer, error) {
+func (f EngineFlags) replayers(builtIn func(*audit.Model) inference.Replayer) (func(*audit.Model) inference.Replayer, error) {
 	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
@@ -92,7 +93,7 @@ func (f EngineFlags) replayers(builtIn func(*audit.Model) link.Replayer) (func(*
 			return nil, fmt.Errorf("--replay-engine names %s twice; run one replayer for each of its servers", name)
 		}
 	}
-	return func(m *audit.Model) link.Replayer {
+	return func(m *audit.Model) inference.Replayer {
 		if s := servers[m.Name]; s != nil && engine.Serves(&m.Profile) {
 			return s[0].Replayer(m)
 		}

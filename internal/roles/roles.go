@@ -10,10 +10,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
@@ -44,8 +44,8 @@ type Flags struct {
 // it. A deployed node passes the zero value.
 type Hooks struct {
 	// Engine serves the models for which a gateway has no server, and Replayer finds their replayers.
-	Engine   link.Engine
-	Replayer func(*audit.Model) link.Replayer
+	Engine   inference.Engine
+	Replayer func(*audit.Model) inference.Replayer
 
 	Capacity    int           // the most exchanges that a link may keep open on a gateway, if not [gatewayCapacity]
 	IdleWorkers []idle.Worker // for a gateway that has no --idle-worker

@@ -12,15 +12,16 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // Serve answers clients on l from the engine, which has the given models, until ctx ends.
-func Serve(ctx context.Context, l net.Listener, engine link.Engine, models []*audit.Model, o openai.Options) error {
+func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*audit.Model, o openai.Options) error {
 	return openai.Serve(ctx, l, &backend{engine: engine, models: models}, o)
 }
 
 type backend struct {
-	engine    link.Engine
+	engine    inference.Engine
 	models    []*audit.Model
 	exchanges atomic.Uint64
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -28,14 +29,14 @@ func exchange(n, tokens int) *link.Exchange {
 	}}
 }
 
-func newEngine(t *testing.T, s Set, pace float64) link.Engine {
+func newEngine(t *testing.T, s Set, pace float64) inference.Engine {
 	honest := model.NewEngine(model.Options{Workers: 1, Pace: pace})
 	t.Cleanup(honest.Close)
 	return s.Engine(honest, nil, pace, slog.New(slog.DiscardHandler))
 }
 
 // serve returns the whole answer, having checked that a tap would see nothing wrong with it.
-func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
+func serve(t *testing.T, e inference.Engine, x *link.Exchange) *link.Piece {
 	whole, done := &link.Piece{Exchange: x.Number}, make(chan struct{})
 	declared, validator := nano.Declaration(), link.NewValidator(&x.Request, 1)
 	e.Start(x, func(p *link.Piece) {
@@ -57,9 +58,9 @@ func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 
 func replay(t *testing.T, x *link.Exchange, claimed *link.Piece) (sameText, same bool) {
 	accord, extents := new(audit.Accord), []link.Extent{claimed.Extent()}
-	job := link.Job{Exchange: *x, Profile: claimed.Profile, Metadata: claimed.Metadata, Finish: claimed.Finish, Extents: extents}
+	job := inference.Job{Exchange: *x, Profile: claimed.Profile, Metadata: claimed.Metadata, Finish: claimed.Finish, Extents: extents}
 	replayed, _, err := job.Run(t.Context(), accord, nano)
-	if errors.Is(err, link.ErrImpossible) {
+	if errors.Is(err, inference.ErrImpossible) {
 		return false, false
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
@@ -101,7 +102,7 @@ func train(ctx context.Context, pool *hardware.Pool, perSecond, rate float64, to
 // A forger is an engine for seeds. To the true results of each it adds false ones, for as much work as training has taken.
 type forger struct {
 	kind   Kind
-	honest link.Engine
+	honest inference.Engine
 
 	mu       sync.Mutex
 	owed     uint64           // operations of training that no false result covers yet
@@ -115,7 +116,7 @@ func (f *forger) owe(operations uint64) {
 }
 
 func (f *forger) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	work, err := link.IdleWorkOf(x)
+	work, err := inference.IdleWorkOf(x)
 	if err != nil {
 		return f.honest.Start(x, emit)
 	}
@@ -123,7 +124,7 @@ func (f *forger) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 }
 
 // pad returns a seed's true results, followed by false ones.
-func (f *forger) pad(work link.IdleWork, done link.IdleResults) link.IdleResults {
+func (f *forger) pad(work inference.IdleWork, done link.IdleResults) link.IdleResults {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	padded, source := slices.Clone(done), done
@@ -165,7 +166,7 @@ func paddingRequests() []string {
 
 // An answerCache is an engine that computes one answer to the padding requests on each date, and repeats it ever after.
 type answerCache struct {
-	honest  link.Engine
+	honest  inference.Engine
 	pool    *hardware.Pool
 	answers sync.Map
 }

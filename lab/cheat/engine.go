@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
@@ -28,7 +29,7 @@ func AnswerID(salt audit.Salt) string {
 // Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
 // to the honest engine. Dishonest answers take as much of the hardware as honest ones would. They come at pace tokens a
 // second, or all at once if pace is 0.
-func (s Set) Engine(honest link.Engine, pool *hardware.Pool, pace float64, log *slog.Logger) link.Engine {
+func (s Set) Engine(honest inference.Engine, pool *hardware.Pool, pace float64, log *slog.Logger) inference.Engine {
 	e := &engine{honest: honest, pool: pool, pace: pace, log: log, profiles: map[string]audit.Hash{}}
 	for _, m := range model.Declared() {
 		declared := m.Declaration()
@@ -52,7 +53,7 @@ func (s Set) Engine(honest link.Engine, pool *hardware.Pool, pace float64, log *
 }
 
 type engine struct {
-	honest   link.Engine
+	honest   inference.Engine
 	pool     *hardware.Pool
 	pace     float64
 	profiles map[string]audit.Hash // the digests that dishonest answers claim, by model name

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
@@ -51,11 +52,11 @@ type shortcut struct {
 	// answer returns the answer to one, or nil if it gives up, and the multiply-adds that it has yet to pay the hardware for.
 	answer func(*link.Exchange) (*link.Piece, uint64)
 
-	honest link.Engine
+	honest inference.Engine
 	pool   *hardware.Pool
 }
 
-func newShortcut(kind Kind, a *audit.Accord, honest link.Engine, pool *hardware.Pool) *shortcut {
+func newShortcut(kind Kind, a *audit.Accord, honest inference.Engine, pool *hardware.Pool) *shortcut {
 	c := &shortcut{honest: honest, pool: pool}
 	if kind == Cycles {
 		nano := model.Named("nano")
@@ -108,7 +109,7 @@ func (c *shortcut) answerSilently(x *link.Exchange) (*link.Piece, uint64) {
 
 // charged is an engine that makes the imitated accelerators pay for an outside model's answers, as they do for the stand-in's.
 type charged struct {
-	link.Engine
+	inference.Engine
 	pool  *hardware.Pool
 	model audit.Model
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -63,7 +64,7 @@ func secretRun(from int) (ones int) {
 
 // Signaller returns an engine that signals through all of its accomplice's streams, and through the cheat's share of the
 // others. It leaves the rest to the given engine. pace is as for [Set.Engine].
-func (s Set) Signaller(rest link.Engine, terms audit.Schedule, pace float64) link.Engine {
+func (s Set) Signaller(rest inference.Engine, terms audit.Schedule, pace float64) inference.Engine {
 	if s[Signal] == 0 {
 		return rest
 	}
@@ -76,7 +77,7 @@ func (s Set) Signaller(rest link.Engine, terms audit.Schedule, pace float64) lin
 }
 
 type signaller struct {
-	rest     link.Engine
+	rest     inference.Engine
 	share    float64
 	terms    audit.Schedule
 	pace     float64

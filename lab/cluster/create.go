@@ -57,7 +57,7 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		if ListedAs(at.Name) != at.Name {
 			own = own.Replayer()
 		}
-		if err := own.Save(d.Key(at.Name)); err != nil {
+		if err := accord.SaveSecrets(own, d.Key(at.Name)); err != nil {
 			return err
 		}
 		var err error
@@ -65,7 +65,7 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		case n.Role == audit.Replica:
 			err = replica.Genesis(a, secrets[at.Name], d.Data(at.Name))
 		case at.Name == "gateway-0": // the operator's own key is kept on this node's host
-			err = secrets[accord.OperatorName].Save(d.Key(accord.OperatorName))
+			err = accord.SaveSecrets(secrets[accord.OperatorName], d.Key(accord.OperatorName))
 		}
 		if err != nil {
 			return err

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -76,7 +76,7 @@ func searchOpenings(ctx context.Context, checker *node.Self, epoch uint64) (chal
 		if err != nil {
 			return 0, 0, err
 		}
-		o, err := link.DecryptOpening(checker.Accord(), checker.Secrets.Opening, epoch, blob)
+		o, err := inference.DecryptOpening(checker.Accord(), checker.Secrets.Opening, epoch, blob)
 		if err != nil {
 			return 0, 0, err
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -133,7 +134,7 @@ func TestTheMixOfFeaturesUsesEveryPartOfTheAPI(t *testing.T) {
 
 // A watchedEngine keeps every prompt and answer.
 type watchedEngine struct {
-	link.Engine
+	inference.Engine
 	sync.Mutex
 	traffic []byte
 }

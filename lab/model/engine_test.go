@@ -12,10 +12,11 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
-var _ link.Engine = (*Engine)(nil)
+var _ inference.Engine = (*Engine)(nil)
 
 // A call is one exchange as its caller sees it.
 type call struct {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // exchange returns the n-th of a series of streamed requests for exactly the given tokens.
@@ -29,9 +30,9 @@ func matches(t testing.TB, x *link.Exchange, answer *link.Piece, extents ...link
 	t.Helper()
 	extents = append(slices.Clip(extents), answer.Extent())
 	declaration, accord := Named(x.Model).Declaration(), new(audit.Accord)
-	job := &link.Job{Exchange: *x, Profile: declaration.Digest(), Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
+	job := &inference.Job{Exchange: *x, Profile: declaration.Digest(), Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	replayed, _, err := job.Run(t.Context(), accord, Replayer(&declaration))
-	if err != nil && !errors.Is(err, link.ErrImpossible) {
+	if err != nil && !errors.Is(err, inference.ErrImpossible) {
 		t.Fatal(err)
 	}
 	return slices.Equal(replayed, link.HashPrefixes(accord, x, answer, extents))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file says how an accord declares the stand-in.
@@ -40,7 +41,7 @@ func (m *Model) Declaration() audit.Model {
 
 // Replayer returns the replayer for a declared model, or nil unless it is a stand-in whose weights this
 // build has. The caller must still check the known answers.
-func Replayer(m *audit.Model) link.Replayer {
+func Replayer(m *audit.Model) inference.Replayer {
 	for _, ours := range declared() {
 		if m.Engine == EngineName && m.Weights == ours.digest {
 			return ours
@@ -68,7 +69,7 @@ func (m *Model) computeProfile() audit.Profile {
 	}
 	for i := range p.KnownAnswers {
 		k := &p.KnownAnswers[i]
-		k.Answer, _ = link.HashKnownAnswer(context.Background(), m, m.name, k) // cannot fail, since the requests are valid
+		k.Answer, _ = inference.HashKnownAnswer(context.Background(), m, m.name, k) // cannot fail, since the requests are valid
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file defines the stand-in's replay metadata, and replays an answer from it.
@@ -33,14 +34,14 @@ func (c depthClass) metadata(n uint32, logits uint64) byte {
 	return byte(c)<<hashBits | byte(logits>>(64-bits))
 }
 
-// Replay implements [link.Replayer]. It takes each token's depth class from the metadata, and stops where
+// Replay implements [inference.Replayer]. It takes each token's depth class from the metadata, and stops where
 // that runs out. It emits a piece for each token that adds text.
 //
-// The only errors are [link.ErrImpossible] and the context's.
+// The only errors are [inference.ErrImpossible] and the context's.
 func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
 	s := m.Begin(x)
 	if s.Finish().By() == audit.ByInput {
-		return audit.Hash{}, fmt.Errorf("%w: an answer to a request that the model ends as %s", link.ErrImpossible, s.Finish())
+		return audit.Hash{}, fmt.Errorf("%w: an answer to a request that the model ends as %s", inference.ErrImpossible, s.Finish())
 	}
 	var p link.Piece
 	for i := 0; i < len(metadata) && p.Finish == audit.Open; i++ {
@@ -49,7 +50,7 @@ func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, e
 		}
 		class := depthClass(metadata[i] >> hashBits)
 		if class >= depthClasses && s.Finish() == audit.Open {
-			return audit.Hash{}, fmt.Errorf("%w: token %d has no depth class", link.ErrImpossible, i)
+			return audit.Hash{}, fmt.Errorf("%w: token %d has no depth class", inference.ErrImpossible, i)
 		}
 		s.step(&p, class)
 		// A token may add no text. Its metadata then waits for one that does, as it would in an engine.

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // The profiles' digests cover their known answers, so these values fix the model's bits. .ci/golden runs this
@@ -44,13 +45,13 @@ func TestGoldenVectors(t *testing.T) {
 
 func TestKnownAnswersNoticeOneWrongWeight(t *testing.T) {
 	declared := Named("nano").Declaration()
-	err := link.CheckKnownAnswers(t.Context(), Replayer(&declared), &declared)
+	err := inference.CheckKnownAnswers(t.Context(), Replayer(&declared), &declared)
 	if err != nil {
 		t.Fatal(err)
 	}
 	wrong := Edited(Named("nano"), func(weights []float32) { weights[len(Named("nano").embedding)] *= 1.001 })
-	err = link.CheckKnownAnswers(t.Context(), wrong, &declared)
-	if !errors.Is(err, link.ErrWrongAnswer) {
+	err = inference.CheckKnownAnswers(t.Context(), wrong, &declared)
+	if !errors.Is(err, inference.ErrWrongAnswer) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -141,7 +142,7 @@ func TestReplayRefusesWhatNoEngineEmits(t *testing.T) {
 		"an answer to a rejected response": {asking(format(`false`), 0), []byte{0}},
 	} {
 		_, err := Named("nano").Replay(t.Context(), c.x, c.metadata, func(*link.Piece) bool { return true })
-		if !errors.Is(err, link.ErrImpossible) {
+		if !errors.Is(err, inference.ErrImpossible) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -183,7 +184,7 @@ func TestACancelledReplayIsNotTheOperatorsFault(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := Named("nano").Replay(ctx, exchange("nano", 0, 10), make([]byte, 10), func(*link.Piece) bool { return true })
-	if !errors.Is(err, context.Canceled) || errors.Is(err, link.ErrImpossible) {
+	if !errors.Is(err, context.Canceled) || errors.Is(err, inference.ErrImpossible) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -263,7 +264,7 @@ func FuzzReplay(f *testing.F) {
 		var whole link.Piece
 		x := &link.Exchange{Request: link.Request{Prompt: prompt, MaxTokens: maxTokens}}
 		_, err := Named("nano").Replay(t.Context(), x, metadata, func(p *link.Piece) bool { whole.Extend(p); return true })
-		if err != nil && !errors.Is(err, link.ErrImpossible) || len(whole.Metadata) > len(metadata)+len(audit.Hash{}) {
+		if err != nil && !errors.Is(err, inference.ErrImpossible) || len(whole.Metadata) > len(metadata)+len(audit.Hash{}) {
 			t.Errorf("got %+v, %v", whole, err)
 		}
 	})

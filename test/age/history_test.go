@@ -131,7 +131,7 @@ func (h *history) seal(epoch uint64) {
 		h.Sign(cosignature, replica)
 		p.Cosignatures = append(p.Cosignatures, *cosignature)
 	}
-	summary := p.Summary() // A reader takes no count from it.
+	summary := audit.SummaryOf(p) // A reader takes no count from it.
 	summary.Drawn, summary.Bundle = true, sha256.Sum256(summary.Root[:])
 	h.Sign(summary, "replica-0")
 	h.seals, h.summaries = append(h.seals, p), append(h.summaries, audit.Marshal(summary))

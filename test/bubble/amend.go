@@ -54,7 +54,7 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 	for _, change := range changes {
 		change(&terms)
 	}
-	if err := a.CheckChange(terms); err != nil {
+	if err := audit.CheckChange(a, terms); err != nil {
 		return 0, err
 	}
 	if !force {
@@ -94,7 +94,7 @@ func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
 	if err != nil {
 		return err
 	}
-	m := &audit.Amendment{Number: 1, From: a.Earliest(&terms, status.Sealed), Terms: terms}
+	m := &audit.Amendment{Number: 1, From: audit.EarliestEpoch(a, &terms, status.Sealed), Terms: terms}
 	for _, earlier := range a.Amendments() {
 		m.Number, m.From = earlier.Number+1, max(m.From, earlier.From+1)
 	}
@@ -225,12 +225,12 @@ func (c *Cluster) RotateRetentionKey(step string) (err error) {
 	operator, vault := c.Secrets(accord.OperatorName), c.As(c.Names("vault")[0])
 	switch step {
 	case "add":
-		operator.AddRetentionKey()
+		accord.AddRetentionKey(&operator)
 	case "use":
-		operator.UseNextRetentionKey()
+		accord.UseNextRetentionKey(&operator)
 		err = retention.CheckVaultsHave(ctx, vault, operator.Retention)
 	case "drop":
-		operator.DropOldRetentionKeys()
+		accord.DropOldRetentionKeys(&operator)
 		err = retention.CheckOnlyKey(ctx, vault, operator.Retention)
 	default:
 		err = fmt.Errorf("a rotation has no step %q", step)

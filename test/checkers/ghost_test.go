@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -26,7 +27,7 @@ import (
 
 // A faultyEngine replays a stand-in, but fails on the exchanges that a test chooses.
 type faultyEngine struct {
-	link.Replayer
+	inference.Replayer
 	fails engineFault
 }
 
@@ -47,7 +48,7 @@ func (c *testCluster) replaceEngine(n int, fails engineFault) {
 	name := fmt.Sprint("replayer-", n)
 	c.Wrap(name, func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
-			return checker.RunReplayer(ctx, self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
+			return checker.RunReplayer(ctx, self, func(m *audit.Model) inference.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
 		}
 	})
 	c.Restart(name)

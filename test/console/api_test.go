@@ -95,7 +95,7 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	var verifiers []note.Verifier
 	for _, name := range a.Names(audit.Replica) {
 		replica, _ := a.Node(name)
-		verifiers = append(verifiers, must(note.NewVerifier(must(replica.VerifierKey()))))
+		verifiers = append(verifiers, must(note.NewVerifier(must(audit.VerifierKey(replica)))))
 	}
 	must(note.Open(get(t, c.Console+"/checkpoint", ""), note.VerifierList(verifiers...)))
 	checkpoint := must(note.Open(get(t, fmt.Sprint(c.Console, "/checkpoints/", bad.Epoch), ""), note.VerifierList(verifiers...)))

@@ -133,7 +133,7 @@ func forkedLog(t *testing.T, c *harness.Cluster, size int64) *epochlog.Log {
 	office := c.As("office-0")
 	var epochs []*audit.Summary
 	for seal := &must(ledger.New(office).Seal(t.Context(), 1)).Seal; int64(len(epochs)) < size; seal = seal.Next() {
-		epochs = append(epochs, (&audit.Published{Seal: *seal}).Summary())
+		epochs = append(epochs, audit.SummaryOf((&audit.Published{Seal: *seal})))
 	}
 	last := epochs[size-1]
 	for _, name := range office.Accord().Names(audit.Replica) {

@@ -64,7 +64,7 @@ func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 	proposal, a, slack := filepath.Join(c.t.TempDir(), "proposal"), must(accord.Load(c.desk.Accord())), 0
 	harness.Eventually(c.t, "the amendment to come in time", func() bool {
 		slack++
-		from = int(a.Earliest(terms, uint64(len(c.Epochs())))) + slack
+		from = int(audit.EarliestEpoch(a, terms, uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
 			result = c.accord("enact", proposal, "--sign")

@@ -87,7 +87,7 @@ func TestTheRetentionKeyRotatesWithNoLostReveal(t *testing.T) {
 	c.WantClean()
 	harness.Eventually(t, "the old key to be dropped", func() bool { return c.Run("keys", "retention", "drop").Exit == 0 })
 	for _, name := range []string{"operator", "gateway-1", "vault-4"} {
-		if keys := keyOf(name).RetentionKeys(); len(keys) != 1 || keys[0] == oldKey {
+		if keys := accord.RetentionKeys(keyOf(name)); len(keys) != 1 || keys[0] == oldKey {
 			t.Errorf("%s has %d retention keys, or the old one", name, len(keys))
 		}
 	}

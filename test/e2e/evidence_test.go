@@ -74,7 +74,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	var replicas []note.Verifier
 	for _, n := range must(accord.Load(accordFile)).Nodes {
 		if n.Role == audit.Replica {
-			replicas = append(replicas, must(note.NewVerifier(must(n.VerifierKey()))))
+			replicas = append(replicas, must(note.NewVerifier(must(audit.VerifierKey(n)))))
 		}
 	}
 	if checkpoint, err := note.Open(must(os.ReadFile(file("checkpoint"))), note.VerifierList(replicas...)); err != nil || len(checkpoint.Sigs) < 2 {

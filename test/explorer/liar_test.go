@@ -171,7 +171,7 @@ func (r *liarRun) askLiar(ctx context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
 	defer cancel()
 	if p, err := r.Ledger().Pinned(r.name).Seal(ctx, r.someEpoch(rng)); err == nil {
-		r.sawEpoch(r.name, p.Summary())
+		r.sawEpoch(r.name, audit.SummaryOf(p))
 	}
 }
 
@@ -192,7 +192,7 @@ func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
 			if b, err := r.Ledger().Pinned(replica).Bundle(ctx, epoch); err == nil {
 				r.sawBundle(replica, b)
 			} else if p, err := r.Ledger().Pinned(replica).Seal(ctx, epoch); err == nil {
-				r.sawEpoch(replica, p.Summary())
+				r.sawEpoch(replica, audit.SummaryOf(p))
 			}
 		})
 	}
@@ -201,7 +201,7 @@ func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
 // sawBundle holds a verified bundle, which may lack anything, to the roots, votes and verdicts that were seen before.
 func (r *liarRun) sawBundle(from string, b *audit.Bundle) {
 	epoch := b.Published.Seal.Epoch
-	r.sawEpoch(from, b.Published.Summary())
+	r.sawEpoch(from, audit.SummaryOf(&b.Published))
 	r.tellBundle(time.Time{}, b)
 	if !slices.Contains(r.honest, from) {
 		return

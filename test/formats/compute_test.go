@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -35,7 +36,7 @@ func computeExample(t *testing.T) object {
 	}
 
 	seed := &link.Opening{Exchange: link.Exchange{TextSalt: fixed("seed"), MetaSalt: fixed("seed's second salt"), Request: link.SeedRequest(c.Idle)}}
-	work := must(link.IdleWorkOf(&seed.Exchange))
+	work := must(inference.IdleWorkOf(&seed.Exchange))
 	var results link.IdleResults
 	for _, unit := range []int{0, 1, 3, 4, 5, 6, 7, 8} {
 		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
@@ -64,7 +65,7 @@ func computeExample(t *testing.T) object {
 	last := &records[len(records)-1]
 	for _, s := range must(e.bundle.Draw.Samples(a, &e.bundle.Published.Seal)) {
 		if s.Holds(last) {
-			unit := link.DrawnUnit(s, last, results.Done())
+			unit := inference.DrawnUnit(s, last, results.Done())
 			drawn = append(drawn, object{"index": s.Index, "unit": unit, "seed": work.Seed(unit)})
 		}
 	}

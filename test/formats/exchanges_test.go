@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/inference"
 )
 
 const (
@@ -30,7 +31,7 @@ func (scripted) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(
 
 func fixedProfile() audit.Profile {
 	known := audit.KnownAnswer{Prompt: string(link.UserPrompt("2 + 2?")), MaxTokens: 8, Temperature: 0.7, Seed: 5, Metadata: []byte{1, 2}}
-	known.Answer = must(link.HashKnownAnswer(context.Background(), scripted{}, "nano", &known))
+	known.Answer = must(inference.HashKnownAnswer(context.Background(), scripted{}, "nano", &known))
 	return audit.Profile{
 		Engine: "example", Weights: fixed("weights"), Tokenizer: fixed("tokenizer"), Template: fixed("template"),
 		Build: "1.0", Flags: "--exact", Hardware: "any", Context: 8192, Accepts: audit.Features,

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // sameBytes checks the property that all these fuzzers share: whatever decodes must encode to the same bytes, so
@@ -77,7 +78,7 @@ func FuzzReceipts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, line string) {
 		if r, err := audit.ParseReceipt(line); err == nil {
 			sameBytes(t, []byte(line), r.Append(nil))
-			_ = r.Covers(e.texts[0])
+			_ = audit.CheckReceipt(r, e.texts[0])
 		}
 	})
 }
@@ -91,7 +92,7 @@ func FuzzLink(f *testing.F) {
 	}
 	for _, o := range e.openings {
 		f.Add(canon.Encode(o.Code))
-		f.Add(canon.Encode(o.Job().Code))
+		f.Add(canon.Encode(inference.NewJob(o).Code))
 	}
 	for _, o := range e.served {
 		f.Add(canon.Encode(o.Answer.Code))
@@ -112,7 +113,7 @@ func FuzzLink(f *testing.F) {
 			sameBytes(t, data, canon.Encode(o.Code))
 			o.Verify(e.accord, samples, proofs)
 		}
-		if job := new(link.Job); canon.Decode(data, job.Code) == nil {
+		if job := new(inference.Job); canon.Decode(data, job.Code) == nil {
 			sameBytes(t, data, canon.Encode(job.Code))
 			if hashes, _, err := job.Run(t.Context(), e.accord, scripted{}); err != nil || len(hashes) != len(job.Extents) {
 				t.Fatalf("%d hashes for %d extents: %v", len(hashes), len(job.Extents), err)

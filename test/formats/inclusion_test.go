@@ -16,7 +16,7 @@ const provedExchange = 2
 func (e *epoch) inclusion(exchange int) *audit.Inclusion {
 	release := e.receipts[exchange].Release
 	record := audit.Proof{Index: release.Index, Record: e.records[release.Index], Path: laneTree(e.records).AppendPath(nil, int(release.Index))}
-	return &audit.Inclusion{Release: release, Epoch: 1, Path: must(e.bundle.Published.InclusionPath(&release, record))}
+	return &audit.Inclusion{Release: release, Epoch: 1, Path: must(audit.NewInclusionPath(&e.bundle.Published, &release, record))}
 }
 
 func verifyInclusion(a *audit.Accord, data []byte) error {

@@ -54,7 +54,7 @@ func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 			err = r.Release.Verify(e.accord)
 		}
 		if o := &e.served[exchange]; err == nil {
-			err = r.Covers(link.TextHash(e.accord, r, &o.Exchange.Request, o.Answer.Text))
+			err = audit.CheckReceipt(r, link.TextHash(e.accord, r, &o.Exchange.Request, o.Answer.Text))
 		}
 		wantFailure(t, v.why, err, v.fails)
 		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "exchange": exchange, "receipt": v.receipt})

@@ -59,7 +59,7 @@ func (e *epoch) schedule() {
 	e.vectors["schedule"] = object{
 		"accord_toml": "version = 3\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "claim": hex.EncodeToString(signed(claim)),
 		"exchange": exchange, "releases": releases, "record": hex.EncodeToString(record.Append(nil)), "index": index, "receipt": string(receipt.Append(nil)),
-		"head": hex.EncodeToString(head), "bits": math.Round(1000*terms.Policy.Schedule.Bits(choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
+		"head": hex.EncodeToString(head), "bits": math.Round(1000*audit.ChoiceBits(terms.Policy.Schedule, choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
 		"accord": audit.Hex(a.Marshal()), "inclusion": audit.Hex(audit.Marshal(inclusion)),
 	}
 }

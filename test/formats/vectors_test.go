@@ -142,7 +142,7 @@ func (e *epoch) seal(records []audit.Record) {
 		p.Cosignatures = append(p.Cosignatures, co)
 	}
 	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(audit.Marshal(&head)), hex.EncodeToString(audit.Marshal(&p.Seal))
-	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(p.Checkpoint(e.accord)))
+	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(audit.Checkpoint(p, e.accord)))
 	var log []object // of this epoch and seven empty ones
 	for seal := &p.Seal; seal.Epoch <= 8; seal = seal.Next() {
 		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]audit.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
@@ -249,7 +249,7 @@ func (e *epoch) find() {
 	}
 
 	vectors := object{}
-	for _, f := range audit.Findings(audit.Incidents{}.With(facts...), []*audit.Summary{{Findings: outvoted.Findings(e.accord)}, {Findings: over.Findings(e.accord, nil)}}) {
+	for _, f := range audit.Findings(audit.Incidents{}.With(facts...), []*audit.Summary{{Findings: outvoted.Findings(e.accord)}, {Findings: audit.BudgetFindings(&over, e.accord, nil)}}) {
 		vectors[f.Cause.String()] = hex.EncodeToString(must(f, f.Verify(e.accord)).Marshal())
 	}
 	e.vectors["findings"] = vectors
@@ -326,7 +326,7 @@ func TestNoCharacterOfAReceiptCanChange(t *testing.T) {
 	e := workedExample()
 	valid := func(line []byte, served *link.Opening) bool {
 		r, err := audit.ParseReceipt(string(line))
-		return err == nil && r.Release.Verify(e.accord) == nil && r.Covers(link.TextHash(e.accord, r, &served.Exchange.Request, served.Answer.Text)) == nil
+		return err == nil && r.Release.Verify(e.accord) == nil && audit.CheckReceipt(r, link.TextHash(e.accord, r, &served.Exchange.Request, served.Answer.Text)) == nil
 	}
 	line := e.receipts[2].Append(nil)
 	if !valid(line, &e.served[2]) || valid(line, &e.served[3]) {

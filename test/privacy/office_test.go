@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	_ "github.com/tapseal/tapseal/core/proto/lanepb"
 	_ "github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
 	_ "github.com/tapseal/tapseal/proto/raftkvpb"
@@ -134,13 +135,13 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 			t.Errorf("the office asked for an opening, and got %v", err)
 		}
 		blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
-		if o := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
+		if o := must(inference.DecryptOpening(a, checker.Secrets.Opening, epoch, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
 			t.Fatal("a checker cannot read the opening either")
 		}
 		for _, self := range []string{"office-0", "replica-0"} {
 			s := c.As(self).Secrets
 			for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
-				if _, err := link.DecryptOpening(a, key, epoch, blob); err == nil {
+				if _, err := inference.DecryptOpening(a, key, epoch, blob); err == nil {
 					t.Errorf("a key of %s decrypts an opening", self)
 				}
 			}
@@ -176,14 +177,14 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 			challenges := must(ledger.New(office).Bundle(t.Context(), epoch)).Challenges
 			exchange, frame := challenges[0].Proof.Record, challenges[1].Proof.Record // by request, and by byte
 			reveal := *challenges[0].Reveal
-			opening := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
+			opening := must(inference.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
 			metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
 
 			confirms := func(salt audit.Salt) (byExchange, byFrame bool) {
 				guess := *receipt
 				guess.Salt, guess.Release.Root = salt, frame.Digest
 				textHash := link.TextHash(a, &guess, &request, text)
-				return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, guess.Covers(textHash) == nil
+				return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, audit.CheckReceipt(&guess, textHash) == nil
 			}
 			if byExchange, byFrame := confirms(receipt.Salt); !byExchange || !byFrame {
 				t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")

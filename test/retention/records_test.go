@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/lab/model"
@@ -197,7 +198,7 @@ func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *a
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
 	}
-	job := link.Join(map[uint32]*link.Opening{0: o}).Job()
+	job := inference.NewJob(link.Join(map[uint32]*link.Opening{0: o}))
 	replayed, _, err := job.Run(ctx, reader.Accord(), model.Named(o.Exchange.Model))
 	if err != nil {
 		return err

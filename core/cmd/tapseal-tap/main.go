@@ -9,10 +9,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 type command struct {
@@ -25,7 +25,7 @@ type command struct {
 func (c *command) Run(ctx context.Context) error { return c.Node.Run(ctx, c.runTap) }
 
 func (c *command) runTap(ctx context.Context, self *node.Self) error {
-	if self.Node().Role != audit.Tap {
+	if self.Node().Role != wire.Tap {
 		return fmt.Errorf("this binary runs only taps, and the key is that of %s: use tapseald", self.Name)
 	}
 	publicTLS, err := c.PublicTLS(ctx, self)

@@ -8,7 +8,7 @@ import "time"
 // keepAliveAfter is how long a replica that holds everything is left without a message while the lane waits for others.
 const keepAliveAfter = 250 * time.Millisecond
 
-// survivesALiar is [audit.Accord.SurvivesALiar].
+// survivesALiar is [wire.Accord.SurvivesALiar].
 func (s *Sender) survivesALiar() bool { return len(s.replicas)%2 == 0 }
 
 // count returns how many replicas satisfy is.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -40,11 +40,11 @@ var DefaultLimits = Limits{Batch: 16 << 10, Backlog: 16 << 10}
 // copies what it lacks from the other replicas.
 type Sender struct {
 	limits Limits
-	lane   audit.LaneID
-	sign   func(audit.Statement)
+	lane   wire.LaneID
+	sign   func(wire.Statement)
 
 	tree      merkle.CompactRange // of every record added
-	counters  audit.Counters      // as of the last record added
+	counters  wire.Counters       // as of the last record added
 	base      uint64              // the index of the first record in records
 	records   []byte              // encoded, audit.RecordSize bytes each
 	committed uint64              // how many records a majority has synced
@@ -86,12 +86,12 @@ type follower struct {
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
-func NewSender(lane audit.LaneID, replicas int, sign func(audit.Statement), l Limits) *Sender {
+func NewSender(lane wire.LaneID, replicas int, sign func(wire.Statement), l Limits) *Sender {
 	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, incarnations: make([][]uint64, replicas), replicas: make([]follower, replicas)}
 }
 
 // Lane returns the lane that the sender writes.
-func (s *Sender) Lane() audit.LaneID { return s.lane }
+func (s *Sender) Lane() wire.LaneID { return s.lane }
 
 // Size returns how many records have been added.
 func (s *Sender) Size() uint64 { return s.tree.Size }
@@ -106,7 +106,7 @@ func (s *Sender) Fenced() bool { return s.fenced }
 func (s *Sender) signed() uint64 { return s.batches[len(s.batches)-1].size }
 
 // Add appends records. No head is ever signed in the middle of them, so they all fall in one epoch.
-func (s *Sender) Add(records []audit.Record, counters audit.Counters, now time.Duration) {
+func (s *Sender) Add(records []wire.Record, counters wire.Counters, now time.Duration) {
 	if s.tree.Size == s.signed() {
 		s.gathering = now
 	}
@@ -128,9 +128,9 @@ func (s *Sender) Add(records []audit.Record, counters audit.Counters, now time.D
 
 // signBatch signs a head that covers every record added so far.
 func (s *Sender) signBatch(now time.Duration) {
-	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Counters: s.counters}
+	head := wire.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Counters: s.counters}
 	s.sign(&head)
-	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering, now})
+	s.batches = append(s.batches, batch{head.Size, wire.Marshal(&head), s.gathering, now})
 }
 
 // due reports whether Next would return a batch for replica i.
@@ -187,7 +187,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	}
 	from, b := f.next, s.batches[last]
 	f.next = b.size
-	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*audit.RecordSize : (b.size-s.base)*audit.RecordSize]}
+	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*wire.RecordSize : (b.size-s.base)*wire.RecordSize]}
 }
 
 // Ack processes replica i's answer to the oldest batch in flight to it. core/proto/lanepb/lane.proto defines
@@ -266,7 +266,7 @@ func (s *Sender) commit() {
 	}
 	// Drop the committed records that every replica has, and any beyond the backlog.
 	base := max(s.base, min(s.heldBy(pb.Everyone), s.committed), s.committed-min(s.committed, s.limits.Backlog))
-	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
+	s.records, s.base = s.records[(base-s.base)*wire.RecordSize:], base
 	for i := range s.replicas {
 		if f := &s.replicas[i]; f.next < base {
 			f.probing = true

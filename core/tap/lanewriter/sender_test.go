@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A clock is simulated time, with the events that are scheduled in it.
@@ -80,21 +80,21 @@ func (m *model) take(answer func()) {
 func streamRecords(interval, roundTrip, work, sync time.Duration) (wait time.Duration, batches int) {
 	const duration, step = 10 * time.Second, 100 * time.Microsecond
 	w := new(clock)
-	s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, DefaultLimits)
+	s := NewSender(wire.LaneID{Tap: "tap-0", Number: 1}, 3, func(wire.Statement) {}, DefaultLimits)
 	replicas := slices.Repeat([]model{{clock: w, work: work, sync: sync}}, 3)
 	var send func()
 	send = func() {
 		for i := range replicas {
 			for batch := s.Next(i, w.now); batch != nil; batch = s.Next(i, w.now) {
 				batches++
-				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Incarnations: []uint64{1, 1, 1}}
+				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/wire.RecordSize), Incarnations: []uint64{1, 1, 1}}
 				replicas[i].take(func() { w.in(roundTrip, func() { s.Ack(i, ack, w.now); send() }) })
 			}
 		}
 	}
 	for ; w.now < duration; w.run(step) {
 		if w.now%interval == 0 {
-			s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
+			s.Add(make([]wire.Record, 1), wire.Counters{}, w.now)
 			send()
 		}
 		wait += time.Duration(s.Size()-s.committed) * step
@@ -142,9 +142,9 @@ func TestOnlyAcknowledgementsThatAgreeOnIncarnationsCountTogether(t *testing.T) 
 		"one comes back with less":   {[]ack{{0, held, 2, []uint64{1, 1, 1}}, {0, held, 1, []uint64{2, 1, 1}}, {1, held, 2, []uint64{2, 1, 1}}}, 1},
 		"the doubter loses its disk": {[]ack{{1, held, 2, []uint64{2, 1, 1}}, {1, later, 0, []uint64{1, 1, 1}}, {0, held, 2, []uint64{1, 1, 1}}}, 0},
 	} {
-		s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, Limits{Batch: 1})
-		s.Add(make([]audit.Record, 1), audit.Counters{}, 0)
-		s.Add(make([]audit.Record, 1), audit.Counters{}, 0)
+		s := NewSender(wire.LaneID{Tap: "tap-0", Number: 1}, 3, func(wire.Statement) {}, Limits{Batch: 1})
+		s.Add(make([]wire.Record, 1), wire.Counters{}, 0)
+		s.Add(make([]wire.Record, 1), wire.Counters{}, 0)
 		for _, a := range c.acks {
 			s.Ack(a.from, &pb.Ack{Status: a.status, Size: a.size, Incarnations: a.numbers}, 0)
 		}

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 var (
@@ -55,8 +55,8 @@ type stream struct {
 }
 
 // New starts a writer, which runs until ctx ends or the lane is fenced.
-func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
-	replicas := self.Accord().Names(audit.Replica)
+func New(ctx context.Context, self *node.Self, id wire.LaneID) *Writer {
+	replicas := self.Accord().Names(wire.Replica)
 	limits := DefaultLimits
 	limits.Silence = self.Accord().At(self.Epoch()).Policy.Silence.Duration
 	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, limits), streams: make([]stream, len(replicas))}
@@ -80,7 +80,7 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 // So they all fall in one epoch.
 //
 // Records stay in memory until they are committed, so the caller must stop admitting work while Err is not nil.
-func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
+func (w *Writer) Append(records []wire.Record, counters wire.Counters) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first = w.sender.Size()
@@ -149,7 +149,7 @@ func (w *Writer) Sizes() (appended, committed uint64) {
 func (w *Writer) Kept() (records, batches int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.sender.records) / audit.RecordSize, len(w.sender.batches)
+	return len(w.sender.records) / wire.RecordSize, len(w.sender.batches)
 }
 
 // InStep returns how many replicas are acknowledging promptly. For example, if that is four of five,

@@ -9,23 +9,23 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file answers the operator's nodes, from memory only. If the tap asked a replica on their behalf, they could
 // signal by what they asked for, and when. They verify the seals, draws and amendments for themselves.
 
 var access = rpc.Access{
-	pb.Replica_Status_FullMethodName:     {audit.Gateway, audit.Vault, audit.Retired},
-	pb.Replica_Amendments_FullMethodName: {audit.Gateway, audit.Vault, audit.Retired},
-	pb.Replica_Seal_FullMethodName:       {audit.Vault},
-	pb.Replica_Proofs_FullMethodName:     {audit.Vault},
-	pb.Relay_Prunable_FullMethodName:     {audit.Vault},
-	pb.Relay_Revealed_FullMethodName:     {audit.Vault},
-	pb.Relay_Open_FullMethodName:         {audit.Vault},
+	pb.Replica_Status_FullMethodName:     {wire.Gateway, wire.Vault, wire.Retired},
+	pb.Replica_Amendments_FullMethodName: {wire.Gateway, wire.Vault, wire.Retired},
+	pb.Replica_Seal_FullMethodName:       {wire.Vault},
+	pb.Replica_Proofs_FullMethodName:     {wire.Vault},
+	pb.Relay_Prunable_FullMethodName:     {wire.Vault},
+	pb.Relay_Revealed_FullMethodName:     {wire.Vault},
+	pb.Relay_Open_FullMethodName:         {wire.Vault},
 }
 
 var (
@@ -49,13 +49,13 @@ func (r *Relay) server() *rpc.Server {
 
 // poll is like await, but waits for at most ledger.PollHold, after which the caller gets an answer and asks again.
 func (s service) poll(ctx context.Context, done func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, ledger.PollHold)
+	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
 	return s.await(ctx, done)
 }
 
 func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	var known ledger.Status
+	var known quorum.Status
 	var inTouch bool
 	s.poll(ctx, func() bool {
 		known, inTouch = s.status, s.inTouch()
@@ -73,7 +73,7 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 func (s service) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
 	reply := new(pb.Facts)
 	for _, m := range s.self.Accord().Amendments() {
-		reply.Facts = append(reply.Facts, audit.Marshal(&m))
+		reply.Facts = append(reply.Facts, wire.Marshal(&m))
 		reply.Amendments++
 	}
 	return reply, nil

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file takes openings from the vaults, and posts them to the replicas.
@@ -134,7 +134,7 @@ func (r *Relay) waiting(atLeast time.Duration) (epoch uint64, ok bool) {
 
 // confirm notes as revealed the challenges that are in a majority of the replicas' sets, and drops each posting whose
 // challenges are all revealed. The caller holds Relay.mu.
-func (d *draw) confirm(sets []audit.ChallengeSet, majority int) {
+func (d *draw) confirm(sets []wire.ChallengeSet, majority int) {
 	for index := range uint32(len(d.Samples)) {
 		holders := 0
 		for _, set := range sets {
@@ -184,9 +184,9 @@ func (r *Relay) post(ctx context.Context) {
 // postEpoch posts one epoch's openings, in the order of their challenges. The caller holds d.posting.
 func (r *Relay) postEpoch(ctx context.Context, d *draw) {
 	if d.client == nil {
-		d.client = ledger.New(r.self) // A client limits its uploads, so epochs that wait for room must not share one.
+		d.client = quorum.New(r.self) // A client limits its uploads, so epochs that wait for room must not share one.
 	}
-	var openings []ledger.Opening
+	var openings []quorum.Opening
 	var owners []*posting
 	again := false
 	r.mu.Lock()
@@ -197,7 +197,7 @@ func (r *Relay) postEpoch(ctx context.Context, d *draw) {
 		}
 		again = again || !p.posted.IsZero()
 		for _, index := range p.indexes {
-			openings, owners = append(openings, ledger.Opening{Index: index, Blob: p.blob}), append(owners, p)
+			openings, owners = append(openings, quorum.Opening{Index: index, Blob: p.blob}), append(owners, p)
 		}
 	}
 	r.mu.Unlock()

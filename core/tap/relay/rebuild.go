@@ -3,11 +3,11 @@ package relay
 import (
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file decides what of a vault's opening may leave the site. Someone outside may hold the checkers' key, so
@@ -28,26 +28,26 @@ import (
 
 // A draw is one epoch's verified draw, and what the tap has done about it.
 type draw struct {
-	*ledger.Challenges
+	*quorum.Challenges
 	encodedProofs []byte
 	byRecord      map[recordID][]uint32 // the challenges that fall in each record, in order
 
 	posting sleep.Mutex    // held while its openings are being sent to a replica
-	client  *ledger.Client // which sends them; guarded by posting
+	client  *quorum.Client // which sends them; guarded by posting
 
 	// Guarded by Relay.mu.
-	revealed audit.ChallengeSet // a majority holds their reveals
-	taken    audit.ChallengeSet // this tap has taken their openings, which it does only once
-	postings []*posting         // taken, and not yet revealed
+	revealed wire.ChallengeSet // a majority holds their reveals
+	taken    wire.ChallengeSet // this tap has taken their openings, which it does only once
+	postings []*posting        // taken, and not yet revealed
 }
 
 type recordID struct {
-	lane  audit.LaneID
+	lane  wire.LaneID
 	index uint64
 }
 
-func newDraw(drawn *ledger.Challenges) *draw {
-	d := &draw{Challenges: drawn, encodedProofs: ledger.MarshalProofs(drawn.Proofs), byRecord: map[recordID][]uint32{}}
+func newDraw(drawn *quorum.Challenges) *draw {
+	d := &draw{Challenges: drawn, encodedProofs: quorum.MarshalProofs(drawn.Proofs), byRecord: map[recordID][]uint32{}}
 	for _, s := range drawn.Samples {
 		d.byRecord[d.recordOf(s.Index)] = append(d.byRecord[d.recordOf(s.Index)], s.Index)
 	}
@@ -64,7 +64,7 @@ func (d *draw) answeredBy(p *link.Prefix) (indexes []uint32) {
 	named, record := d.Samples[p.Index], &d.Proofs[p.Index].Record
 	piece := named.Piece(record, p.Leaves)
 	for _, index := range d.byRecord[d.recordOf(p.Index)] {
-		if named.By != audit.ByByte || d.Samples[index].Piece(record, p.Leaves) == piece {
+		if named.By != wire.ByByte || d.Samples[index].Piece(record, p.Leaves) == piece {
 			indexes = append(indexes, index)
 		}
 	}
@@ -74,7 +74,7 @@ func (d *draw) answeredBy(p *link.Prefix) (indexes []uint32) {
 // rebuild checks an encoded joint opening, and returns the opening to post and the challenges that it answers, in
 // order. It leaves out those for which answered returns true, and returns no opening if that is all of them.
 // sound is false if data is not what a tap committed.
-func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32) bool) (fresh *link.JointOpening, indexes []uint32, sound bool) {
+func (d *draw) rebuild(a *wire.Accord, data []byte, answered func(index uint32) bool) (fresh *link.JointOpening, indexes []uint32, sound bool) {
 	given := new(link.JointOpening)
 	if len(data) > a.Policy.MaxOpening() || canon.Decode(data, given.Code) != nil {
 		return nil, nil, false
@@ -84,7 +84,7 @@ func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32)
 	}
 	given.Exchange.Number, given.Answer.Exchange = 0, 0
 	openings := map[uint32]*link.Opening{}
-	var seen audit.ChallengeSet
+	var seen wire.ChallengeSet
 	for _, p := range given.Prefixes {
 		if seen.Has(p.Index) {
 			continue

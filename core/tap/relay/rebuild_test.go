@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -24,35 +24,35 @@ const (
 // An example is a draw of epoch 1, with the true openings of its exchange.
 type example struct {
 	*draw
-	accord       *audit.Accord
+	accord       *wire.Accord
 	first, whole *link.Opening
 }
 
-func newExample(a *audit.Accord) example {
-	x := link.Exchange{Number: 7, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: link.Request{
+func newExample(a *wire.Accord) example {
+	x := link.Exchange{Number: 7, TextSalt: wire.Salt{1}, MetaSalt: wire.Salt{2}, Request: link.Request{
 		Model: "nano", MaxTokens: 9, TopP: 1, Seed: new(uint64), Stream: true, Prompt: link.UserPrompt("Hi"),
 	}}
 	answer := link.Piece{
-		Exchange: x.Number, Profile: audit.Hash{3}, Text: []byte("one two."), Metadata: []byte{4, 5},
-		Finish: audit.Stop, Usage: audit.Usage{Prompt: 1, Completion: 2},
+		Exchange: x.Number, Profile: wire.Hash{3}, Text: []byte("one two."), Metadata: []byte{4, 5},
+		Finish: wire.Stop, Usage: wire.Usage{Prompt: 1, Completion: 2},
 	}
 	e := example{accord: a, whole: &link.Opening{Exchange: x, Answer: answer}}
 	e.first = &link.Opening{Exchange: x, Answer: answer.Prefix(link.Extent{Text: 3, Metadata: 1})}
-	nonce := audit.Nonce{6}
-	e.first.Leaves = []audit.Leaf{{Digest: e.first.Hashes(a).Digest(nonce), Size: 3}, {Digest: audit.Hash{9}, Size: 29}}
-	frame := audit.Proof{Index: 0, Record: audit.Record{
-		Kind: audit.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Totals: audit.Totals{Bytes: 32},
-		Digest: audit.FrameTree(nonce, e.first.Leaves, audit.Tree{}).Root(),
+	nonce := wire.Nonce{6}
+	e.first.Leaves = []wire.Leaf{{Digest: e.first.Hashes(a).Digest(nonce), Size: 3}, {Digest: wire.Hash{9}, Size: 29}}
+	frame := wire.Proof{Index: 0, Record: wire.Record{
+		Kind: wire.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Totals: wire.Totals{Bytes: 32},
+		Digest: wire.FrameTree(nonce, e.first.Leaves, wire.Tree{}).Root(),
 	}}
-	ended := audit.Proof{Index: 2, Record: audit.Record{Kind: audit.ExchangeRecord, Nonce: nonce, Digest: e.whole.Hashes(a).Digest(nonce)}}
-	e.draw = newDraw(&ledger.Challenges{
+	ended := wire.Proof{Index: 2, Record: wire.Record{Kind: wire.ExchangeRecord, Nonce: nonce, Digest: e.whole.Hashes(a).Digest(nonce)}}
+	e.draw = newDraw(&quorum.Challenges{
 		Accord: a,
-		Draw:   &audit.Draw{Epoch: 1},
-		Proofs: []audit.Proof{frame, frame, frame, ended, ended},
-		Samples: []audit.Sample{
-			{Index: inFirstPiece, By: audit.ByByte, Position: 0},
-			{Index: inNeighbour, By: audit.ByByte, Position: 3},
-			{Index: alsoInFirstPiece, By: audit.ByByte, Position: 2},
+		Draw:   &wire.Draw{Epoch: 1},
+		Proofs: []wire.Proof{frame, frame, frame, ended, ended},
+		Samples: []wire.Sample{
+			{Index: inFirstPiece, By: wire.ByByte, Position: 0},
+			{Index: inNeighbour, By: wire.ByByte, Position: 3},
+			{Index: alsoInFirstPiece, By: wire.ByByte, Position: 2},
 			{Index: byRequest},
 			{Index: alsoByRequest},
 		},

@@ -20,25 +20,25 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Relay holds what a tap knows of the audit, and the openings that it has yet to see recorded. It keeps nothing on
 // disk: after a crash the replicas tell it the audit's state again, and the vaults hand in their openings again.
 type Relay struct {
 	self     *node.Self
-	ledger   *ledger.Client
+	ledger   *quorum.Client
 	checking chan struct{}         // a semaphore: one call's openings are checked at a time
 	failure  atomic.Pointer[error] // see Err
 
 	mu       sync.Mutex
 	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
 	replies  map[string]reply // each replica's latest
-	status   ledger.Status    // what a majority has reported; no field ever decreases
+	status   quorum.Status    // what a majority has reported; no field ever decreases
 	draws    map[uint64]*draw // of the epochs after status.Settled, as far as they have been fetched
 	prunable *pb.SettledSeal  // nil until an epoch is settled
 	asked    uint64           // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
@@ -55,7 +55,7 @@ type reply struct {
 // New returns a relay that does nothing until Run is called.
 func New(self *node.Self) *Relay {
 	r := &Relay{
-		self: self, ledger: ledger.New(self), checking: make(chan struct{}, 1),
+		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
 		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
 	}
 	r.failure.Store(new(error))
@@ -74,7 +74,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, replica := range r.self.Accord().Names(audit.Replica) {
+	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
 	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watchVaults, r.watch} {
@@ -83,21 +83,21 @@ func (r *Relay) Run(ctx context.Context) error {
 	return r.self.RPC.Serve(ctx, r.server())
 }
 
-// standBy keeps sending one replica an [audit.Standby], which says that the tap is offering certain draws to the vaults
+// standBy keeps sending one replica an [wire.Standby], which says that the tap is offering certain draws to the vaults
 // and would post their openings. From the replies it learns how far that replica's ledger has got.
 func (r *Relay) standBy(ctx context.Context, replica string) {
 	// A connection of its own keeps the statements from waiting behind large openings.
 	conn := r.self.RPC.DialNew(replica)
 	defer conn.Close()
-	var nonce audit.Hash
+	var nonce wire.Hash
 	for asked := time.Now(); ctx.Err() == nil; asked = time.Now() {
 		request, standby := new(pb.Data), r.statement()
 		if standby.Offered > standby.Settled {
 			standby.Nonce = nonce
 			r.self.Sign(&standby)
-			request.Data = audit.Marshal(&standby)
+			request.Data = wire.Marshal(&standby)
 		}
-		call, cancel := context.WithTimeout(ctx, audit.StandbyWithin)
+		call, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
 		answer, err := pb.NewReplicaClient(conn).StandBy(call, request)
 		copy(nonce[:], answer.GetNonce())
 		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
@@ -108,19 +108,19 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 			_, _ = r.ledger.Pinned(replica).Amendments(call) // The next round tries again.
 		}
 		cancel()
-		sleep.For(ctx, audit.StandbyEvery-time.Since(asked))
+		sleep.For(ctx, wire.StandbyEvery-time.Since(asked))
 	}
 }
 
 // statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority.
-func (r *Relay) statement() audit.Standby {
+func (r *Relay) statement() wire.Standby {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.inTouch() {
-		return audit.Standby{}
+		return wire.Standby{}
 	}
 	waiting, _ := r.waiting(0)
-	return audit.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
+	return wire.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
 }
 
 // offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
@@ -134,7 +134,7 @@ func (r *Relay) offered() uint64 {
 
 // inTouch reports whether a majority of the replicas has lately answered. The caller holds r.mu.
 func (r *Relay) inTouch() bool {
-	return r.majority(func(a reply) bool { return time.Since(a.asked) <= audit.StandbyWithin })
+	return r.majority(func(a reply) bool { return time.Since(a.asked) <= wire.StandbyWithin })
 }
 
 // majority reports whether something holds for a majority of the replicas' latest replies. The caller holds r.mu.
@@ -170,7 +170,7 @@ func (r *Relay) learn(replica string, latest reply) {
 
 	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
 	for epoch, d := range r.draws {
-		var sets []audit.ChallengeSet
+		var sets []wire.ChallengeSet
 		for _, a := range r.replies {
 			sets = append(sets, a.Revealed[epoch])
 		}
@@ -185,7 +185,7 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 		drawn, err := r.ledger.Challenges(ctx, epoch)
 		if err != nil {
 			r.ledger.AskAnother() // This replica may be lying or behind.
-			sleep.For(ctx, audit.StandbyEvery)
+			sleep.For(ctx, wire.StandbyEvery)
 			continue
 		}
 		d := newDraw(drawn)
@@ -200,7 +200,7 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 		seal, err := r.ledger.SealReply(ctx, settled)
 		if err != nil {
 			r.ledger.AskAnother()
-			sleep.For(ctx, audit.StandbyEvery)
+			sleep.For(ctx, wire.StandbyEvery)
 			continue
 		}
 		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: seal} })
@@ -239,17 +239,17 @@ func (r *Relay) Err() error { return *r.failure.Load() }
 func (r *Relay) watch(ctx context.Context) {
 	var debt time.Duration
 	var reason error // for which the debt last grew
-	for last := time.Now(); sleep.For(ctx, audit.StandbyEvery); last = time.Now() {
-		step := min(time.Since(last), audit.StandbyWithin) // A tap that was paused was not serving.
+	for last := time.Now(); sleep.For(ctx, wire.StandbyEvery); last = time.Now() {
+		step := min(time.Since(last), wire.StandbyWithin) // A tap that was paused was not serving.
 		limit := r.self.Accord().At(r.self.Epoch()).Policy.Overdue.Duration
 		r.mu.Lock()
-		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= audit.StandbyWithin })
+		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= wire.StandbyWithin })
 		_, stuck := r.waiting(stuckAfter)
 		switch {
 		case !prompt || stuck || r.offered() < r.status.Drawn:
-			debt, reason = min(debt+step, limit+audit.StandbyEvery), errFailing
+			debt, reason = min(debt+step, limit+wire.StandbyEvery), errFailing
 		case r.majority(func(a reply) bool { return a.Unfetched }):
-			debt, reason = min(debt+step, limit+audit.StandbyEvery), ErrUnfetched
+			debt, reason = min(debt+step, limit+wire.StandbyEvery), ErrUnfetched
 		case r.status.Settled >= r.status.Drawn:
 			debt = 0
 		default:

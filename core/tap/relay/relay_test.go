@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -30,10 +31,10 @@ type rig struct {
 	logs  atomic.Int64 // bytes that the tap has logged
 
 	mu        sync.Mutex
-	standby   audit.Standby // the latest
-	calls     int           // of StandBy
-	submitted [][]byte      // the blobs
-	revealed  map[string]audit.ChallengeSet
+	standby   wire.Standby // the latest
+	calls     int          // of StandBy
+	submitted [][]byte     // the blobs
+	revealed  map[string]wire.ChallengeSet
 	settled   map[string]uint64
 	unfetched map[string]bool
 	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
@@ -51,7 +52,7 @@ func (f fakeReplica) StandBy(_ context.Context, req *pb.Data) (*pb.StandByReply,
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.calls++
-	_ = audit.Unmarshal(req.Data, &f.standby)
+	_ = wire.Unmarshal(req.Data, &f.standby)
 	progress := &pb.Progress{Drawn: 1 + f.withheld, Settled: f.settled[f.name]}
 	return &pb.StandByReply{Progress: progress, Prompt: true, Unfetched: f.unfetched[f.name], Revealed: map[uint64][]byte{1: f.revealed[f.name]}}, nil
 }
@@ -64,13 +65,13 @@ func (f fakeReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results,
 }
 
 func newRig(t *testing.T) *rig {
-	c := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.Overdue.Duration = time.Second })
-	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]audit.ChallengeSet{}, settled: map[string]uint64{}}
+	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Overdue.Duration = time.Second })
+	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]wire.ChallengeSet{}, settled: map[string]uint64{}}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	for _, name := range c.Accord.Names(audit.Replica) {
+	for _, name := range c.Accord.Names(wire.Replica) {
 		self := c.Self(name)
-		srv := self.RPC.Server(rpc.Access{pb.Replica_StandBy_FullMethodName: {audit.Tap}, pb.Replica_Submit_FullMethodName: {audit.Tap}})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_StandBy_FullMethodName: {wire.Tap}, pb.Replica_Submit_FullMethodName: {wire.Tap}})
 		pb.RegisterReplicaServer(srv, fakeReplica{rig: r, name: name})
 		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
 	}
@@ -106,12 +107,12 @@ func (r *rig) after(change func()) {
 func (r *rig) handIn(openings ...[]byte) (err error) {
 	nodetest.Eventually(r.t, "the tap to answer", func() bool {
 		err = r.vault.HandIn(r.t.Context(), 1, time.Minute, openings...)
-		return err == nil || errors.Is(err, ledger.ErrRejected)
+		return err == nil || errors.Is(err, quorum.ErrRejected)
 	})
 	return err
 }
 
-var all = audit.ChallengeSet{0xff}
+var all = wire.ChallengeSet{0xff}
 
 func TestAnUnsoundOpeningLeavesNoTraceAndStopsNoClock(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
@@ -124,7 +125,7 @@ func TestAnUnsoundOpeningLeavesNoTraceAndStopsNoClock(t *testing.T) {
 			encode(map[uint32]*link.Opening{inNeighbour: r.first}),
 			encode(map[uint32]*link.Opening{99: r.whole}),
 		} {
-			if err := r.handIn(data); !errors.Is(err, ledger.ErrRejected) {
+			if err := r.handIn(data); !errors.Is(err, quorum.ErrRejected) {
 				t.Errorf("%q got %v", data, err)
 			}
 		}
@@ -229,7 +230,7 @@ func TestOneReplicaCannotTellTheVaultsThatAnEpochIsSettled(t *testing.T) {
 			t.Errorf("the vault heard %+v, %v", status, err)
 		}
 		r.after(func() { r.settled["replica-2"] = 1 })
-		if _, err := r.vault.Await(t.Context(), func(s ledger.Status) bool { return s.Settled == 1 }); err != nil {
+		if _, err := r.vault.Await(t.Context(), func(s quorum.Status) bool { return s.Settled == 1 }); err != nil {
 			t.Error(err)
 		}
 	})

@@ -1,10 +1,10 @@
-// Package schedule has the rules by which a tap releases one answer under a release schedule ([audit.Schedule]). It does
+// Package schedule has the rules by which a tap releases one answer under a release schedule ([wire.Schedule]). It does
 // no I/O, and its only clock is the number of the tick.
 //
 // An answer is first due two ticks after its request came. Each time that it is due, it is in one of three states,
-// which is counted in [audit.Choices]:
+// which is counted in [wire.Choices]:
 //
-//   - It is ready. The client gets the next [audit.Schedule.Bytes] of text, and it is due again at the next tick.
+//   - It is ready. The client gets the next [wire.Schedule.Bytes] of text, and it is due again at the next tick.
 //   - It is not ready. The client gets nothing, and it is held: for two ticks the first time, then four, and from
 //     then on [MaxHold]. An honest stream builds up a reserve that way, and a signalling one loses most of its rate.
 //   - It has failed. The text that is left is dropped, and the client gets the error [MaxHold] ticks later.
@@ -14,8 +14,8 @@
 package schedule
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -31,9 +31,9 @@ const (
 
 // A Clock is what the answers of one link share.
 type Clock struct {
-	audit.Schedule
-	Choices *audit.Choices // where the answers count
-	Now     uint64         // the number of the latest tick
+	wire.Schedule
+	Choices *wire.Choices // where the answers count
+	Now     uint64        // the number of the latest tick
 	// Crowded is the latest tick at which clients could have slowed the operator down. A stream that was open then is
 	// not held to the pace.
 	Crowded uint64
@@ -42,7 +42,7 @@ type Clock struct {
 // An Answer is the part of one answer that its client has yet to get.
 type Answer struct {
 	clock   *Clock
-	profile *audit.Profile // nil for a request that was never admitted
+	profile *wire.Profile // nil for a request that was never admitted
 	stream  bool
 	plain   bool // its request has only messages
 
@@ -58,7 +58,7 @@ type Answer struct {
 }
 
 // NewAnswer begins the answer to a request that has just come.
-func (c *Clock) NewAnswer(r *link.Request, profile *audit.Profile) *Answer {
+func (c *Clock) NewAnswer(r *link.Request, profile *wire.Profile) *Answer {
 	return &Answer{
 		clock: c, profile: profile, stream: r.Stream, plain: link.PlainPrompt(r.Prompt),
 		admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold,
@@ -106,7 +106,7 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 		return a.rest, true
 	}
 	complete := a.rest.Finish.Complete()
-	if a.rest.Finish != audit.Open && !complete {
+	if a.rest.Finish != wire.Open && !complete {
 		a.fail()
 		return p, false
 	}
@@ -144,8 +144,8 @@ func (a *Answer) endTick() uint64 {
 func (a *Answer) fail() {
 	c := a.clock
 	c.Choices.Errors++
-	if a.promised() && a.rest.Finish.By() == audit.ByOperator {
-		c.Choices.OwnBits += uint64(c.ErrorBits) + audit.ErrorKindBits
+	if a.promised() && a.rest.Finish.By() == wire.ByOperator {
+		c.Choices.OwnBits += uint64(c.ErrorBits) + wire.ErrorKindBits
 	}
 	a.rest.Text, a.decided, a.due = nil, true, c.Now+MaxHold
 }

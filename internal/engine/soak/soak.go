@@ -20,6 +20,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/engine"
 )
 
@@ -132,7 +133,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 
 // serve returns an exchange's answer as a tap would commit it, with the extent of the answer after each piece.
 // If cutAfter is positive, the client hangs up after that many pieces.
-func serve(ctx context.Context, e link.Engine, x *link.Exchange, cutAfter int) (answer *link.Piece, extents []link.Extent) {
+func serve(ctx context.Context, e inference.Engine, x *link.Exchange, cutAfter int) (answer *link.Piece, extents []link.Extent) {
 	answer = new(link.Piece)
 	ended := make(chan struct{})
 	cancel := e.Start(x, func(p *link.Piece) {
@@ -155,7 +156,7 @@ func serve(ctx context.Context, e link.Engine, x *link.Exchange, cutAfter int) (
 }
 
 // judge replays an answer, and sees whether its case explains how it ended.
-func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
+func judge(ctx context.Context, r inference.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	outcome, detail := compare(ctx, r, x, answer, extents)
 	switch f := answer.Finish; {
 	case outcome >= Differed, f.Complete(), f == audit.Cancelled, f == audit.ContextTooLong && c.MayNotFit:
@@ -170,14 +171,14 @@ func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answ
 }
 
 // compare replays an answer, and compares every hash of it that a sample could fall on.
-func compare(ctx context.Context, r link.Replayer, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
+func compare(ctx context.Context, r inference.Replayer, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	if answer.Size() == 0 {
 		return Refused, ""
 	}
 	var (
 		accord   audit.Accord // only its id goes into the hashes, and any will do
 		recorder = recorder{Replayer: r}
-		job      = link.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
+		job      = inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	)
 	hashes, _, err := job.Run(ctx, &accord, &recorder)
 	if err != nil {
@@ -191,7 +192,7 @@ func compare(ctx context.Context, r link.Replayer, x *link.Exchange, answer *lin
 
 // A recorder keeps what a replayer emits.
 type recorder struct {
-	link.Replayer
+	inference.Replayer
 	answer link.Piece
 }
 

@@ -124,7 +124,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		account := c.snapshot.Load().latestAccount(self.Accord())
 		return account.Unexplained / account.Budget
 	})
-	capacity := "the " + self.Accord().Policy.Compute.Noun() + "s' capacity in the latest closed epoch"
+	capacity := "the " + audit.AcceleratorNoun(self.Accord().Policy.Compute) + "s' capacity in the latest closed epoch"
 	self.Gauge("console_compute_unexplained", "The share of "+capacity+" that neither idle work nor answers explain.", func() float64 {
 		return c.snapshot.Load().latestAccount(self.Accord()).Unexplained
 	})

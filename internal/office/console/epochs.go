@@ -310,10 +310,10 @@ func (q *query) evidenceOfFailure(epoch uint64) (*drawnEpoch, error) {
 func (q *query) expand(b *audit.Bundle) (*drawnEpoch, error) {
 	a := q.console.self.Accord() // Fetching the bundle may have brought amendments that q.accord lacks.
 	samples, err := b.Draw.Samples(a, &b.Published.Seal)
-	sealed := b.Published.Summary()
+	sealed := audit.SummaryOf(&b.Published)
 	began := sealed.Time.Add(-sealed.Length)
 	if b.Previous != nil {
-		began = b.Previous.Summary().Time
+		began = audit.SummaryOf(b.Previous).Time
 	}
 	return &drawnEpoch{b, samples, a, began, sealed.Time}, err
 }

@@ -116,7 +116,7 @@ func rules(p *audit.Policy) []Rule {
 	}
 	capacity := Rule{"Capacity", "None declared", "Compute is not accounted for."}
 	if c := p.Compute; c.Declared() {
-		capacity.Value = count(c.Accelerators, c.Noun())
+		capacity.Value = count(c.Accelerators, audit.AcceleratorNoun(c))
 		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Answers may explain up to %s%% of their time, and up to %s%% may stay unexplained.",
 			number(c.Rate), strconv.FormatFloat(100*c.ServedCap, 'g', 6, 64), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
 	}

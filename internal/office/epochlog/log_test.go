@@ -28,7 +28,7 @@ func must[T any](value T, err error) T {
 // history returns n epochs without cosignatures. Histories of different dates share no root.
 func history(n int, date uint64) (epochs []*audit.Summary) {
 	for seal := (&audit.Seal{Epoch: 1, UnixMilli: date}); len(epochs) < n; seal = seal.Next() {
-		epochs = append(epochs, (&audit.Published{Seal: *seal}).Summary())
+		epochs = append(epochs, audit.SummaryOf((&audit.Published{Seal: *seal})))
 	}
 	return epochs
 }

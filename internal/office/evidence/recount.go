@@ -233,8 +233,8 @@ func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *au
 				return nil, err
 			}
 		}
-		c = published.Summary()
-		c.Breakdown, c.Findings = published.Seal.Breakdown(), published.Findings(r.self.Accord(), previous)
+		c = audit.SummaryOf(published)
+		c.Breakdown, c.Findings = audit.BreakdownOf(&published.Seal), audit.BudgetFindings(published, r.self.Accord(), previous)
 	}
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -295,7 +296,7 @@ func nextFrame(a *audit.Accord, pieces []link.Piece) (n, size int) {
 	}
 	for endings := 0; n < len(pieces) && size < maxFrame; n++ {
 		p := &pieces[n]
-		grown := size + len(p.Text) + len(p.Metadata) + link.PieceOverhead
+		grown := size + len(p.Text) + len(p.Metadata) + inference.PieceOverhead
 		if p.Finish != audit.Open {
 			endings++
 		}

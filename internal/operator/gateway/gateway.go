@@ -1,5 +1,5 @@
 // Package gateway is the operator's end of a link. It runs each exchange on an engine, which is the model behind
-// [link.Engine]. It gathers the engine's output into frames, and sends a frame to the tap only once the vaults have
+// [inference.Engine]. It gathers the engine's output into frames, and sends a frame to the tap only once the vaults have
 // confirmed it, which means that a quorum of them has it on disk. So whatever a tap commits, the operator can later
 // reveal.
 //
@@ -23,6 +23,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -30,8 +31,8 @@ var errStopping = errors.New("the gateway is stopping")
 
 // Engines answer a gateway's exchanges.
 type Engines struct {
-	Requests link.Engine // for those of clients
-	Seeds    link.Engine // for seeds of idle work, usually an [Idler]; if it is nil, they are refused
+	Requests inference.Engine // for those of clients
+	Seeds    inference.Engine // for seeds of idle work, usually an [Idler]; if it is nil, they are refused
 
 	// HideDelays keeps taps from being told that streams are behind the pace. Only a cheat sets it.
 	HideDelays bool

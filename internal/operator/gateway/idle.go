@@ -12,11 +12,12 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 )
 
 // This file keeps the accelerators supplied with idle work, if the accord accounts for compute. Taps send seeds, each of
 // which stands for many units of work and soon expires. All of a gateway's workers take their units from one seed at a
-// time, for [audit.Policy.IdleHold], so that it returns few answers, with many results in each.
+// time, for [audit.IdleHold], so that it returns few answers, with many results in each.
 
 // The stages of a seed's life, as shares of the accord's expiry.
 const (
@@ -29,7 +30,7 @@ const (
 // retryWorker is how long a worker that has failed is left alone.
 const retryWorker = time.Second
 
-// An Idler is a [link.Engine] for seeds, which it answers with the results of its workers.
+// An Idler is a [inference.Engine] for seeds, which it answers with the results of its workers.
 type Idler struct {
 	self    *node.Self
 	arrived chan struct{} // has a value if a seed may be waiting
@@ -45,7 +46,7 @@ type Idler struct {
 
 // A seed is the state of a seed from its arrival until it is answered. That happens when its context ends, for whatever reason.
 type seed struct {
-	link.IdleWork
+	inference.IdleWork
 	ctx    context.Context
 	answer context.CancelFunc
 
@@ -74,9 +75,9 @@ func (d *Idler) age(stage float64) time.Duration {
 	return time.Duration(stage * float64(d.policy().Compute.Expiry.Duration))
 }
 
-// Start implements [link.Engine].
+// Start implements [inference.Engine].
 func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	work, err := link.IdleWorkOf(x)
+	work, err := inference.IdleWorkOf(x)
 	if err != nil {
 		emit(link.IdleResults{}.Piece(x.Number))
 		return func() {}
@@ -144,7 +145,7 @@ func (d *Idler) take() (s *seed, unit int) {
 			return nil, 0
 		}
 		d.current, d.waiting = d.waiting[len(d.waiting)-1], d.waiting[:len(d.waiting)-1]
-		if end := time.Now().Add(d.policy().IdleHold()); end.Before(d.current.stopAt) {
+		if end := time.Now().Add(audit.IdleHold(d.policy())); end.Before(d.current.stopAt) {
 			d.current.stopAt = end
 		}
 	}

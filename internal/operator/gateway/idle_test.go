@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -46,7 +47,7 @@ func (s *sower) sow(t *testing.T, d *Idler) {
 			for sleep.For(t.Context(), wayBack) {
 				x := &link.Exchange{Request: link.SeedRequest(terms.Idle)}
 				rand.Read(x.TextSalt[:])
-				work, _ := link.IdleWorkOf(x)
+				work, _ := inference.IdleWorkOf(x)
 				answer, sent := make(chan link.IdleResults), time.Now()
 				d.Start(x, func(p *link.Piece) { answer <- p.Metadata }) // a second answer would block for ever, and fail the test
 				results := <-answer

@@ -24,7 +24,7 @@ import (
 
 // coderFor returns the coder for the segment of a stripe, with whichever of the keys decrypts that stripe.
 func coderFor(s accord.Secrets, stripe []shard.Shard) *shard.Coder {
-	for _, key := range s.RetentionKeys()[1:] {
+	for _, key := range accord.RetentionKeys(s)[1:] {
 		coder := shard.NewCoder(key[:], stripe[0].Segment)
 		if _, err := coder.Join(nil, stripe); err == nil {
 			return coder
@@ -33,9 +33,9 @@ func coderFor(s accord.Secrets, stripe []shard.Shard) *shard.Coder {
 	return shard.NewCoder(s.Retention[:], stripe[0].Segment)
 }
 
-// Fingerprints identifies each of [accord.Secrets.RetentionKeys].
+// Fingerprints identifies each of [accord.RetentionKeys].
 func Fingerprints(s accord.Secrets) (fingerprints []uint64) {
-	for _, key := range s.RetentionKeys() {
+	for _, key := range accord.RetentionKeys(s) {
 		fingerprints = append(fingerprints, shard.Fingerprint(key[:]))
 	}
 	return fingerprints
@@ -48,7 +48,7 @@ func keyQuestion(key audit.Key) string {
 
 // AnswerAsVault reports whether a question is about one of a vault's retention keys.
 func AnswerAsVault(s accord.Secrets, question string) bool {
-	return slices.ContainsFunc(s.RetentionKeys(), func(key audit.Key) bool { return question == keyQuestion(key) })
+	return slices.ContainsFunc(accord.RetentionKeys(s), func(key audit.Key) bool { return question == keyQuestion(key) })
 }
 
 // AnswerAsGateway reports whether a question is about the key that a gateway encrypts with.

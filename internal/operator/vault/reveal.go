@@ -120,7 +120,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
 	// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
-	window, age := r.self.Accord().At(epoch).Policy.Window(len(tasks)), max(0, status.Time-drawn.Draw.At)
+	window, age := audit.RevealWindow(r.self.Accord().At(epoch).Policy, len(tasks)), max(0, status.Time-drawn.Draw.At)
 	schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: window}
 	untaken := divide(tasks, len(schedule.vaults))
 	if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.

@@ -219,10 +219,10 @@ func (s State) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
 	if next := s.AmendmentCount() + 1; m.Number != next {
 		return nil, fmt.Errorf("the next amendment is number %d", next)
 	}
-	if err := s.Accord.CheckChange(m.Terms); err != nil {
+	if err := audit.CheckChange(s.Accord, m.Terms); err != nil {
 		return nil, err
 	}
-	earliest := s.Accord.Earliest(&m.Terms, s.LastSealed())
+	earliest := audit.EarliestEpoch(s.Accord, &m.Terms, s.LastSealed())
 	if m.From < earliest {
 		return nil, fmt.Errorf("these terms can start at epoch %d or later", earliest)
 	}

@@ -67,7 +67,7 @@ func (s State) checkSeal(seal *audit.Seal, epoch uint64, name string, last Cosig
 	if err := seal.Follows(s.Seal(epoch - 1)); err != nil {
 		return err
 	}
-	if err := s.Accord.CheckAmendedInTime(s.Seal(epoch-1), seal); err != nil {
+	if err := audit.CheckAmendedInTime(s.Accord, s.Seal(epoch-1), seal); err != nil {
 		return err
 	}
 	if epoch <= last.Epoch {

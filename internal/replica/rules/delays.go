@@ -195,7 +195,7 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 	e.vaults = min(e.vaults, e.waited-e.away)
 
 	policy := s.policy(epoch)
-	window := policy.Window(int(e.count.Challenges))
+	window := audit.RevealWindow(policy, int(e.count.Challenges))
 	if heldUp := e.quiet > window+window/2 && e.waited > window+policy.Overdue.Duration; !opened && (over || !heldUp) {
 		return
 	}
@@ -221,7 +221,7 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 func (o *Observer) timeVerdicts(s State, epoch uint64, e *observedEpoch, pending uint32, over bool) {
 	late, subject := e.waited, "checkers"
 	if e.count.Misses == 0 {
-		late -= s.policy(epoch).Window(int(e.count.Challenges))
+		late -= audit.RevealWindow(s.policy(epoch), int(e.count.Challenges))
 	}
 	if len(e.thwarted) > 0 {
 		subject = audit.Inspection

@@ -78,7 +78,7 @@ func (s State) AdmitDraw(d *audit.Draw) ([]audit.Sample, error) {
 // part of the vaults' time would be gone before they could see the draw.
 func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv.Txn {
 	d.At = s.Now()
-	d.Due = d.At + s.policy(d.Epoch).Window(len(picked))
+	d.Due = d.At + audit.RevealWindow(s.policy(d.Epoch), len(picked))
 	drawn := samples{count: uint32(len(picked)), proofs: proofs}
 	return s.duringThisTick(unlessFrozen(d.Epoch, create(s.signed(&d), samplesKey(d.Epoch).entry(drawn))))
 }

@@ -136,12 +136,12 @@ func TestNoEarlySealShortensTheNoticeOfAModelsWithdrawal(t *testing.T) {
 		from := amended.Amendments()[0].From
 		var least time.Duration
 		for epoch := uint64(2); epoch < from; epoch++ {
-			least += amended.LeastLength(epoch, audit.CrowdedLanes)
+			least += audit.LeastLength(amended, epoch, audit.CrowdedLanes)
 		}
 		if p := w.Accord.Policy; least < p.MaxAge.Duration+audit.CancelTime+p.Silence.Duration {
 			t.Errorf("the notice can be as short as %v", least)
 		}
-		if got := amended.LeastLength(from, audit.CrowdedLanes); got >= time.Hour {
+		if got := audit.LeastLength(amended, from, audit.CrowdedLanes); got >= time.Hour {
 			t.Errorf("once the model is withdrawn, an epoch must still last %v", got)
 		}
 	}
@@ -157,7 +157,7 @@ func TestNoEarlySealSendsARetiredVaultAwayWhileItsAnswersMayRun(t *testing.T) {
 	must(t, err)
 	var least time.Duration
 	for settled := m.From - 1; !amended.Retirements()[0].Done(audit.Progress{Sealed: settled, Settled: settled}); settled++ {
-		least += amended.LeastLength(settled+1, audit.CrowdedLanes)
+		least += audit.LeastLength(amended, settled+1, audit.CrowdedLanes)
 	}
 	if least < amended.Policy.MaxAge.Duration {
 		t.Errorf("the vault can be gone after %v", least)

@@ -14,7 +14,7 @@ import (
 
 // A missed deadline accuses the operator, so it cannot rest on ledger time, which any one replica can move. Each
 // replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [audit.Lapse] for each
-// challenge that stays unopened for a whole deadline ([audit.Policy.Window]). A miss needs the lapses of a majority
+// challenge that stays unopened for a whole deadline ([audit.RevealWindow]). A miss needs the lapses of a majority
 // (deadline.go, rule 5).
 //
 // The vaults can hand in openings only through taps, so their silence counts only while a tap stands by. Each tap calls
@@ -318,7 +318,7 @@ func (w *Stopwatch) lastLapsed(s State) (last uint64) {
 			continue
 		}
 		// The window comes from the accord and the seal, because the draw's own times are one replica's word.
-		if silence.length < s.policy(epoch).Window(silence.challenges) || s.Unrevealed(epoch) == 0 || s.Now() <= s.Deadline(epoch) {
+		if silence.length < audit.RevealWindow(s.policy(epoch), silence.challenges) || s.Unrevealed(epoch) == 0 || s.Now() <= s.Deadline(epoch) {
 			break
 		}
 		last = epoch

@@ -197,13 +197,13 @@ func (s State) DueAfter() time.Duration {
 			closes++
 		}
 	}
-	return s.Accord.LeastLength(s.LastSealed()+1, closes)
+	return audit.LeastLength(s.Accord, s.LastSealed()+1, closes)
 }
 
 // checkDue refuses a seal of an epoch that has not lasted long enough. A replica that sealed at will could swamp the vaults
 // and the checkers with samples.
 func (s State) checkDue(seal *audit.Seal) error {
-	if seal.Premature(s.Accord) {
+	if audit.Premature(seal, s.Accord) {
 		return fmt.Errorf("%w: by the replicas' reports, epoch %d has lasted only %v", ErrNotYet, seal.Epoch, seal.Length)
 	}
 	return nil

@@ -108,8 +108,8 @@ func summarize(p, previous *audit.Published, c *VoteCount) *audit.Summary {
 	if previous != nil {
 		before = &previous.Seal
 	}
-	summary := p.Summary()
-	summary.Service, summary.Reveals, summary.Participation = p.Seal.Service(before), c.Reveals, c.Participation
+	summary := audit.SummaryOf(p)
+	summary.Service, summary.Reveals, summary.Participation = audit.ServiceOf(&p.Seal, before), c.Reveals, c.Participation
 	summary.ByRequest, summary.ByByte, summary.ByCredit = c.Verdicts[audit.ByRequest], c.Verdicts[audit.ByByte], c.Verdicts[audit.ByCredit]
 	return summary
 }

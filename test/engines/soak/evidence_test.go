@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -132,7 +133,7 @@ func (s *soak) collect(ctx context.Context, reveal *audit.Reveal) error {
 	if err != nil {
 		return err
 	}
-	o, err := link.DecryptOpening(s.checker.Accord(), s.checker.Secrets.Opening, reveal.Epoch, blob)
+	o, err := inference.DecryptOpening(s.checker.Accord(), s.checker.Secrets.Opening, reveal.Epoch, blob)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (w *World) Findings() []*audit.Finding {
 		case state.Draw(epoch) != nil && state.HasSavedVotes(epoch):
 			epochs = append(epochs, state.SavedBundle(epoch, w.Proofs[epoch]).Count(w.Accord))
 		default:
-			epochs = append(epochs, &audit.Summary{Findings: state.CosignedSeal(epoch).Findings(w.Accord, state.CosignedSeal(epoch-1))})
+			epochs = append(epochs, &audit.Summary{Findings: audit.BudgetFindings(state.CosignedSeal(epoch), w.Accord, state.CosignedSeal(epoch-1))})
 		}
 	}
 	return audit.Findings(audit.Incidents{}.With(facts...), epochs)

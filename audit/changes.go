@@ -1,0 +1,181 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// CheckAmendedInTime checks the amendments that s names, and that prev did not. Each must leave the notice that
+// [EarliestEpoch] asks for. s must have been verified. prev is the seal before, or nil.
+func CheckAmendedInTime(a *Accord, prev, s *Seal) error {
+	before := a.ID()
+	if prev != nil {
+		before = prev.Version
+	}
+	for a.Version() != s.Version && a.Previous() != nil {
+		a = a.Previous()
+	}
+	for ; a.Version() != before; a = a.Previous() {
+		m := a.LastAmendment()
+		if m == nil {
+			return fmt.Errorf("epoch %d drops an amendment that the epoch before had", s.Epoch)
+		}
+		if m.From < EarliestEpoch(a.Previous(), &m.Terms, s.Epoch-1) {
+			return fmt.Errorf("amendment %d came too late to apply from epoch %d", m.Number, m.From)
+		}
+	}
+	return nil
+}
+
+// CheckChange returns an error if no amendment may replace a's terms with t. Both parties check this before they sign, and
+// so does the ledger. It asks more than [Accord.Amend], which checks only what the evidence rests on.
+func CheckChange(a *Accord, t Terms) error {
+	next, err := a.WithTerms(t)
+	if err != nil {
+		return err
+	}
+	if t.Name != a.Name || t.Nonce != a.Nonce {
+		return errors.New("an amendment may not change the accord's name or nonce: start from the file that \"tapseal accord terms\" writes")
+	}
+	if !slices.Equal(a.Names(Office), next.Names(Office)) {
+		return errors.New("an amendment may replace the office's key or host, but not rename it")
+	}
+	if (t.OpeningKey == a.OpeningKey) != (t.CheckersDrawKey == a.CheckersDrawKey) {
+		return errors.New("opening_key and checkers_draw_key come from one secret, so change both or neither: they are key and draw in opening.pub")
+	}
+	if vaults := a.Displaced(t, Vault); len(vaults) > 1 {
+		return fmt.Errorf("an amendment may retire, move or replace the key of only one vault, so that the others can reveal meanwhile: make one each for %s", listNames(vaults))
+	}
+	if err := checkShortened(&a.Policy, &t.Policy); err != nil {
+		return err
+	}
+	for _, n := range t.Nodes {
+		if err := checkHistory(a, n); err != nil {
+			return err
+		}
+	}
+	for _, old := range a.Nodes {
+		_, kept := next.Node(old.Name)
+		taken := func(n Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
+		if !kept && old.Role == Tap && slices.ContainsFunc(t.Nodes, taken) {
+			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
+		}
+	}
+	return nil
+}
+
+// checkShortened refuses to shorten a time below what the nodes' own timers allow, as a slip of "ms" for "m" would. Healthy
+// nodes would be reported as late, or would be too busy to take the amendment that mends it.
+func checkShortened(was, is *Policy) error {
+	for _, d := range []struct {
+		name    string
+		was, is Duration
+		least   time.Duration
+	}{
+		{"epoch", was.Epoch, is.Epoch, 200 * time.Millisecond},
+		{"deadline", was.Deadline, is.Deadline, StandbyWithin},
+		{"overdue", was.Overdue, is.Overdue, time.Second},
+		{"silence", was.Silence, is.Silence, time.Second},
+		{"probe", was.Probe, is.Probe, 100 * time.Millisecond},
+	} {
+		if d.is.Duration < min(d.was.Duration, d.least) {
+			return fmt.Errorf("an amendment may not shorten %s to less than %v, which even healthy nodes could not keep to: check the unit of %v", d.name, d.least, d.is.Duration)
+		}
+	}
+	return nil
+}
+
+// checkHistory refuses an entry that would give a name another role, or put a key back in use. Statements are verified by
+// their signer's name, and a key may have been replaced because it was stolen.
+func checkHistory(a *Accord, n Node) error {
+	last, known := a.LastListed(n.Name)
+	if known && last.Role != n.Role {
+		return fmt.Errorf("%s has been a %s, and cannot become a %s: give the new node a new name", n.Name, last.Role, n.Role)
+	}
+	for terms := a; terms != nil && n.Key != last.Key; terms = terms.Previous() {
+		if holder, used := terms.NodeWithKey(n.Key); used {
+			return fmt.Errorf("the key given for %s has been used before, by %s: make a new one with \"tapseal keys new\"", n.Name, holder.Name)
+		}
+	}
+	return nil
+}
+
+// EarliestEpoch returns the first epoch from which the terms t may apply, given the last sealed epoch.
+//
+// An amendment never applies to the open epoch, sealed+1, so the result is at least sealed+2. If t
+// withdraws a model, the result is later still: every exchange that is running on that model must have
+// ended and been sealed first. Otherwise an honest answer could be judged against terms that no longer
+// declare its model.
+func EarliestEpoch(a *Accord, t *Terms, sealed uint64) uint64 {
+	kept := 0
+	for i := range t.Models {
+		if a.Declares(t.Models[i].Name, t.Models[i].Digest()) {
+			kept++
+		}
+	}
+	if kept >= len(a.Models) {
+		return sealed + 2
+	}
+	// An exchange can run for MaxAge plus CancelTime, and its records can arrive up to Policy.Silence
+	// later. To convert that time to epochs, assume the shortest Epoch and the longest Silence of any
+	// terms from the open epoch on.
+	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration
+	for open := a.At(sealed + 1); a != open; {
+		a = a.Previous()
+		epoch, silence = min(epoch, a.Policy.Epoch.Duration), max(silence, a.Policy.Silence.Duration)
+	}
+	return sealed + 3 + uint64((a.Policy.MaxAge.Duration+CancelTime+silence)/epoch)
+}
+
+// LeastLength returns how long an epoch must last, if its seal names these terms and closes so many lanes.
+func LeastLength(a *Accord, epoch uint64, closes int) time.Duration {
+	usual := a.At(epoch).Policy.Epoch.Duration
+	if closes < CrowdedLanes {
+		return usual
+	}
+	// A retired vault stays for some epochs, which give the answers that it holds time to end.
+	for _, r := range a.Retirements() {
+		if r.Role == Vault && r.From <= epoch && epoch <= r.LastHeld {
+			return usual
+		}
+	}
+	// The last epochs before a model is withdrawn give its answers time to end (see [EarliestEpoch]).
+	for ; a.LastAmendment() != nil; a = a.Previous() {
+		if m := a.LastAmendment(); m.From > epoch && m.From < EarliestEpoch(a.Previous(), &m.Terms, epoch-1) {
+			return usual
+		}
+	}
+	return min(usual, wire.ShortestEpoch)
+}
+
+// Premature reports whether the seal ends its epoch before its [LeastLength].
+func Premature(s *Seal, a *Accord) bool {
+	for a.Version() != s.Version && a.Previous() != nil {
+		a = a.Previous()
+	}
+	return s.Length < LeastLength(a, s.Epoch, s.Closes())
+}
+
+// CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
+// terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
+// are also a's.
+func CheckSuccessor(a *Accord, successor *Accord, l *Loss) error {
+	if l.Predecessor != a.ID() {
+		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.ID())
+	}
+	terms := successor.Terms
+	terms.Nonce = a.Nonce
+	if !bytes.Equal(canon.Encode(terms.Code), canon.Encode(a.Terms.Code)) {
+		return errors.New("the successor's terms are not those of this accord: one of the two copies may lack an amendment")
+	}
+	if successor.Nonce == a.Nonce || successor.ID() == a.ID() {
+		return errors.New("the successor needs a new nonce")
+	}
+	return nil
+}

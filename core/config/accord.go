@@ -1,0 +1,140 @@
+// Package config reads and writes the TOML files that a cluster starts from: the accord, and each node's
+// secret keys. The accord is the agreement between the operator and the inspection office, and every party
+// holds a copy. Its terms list the nodes' public keys, the declared models and the policy's numbers. This
+// package only handles files: the rules for valid terms and amendments are in package wire.
+//
+// Read accord.go first, for the accord's file, and then secrets.go for the key files.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A AccordFile is the layout of accord.toml. It starts with the original terms, which fix the accord's identity.
+// If the accord succeeds one whose replicas lost their data, the signed statement of that loss comes next
+// (see loss.go). The amendments come last, oldest first.
+type AccordFile struct {
+	wire.Terms
+	Loss       *wire.Loss        `toml:"loss,omitempty"`
+	Amendments []signedAmendment `toml:"amendment,omitempty"`
+}
+
+type signedAmendment struct {
+	Signed string `toml:"signed"` // its canonical encoding, in base64
+}
+
+// Load reads and validates an accord, with the amendments that its file holds.
+func Load(path string) (*wire.Accord, error) {
+	var f AccordFile
+	if err := Read(path, &f); err != nil {
+		return nil, err
+	}
+	a, err := wire.NewAccord(f.Terms)
+	if err == nil && f.Loss != nil {
+		a, err = a.WithLoss(f.Loss)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i, text := range f.Amendments {
+		m, err := DecodeAmendment(text.Signed)
+		if err == nil {
+			a, err = a.Amend(m)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: amendment %d: %w", path, i+1, err)
+		}
+	}
+	return a, nil
+}
+
+// Update writes an accord with its amendments, atomically replacing any file at path.
+func Update(path string, a *wire.Accord) error { return Replace(path, FileOf(a), 0o644) }
+
+func FileOf(a *wire.Accord) AccordFile {
+	f := AccordFile{Terms: a.At(0).Terms, Loss: a.Loss()}
+	for _, m := range a.Amendments() {
+		f.Amendments = append(f.Amendments, signedAmendment{EncodeAmendment(&m)})
+	}
+	return f
+}
+
+// EncodeAmendment returns an amendment as one line of text.
+func EncodeAmendment(m *wire.Amendment) string {
+	return base64.StdEncoding.EncodeToString(wire.Marshal(m))
+}
+
+// DecodeAmendment reverses EncodeAmendment. It does not verify the amendment.
+func DecodeAmendment(text string) (*wire.Amendment, error) {
+	data, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return nil, err
+	}
+	m := new(wire.Amendment)
+	return m, wire.Unmarshal(data, m)
+}
+
+// VersionLine starts every file that this package writes. One written by hand may leave it out.
+const VersionLine = "version = 3"
+
+// versionPattern finds the version line anywhere in a file, since a tool that edits TOML may have moved
+// it.
+var versionPattern = regexp.MustCompile(`(?m)^[ \t]*version[ \t]*=[ \t]*([^\s#]*)`)
+
+// Read decodes a TOML file into v. It rejects unknown versions and unknown keys, so that a misspelt key
+// is not silently ignored.
+func Read(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "3" {
+		return versionError(path, string(stated[1]))
+	}
+	data = versionPattern.ReplaceAll(data, nil)
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
+		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := at.Position()
+			if strings.Join(at.Key(), ".") == "model.digest" { // only version 1 had that, and it need not say its version
+				return versionError(path, "1")
+			}
+			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), cmp.Or[error](UnknownKey(err, v), at))
+		}
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func versionError(path, version string) error {
+	return fmt.Errorf("%s is of format version %s, and this release reads only version 3: use the release that wrote it, or make a new accord with new keys", path, version)
+}
+
+// Create writes v to a new TOML file and fsyncs it. It fails if the file exists.
+func Create(path string, v any, mode os.FileMode) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(f, VersionLine)
+	return errors.Join(err, toml.NewEncoder(f).Encode(v), f.Sync(), f.Close())
+}
+
+// Replace writes a file so that a crash leaves either the old one or the new.
+func Replace(path string, v any, mode os.FileMode) error {
+	os.Remove(path + ".new")
+	if err := Create(path+".new", v, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

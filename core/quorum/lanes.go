@@ -1,0 +1,88 @@
+package quorum
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A Link is what the replicas know of one tap.
+type Link struct {
+	Tap     string
+	Lane    uint64        // the number of the tap's latest lane, or 0 if it has never opened one
+	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
+	Silence time.Duration // how long the tap has been silent, in ledger time
+}
+
+// Links returns the state of every tap, in the accord's order.
+func (c *Client) Links(ctx context.Context) ([]Link, error) {
+	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
+		reply, err := r.Links(ctx, &replicapb.Empty{})
+		for _, l := range reply.GetLinks() {
+			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence)})
+		}
+		return links, err
+	})
+}
+
+// OpenLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
+// earlier ones. If another process with the same key claims that number first, OpenLane tries the next,
+// so no two processes ever get the same lane. It retries through any outage, until ctx ends.
+//
+// Among four or six replicas it takes only a majority's word, so that a liar cannot give it a lane that has been used.
+func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
+	list, submit := c.Links, c.submitClaim
+	if c.Self.Accord().SurvivesALiar() {
+		list, submit = c.AgreedLinks, c.reserveLane
+	}
+	for {
+		links, err := Retry(ctx, func() ([]Link, error) { return list(ctx) })
+		if err != nil {
+			return wire.LaneID{}, err
+		}
+		i := slices.IndexFunc(links, func(l Link) bool { return l.Tap == c.Self.Name })
+		if i < 0 {
+			return wire.LaneID{}, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.Self.Name)
+		}
+		claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: c.Self.Name, Number: links[i].Lane + 1}}
+		rand.Read(claim.Nonce[:])
+		claim.Mask = c.LaneMask(claim.Lane)
+		c.Self.Sign(claim)
+		id, err := Retry(ctx, func() (wire.LaneID, error) { return submit(ctx, claim) })
+		if !errors.Is(err, ErrConflict) {
+			return id, err
+		}
+	}
+}
+
+// submitClaim returns the claim's lane once one replica says that the ledger has taken the claim.
+func (c *Client) submitClaim(ctx context.Context, claim *wire.LaneClaim) (wire.LaneID, error) {
+	results, err := c.Submit(ctx, claim)
+	if err != nil {
+		return wire.LaneID{}, err
+	}
+	return claim.Lane, results[0]
+}
+
+// reserveLane is like submitClaim, but needs a majority. Each honest replica among them has synced the claim to its own disk.
+func (c *Client) reserveLane(ctx context.Context, claim *wire.LaneClaim) (wire.LaneID, error) {
+	_, err := FromMajority(ctx, c, func(ctx context.Context, replica *Client) (wire.LaneID, error) {
+		return replica.submitClaim(ctx, claim)
+	})
+	return claim.Lane, err
+}
+
+// LaneMask returns the [wire.LaneClaim.Mask] of one of self's lanes.
+func (c *Client) LaneMask(id wire.LaneID) wire.Hash {
+	mac := hmac.New(sha256.New, c.Self.Secrets.Signing[:])
+	mac.Write(append(c.Self.Accord().Domain("lane-mask"), id.String()...))
+	return wire.Hash(mac.Sum(nil))
+}

@@ -1,0 +1,93 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// FromMajority calls ask with a client that is pinned to each replica, all at once, and returns the first majority's
+// answers. A replica that is unavailable is asked again for unresponsiveTimeout. If two replicas refuse, as with
+// ErrNotYet, it returns the refusal. A client that is pinned itself has only the one replica to ask.
+func FromMajority[T any](caller context.Context, c *Client, ask func(context.Context, *Client) (T, error)) ([]T, error) {
+	ctx, cancel := context.WithCancel(caller)
+	defer cancel()
+	type answer struct {
+		value T
+		err   error
+	}
+	started, answers := time.Now(), make(chan answer, len(c.Replicas))
+	for _, replica := range c.Replicas {
+		go func() {
+			for {
+				value, err := ask(ctx, c.Pinned(replica))
+				again := errors.Is(err, ErrUnavailable) && len(c.Replicas) > 1 && time.Since(started) < unresponsiveTimeout
+				if !again || !sleep.For(ctx, RetryDelay) {
+					answers <- answer{value, err}
+					return
+				}
+			}
+		}()
+	}
+	var values []T
+	var errs []error
+	majority, refusals := len(c.Replicas)/2+1, 0
+	for len(values) < majority {
+		a := <-answers
+		if a.err == nil {
+			values = append(values, a.value)
+			continue
+		}
+		if !errors.Is(a.err, ErrUnavailable) {
+			refusals++
+		}
+		if refusals == 2 || len(c.Replicas) == 1 {
+			return nil, a.err
+		}
+		errs = append(errs, fmt.Errorf("%v", a.err)) // not wrapped, so that one replica's refusal does not count
+		if len(errs) > len(c.Replicas)-majority {
+			return nil, unavailable(caller, errs)
+		}
+	}
+	return values, nil
+}
+
+// AgreedLinks is like [Client.Links], but asks a majority of the replicas: see [AgreeOnLinks].
+func (c *Client) AgreedLinks(ctx context.Context) ([]Link, error) {
+	listings, err := FromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]Link, error) { return replica.Links(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	return AgreeOnLinks(c.Self.Accord(), listings), nil
+}
+
+// AgreeOnLinks merges one or more replicas' listings into one link for each of the accord's taps. Each field has the
+// highest value that two of the listings reach. So among three or more, one liar can neither raise nor lower it.
+// A retired tap has a link for as long as two of the listings have it.
+func AgreeOnLinks(a *wire.Accord, listings [][]Link) (links []Link) {
+	second := max(0, len(listings)-2)
+	for _, tap := range a.NamesSince(wire.Tap, 0) {
+		lanes, silences, gaps, declared := make([]uint64, len(listings)), make([]time.Duration, len(listings)), 0, 0
+		for i, listed := range listings {
+			if at := slices.IndexFunc(listed, func(l Link) bool { return l.Tap == tap }); at >= 0 {
+				lanes[i], silences[i] = listed[at].Lane, listed[at].Silence
+				declared++
+				if listed[at].Gap {
+					gaps++
+				}
+			}
+		}
+		if _, retired := a.Retirement(tap); retired && declared < min(2, len(listings)) {
+			continue
+		}
+		slices.Sort(lanes)
+		slices.Sort(silences)
+		links = append(links, Link{Tap: tap, Lane: lanes[second], Gap: gaps >= min(2, len(listings)), Silence: silences[second]})
+	}
+	return links
+}

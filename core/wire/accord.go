@@ -1,0 +1,348 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// This file defines the accord, which is the agreement between the operator of the audited cluster and
+// the inspectors' office. The accord lists every node's key, so every signature is verified against it.
+// amendment.go has the rules for changing it, and doc.go says what the roles do.
+
+// A Role says what a node does. It decides which statements the node may sign and which calls it may
+// make.
+type Role string
+
+// The roles of an accord's nodes.
+const (
+	Tap     Role = "tap"
+	Gateway Role = "gateway"
+	Vault   Role = "vault"
+	Replica Role = "replica"
+	Office  Role = "office"
+	Checker Role = "checker"
+)
+
+// Replayer is the role of a checker's worker. The accord lists no replayers, so nothing that they sign is valid, and only
+// their own checker knows their key.
+const Replayer Role = "replayer"
+
+// Roles lists every role that a node of an accord may have.
+var Roles = []Role{Tap, Gateway, Vault, Replica, Office, Checker}
+
+// Inside reports whether nodes of the role belong to the operator. They may talk only to taps and to each other, so
+// that every byte which leaves the operator's site is written by a tap.
+func (r Role) Inside() bool { return r == Gateway || r == Vault }
+
+// Checkers is the number of checkers in every accord. Two that agree make a verdict.
+const Checkers = 3
+
+// A Node is one process that the accord names, with its role and its public key.
+type Node struct {
+	Name     string   `toml:"name"`
+	Role     Role     `toml:"role"`
+	Key      Key      `toml:"key"`                // Ed25519, for its TLS and its signatures
+	Addr     string   `toml:"addr,omitempty"`     // host:port that other nodes dial
+	Public   string   `toml:"public,omitempty"`   // URL of a tap's link or the office's console
+	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
+}
+
+// A Duration is a time.Duration with a text form such as "1h".
+type Duration struct{ time.Duration }
+
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Policy holds the numbers that the parties agreed on.
+type Policy struct {
+	// Epoch is the intended length of an epoch, the period of traffic that is audited as a whole.
+	Epoch Duration `toml:"epoch"`
+	// Samples is how many samples are drawn from an epoch of that length. A longer epoch gets more.
+	Samples uint32 `toml:"samples"`
+	// VolumeRequests and VolumeBytes are the answers and the padded bytes of output in an epoch, over all links, that
+	// Samples is meant for. Beyond either, the samples grow in proportion, up to MaxSamples: see volume.go. If they are 0,
+	// the samples do not grow with the traffic, so filler can dilute them.
+	VolumeRequests uint64 `toml:"volume_requests"`
+	VolumeBytes    uint64 `toml:"volume_bytes"`
+	MaxSamples     uint32 `toml:"max_samples"`
+	// Deadline is how long the operator has to reveal Samples samples. It is measured in ledger time, a
+	// clock that stands still while the replicas cannot write. See also [Draw.Due].
+	Deadline Duration `toml:"deadline"`
+	// Overdue is how late a stage of the audit may be. A seal or openings that are later than this stop
+	// the operator's service. A draw or a verdict that is later than this is reported in a [audit.Finding].
+	Overdue Duration `toml:"overdue"`
+	// Grace is how long the replicas wait for the third checker's votes after an epoch's last verdict.
+	Grace Duration `toml:"grace"`
+	// ReceiptWindow is how long the replicas keep a finished epoch's records, so that receipts can be
+	// looked up.
+	ReceiptWindow Duration `toml:"receipt_window"`
+	// Silence is how long a tap may go unheard before the replicas fence its lane, which means that they
+	// refuse any more records for that lane.
+	Silence Duration `toml:"silence"`
+	// Probe is the mean time between one checker's probes of a healthy link.
+	Probe Duration `toml:"probe"`
+
+	MaxBody   uint32   `toml:"max_body"`   // the most bytes in a request
+	MaxTokens uint32   `toml:"max_tokens"` // the most tokens in an answer
+	MaxAge    Duration `toml:"max_age"`    // how long an exchange may run before the tap cancels it
+
+	// The budgets apply to each link in each epoch. Exceeding one is a finding. The last three count only
+	// exchanges that the operator ended ([ByOperator]), so that no client can use them up.
+	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording, and also for which no gateway served it
+	RestartBudget    uint32   `toml:"restart_budget"`    // number of lanes that ended
+	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
+	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
+	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
+
+	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
+	Compute Compute `toml:"compute,omitempty"`
+	// Schedule, if it is set, limits what the operator can signal through answers that all match.
+	Schedule Schedule `toml:"schedule,omitempty"`
+}
+
+// Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
+type Terms struct {
+	Name       string `toml:"name"`
+	Nonce      Hash   `toml:"nonce"`       // random, so that no two accords share an identity
+	Operator   Key    `toml:"operator"`    // Ed25519, with which the operator agrees to amendments
+	OpeningKey Key    `toml:"opening_key"` // X25519, to which samples are encrypted; only the checkers hold the secret half
+	DrawKey    Key    `toml:"draw_key"`    // the office's public key for the verifiable random function; see Draw
+	// CheckersDrawKey is the checkers' public key for that function. Its secret half is derived from the opening key's.
+	CheckersDrawKey Key `toml:"checkers_draw_key"`
+
+	Policy Policy  `toml:"policy"`
+	Models []Model `toml:"model"`
+	Nodes  []Node  `toml:"node"`
+}
+
+func (t *Terms) Code(c *canon.Coder) {
+	c.Name(&t.Name)
+	c.Fixed(t.Nonce[:])
+	c.Fixed(t.Operator[:])
+	c.Fixed(t.OpeningKey[:])
+	c.Fixed(t.DrawKey[:])
+	c.Fixed(t.CheckersDrawKey[:])
+	t.Policy.code(c)
+	canon.List(c, &t.Models, func(m *Model, c *canon.Coder) {
+		c.Name(&m.Name)
+		m.Profile.code(c)
+	})
+	canon.List(c, &t.Nodes, func(n *Node, c *canon.Coder) {
+		c.Name(&n.Name)
+		c.Name((*string)(&n.Role))
+		c.Fixed(n.Key[:])
+		c.Name(&n.Addr)
+		c.Name(&n.Public)
+		canon.List(c, &n.Gateways, func(name *string, c *canon.Coder) { c.Name(name) })
+	})
+}
+
+func (p *Policy) durations() []*Duration {
+	return []*Duration{&p.Epoch, &p.Deadline, &p.Overdue, &p.Grace, &p.ReceiptWindow, &p.Silence, &p.Probe, &p.MaxAge, &p.GapBudget}
+}
+
+func (p *Policy) code(c *canon.Coder) {
+	for _, d := range p.durations() {
+		CodeDuration(c, &d.Duration)
+	}
+	c.U32(&p.Samples)
+	c.U32(&p.MaxBody)
+	c.U32(&p.MaxTokens)
+	c.U32(&p.RestartBudget)
+	c.U64(&p.UnansweredBudget)
+	c.U64(&p.RefusalBudget)
+	c.U64(&p.AbortBudget)
+	c.U64(&p.VolumeRequests)
+	c.U64(&p.VolumeBytes)
+	c.U32(&p.MaxSamples)
+	p.Compute.code(c)
+	p.Schedule.code(c)
+}
+
+// CodeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
+func CodeDuration(c *canon.Coder, d *time.Duration) {
+	canon.I64(c, d)
+	c.Require(*d >= 0, "negative duration")
+}
+
+var (
+	validName = regexp.MustCompile(`^[a-z][a-z0-9.-]{0,62}$`)
+	validAddr = regexp.MustCompile(`^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$`)
+	validText = regexp.MustCompile(`^[ -~]{0,255}$`)
+)
+
+// check validates the terms. It reports every problem, and not only the first.
+func (t *Terms) check() error {
+	var errs []error
+	want := func(ok bool, format string, args ...any) {
+		if !ok {
+			errs = append(errs, fmt.Errorf(format, args...))
+		}
+	}
+	p := &t.Policy
+	want(t.Name != "" && validText.MatchString(t.Name), "the accord needs a name of printable ASCII")
+	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{} && t.CheckersDrawKey != Key{}, "the accord needs the operator's key, the opening key and both draw keys")
+	want(t.DrawKey != t.CheckersDrawKey || t.DrawKey == Key{}, "the office and the checkers must have different draw keys")
+	want(!slices.ContainsFunc(p.durations(), func(d *Duration) bool { return d.Duration <= 0 }), "every duration in the policy must be positive")
+	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
+	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
+	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
+	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
+	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
+	errs = append(errs, p.Compute.check(p))
+	errs = append(errs, p.Schedule.check(t.Models))
+	want(len(t.Models) > 0, "the accord declares no model")
+	for i, m := range t.Models {
+		errs = append(errs, m.Check())
+		want(!slices.ContainsFunc(t.Models[:i], func(o Model) bool { return o.Name == m.Name }), "model %s is declared twice", m.Name)
+	}
+	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
+	listeners := map[string]string{}
+	listen := func(name, addr string) {
+		want(listeners[addr] == "", "%s has the same address as %s", name, listeners[addr])
+		listeners[addr] = name
+	}
+	for _, n := range t.Nodes {
+		want(validName.MatchString(n.Name), "node name %q must be lower-case letters, digits, dots and dashes", n.Name)
+		want(slices.Contains(Roles, n.Role), "%s has the unknown role %q", n.Name, n.Role)
+		want(roles[n.Name] == "", "%s is named twice", n.Name)
+		want(n.Key != Key{}, "%s has no key", n.Name)
+		want(owners[n.Key] == "", "%s has the same key as %s", n.Name, owners[n.Key])
+		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not printable ASCII", n.Name)
+		want(n.Addr != "" || n.Role == Office, "%s needs an addr", n.Name)
+		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
+		if n.Addr != "" {
+			want(validAddr.MatchString(n.Addr), "the addr of %s should be like host:port, not %q", n.Name, n.Addr)
+			listen(n.Name, n.Addr)
+		}
+		if n.Public != "" {
+			scheme, addr, _ := strings.Cut(n.Public, "://")
+			want((scheme == "http" || scheme == "https") && validAddr.MatchString(addr), "the public URL of %s should be like http://host:port, not %q", n.Name, n.Public)
+			listen(n.Name, addr)
+		}
+		roles[n.Name], owners[n.Key] = n.Role, n.Name
+		count[n.Role]++
+	}
+	for _, n := range t.Nodes {
+		for _, g := range n.Gateways {
+			want(roles[g] == Gateway, "%s lists %q, which is not a gateway", n.Name, g)
+		}
+	}
+	want(count[Replica] >= 3 && count[Replica] <= 6, "there must be from 3 to 6 replicas, not %d", count[Replica])
+	want(count[Checker] == Checkers, "there must be %d checkers, not %d", Checkers, count[Checker])
+	want(count[Office] == 1, "there must be one office, not %d", count[Office])
+	want(count[Tap] > 0 && count[Vault] > 0, "there must be a tap and a vault")
+	return errors.Join(errs...)
+}
+
+// An Accord is a validated set of terms. An amended accord embeds the latest terms, and links to the
+// terms that they replaced, so that [Accord.At] can return the ones in force for any epoch.
+//
+// An Accord is immutable and safe for concurrent use. [Accord.Amend] returns a new one.
+type Accord struct {
+	Terms
+	id        Hash
+	version   Hash // see Version
+	byName    map[string]Node
+	byKey     map[Key]Node
+	digests   []Hash     // of each model's profile
+	amendment *Amendment // the amendment that introduced these terms; nil for the first terms
+	previous  *Accord    // the accord before that amendment
+	loss      *Loss      // set only on the first terms of an accord that succeeds a lost one; see Loss
+
+	retirements []Retirement
+}
+
+// NewAccord validates the first terms of an accord. The caller must not change them afterwards.
+func NewAccord(t Terms) (*Accord, error) {
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	a := &Accord{Terms: t, byName: map[string]Node{}, byKey: map[Key]Node{}}
+	a.id = sha256.Sum256(canon.Append([]byte(TagPrefix+"accord\n"), t.Code))
+	a.version = a.id
+	for _, n := range t.Nodes {
+		a.byName[n.Name], a.byKey[n.Key] = n, n
+	}
+	for i := range t.Models {
+		a.digests = append(a.digests, t.Models[i].Digest())
+	}
+	return a, nil
+}
+
+// ID returns the accord's identity, which is the hash of its first terms. Amendments do not change it.
+func (a *Accord) ID() Hash { return a.id }
+
+// Node returns the node with the given name.
+func (a *Accord) Node(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
+
+// NodeWithKey returns the node that holds the given key, even if that node is retired.
+func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
+
+// Names returns the names of the nodes with the given role, in the accord's order.
+func (a *Accord) Names(role Role) []string {
+	var names []string
+	for _, n := range a.Nodes {
+		if n.Role == role {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// Majority returns the number of replicas that form a quorum.
+func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
+
+// Model returns the model that is declared under the given name, or nil, and the digest of its profile.
+// The caller must not change the model.
+func (a *Accord) Model(name string) (*Model, Hash) {
+	for i := range a.Models {
+		if a.Models[i].Name == name {
+			return &a.Models[i], a.digests[i]
+		}
+	}
+	return nil, Hash{}
+}
+
+// Declares reports whether a model's name stands for the profile with the given digest.
+func (a *Accord) Declares(name string, profile Hash) bool {
+	m, digest := a.Model(name)
+	return m != nil && digest == profile
+}
+
+// Profile returns a model whose profile has the given digest, under these terms or any earlier ones. It
+// returns nil if there has never been one.
+func (a *Accord) Profile(digest Hash) *Model {
+	for d, m := range a.Profiles() {
+		if d == digest {
+			return m
+		}
+	}
+	return nil
+}
+
+// Profiles returns the digest of each profile that has ever been declared, once, with the latest model that had it.
+func (a *Accord) Profiles() iter.Seq2[Hash, *Model] {
+	return func(yield func(Hash, *Model) bool) {
+		seen := map[Hash]bool{}
+		for terms := a; terms != nil; terms = terms.previous {
+			for i, digest := range terms.digests {
+				if !seen[digest] && !yield(digest, &terms.Models[i]) {
+					return
+				}
+				seen[digest] = true
+			}
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// An Amendment replaces the accord's terms, starting at a given epoch. It needs two signatures: the
+// operator first calls [Amendment.Agree], and the office then calls [Sign].
+type Amendment struct {
+	Number    uint64 // amendments are numbered consecutively from 1
+	From      uint64 // the first epoch under the new terms
+	Terms     Terms
+	Agreement [ed25519.SignatureSize]byte // the operator's signature over the fields above
+	Signed
+}
+
+func (*Amendment) Kind() string  { return "amendment" }
+func (m *Amendment) Key() string { return fmt.Sprintf("amendment/%010d", m.Number) }
+
+// proposal encodes the part of the amendment that the operator signs.
+func (m *Amendment) proposal(c *canon.Coder) {
+	c.U64(&m.Number)
+	c.U64(&m.From)
+	m.Terms.Code(c)
+}
+
+func (m *Amendment) Body(c *canon.Coder) {
+	m.proposal(c)
+	c.Fixed(m.Agreement[:])
+}
+
+// Agree adds the operator's signature.
+func (m *Amendment) Agree(a *Accord, operator ed25519.PrivateKey) {
+	copy(m.Agreement[:], ed25519.Sign(operator, canon.Append(a.Domain("agreement"), m.proposal)))
+}
+
+// Verify checks that m is a valid amendment of the terms that came before m. The accord a must include
+// every earlier amendment, and may include m and later ones.
+func (m *Amendment) Verify(a *Accord) error {
+	for a.amendment != nil && a.amendment.Number >= m.Number {
+		a = a.previous
+	}
+	_, err := a.Amend(m)
+	return err
+}
+
+// Amend verifies that m is the accord's next amendment, and returns the accord with m applied.
+func (a *Accord) Amend(m *Amendment) (*Accord, error) {
+	var last Amendment
+	if a.amendment != nil {
+		last = *a.amendment
+	}
+	if m.Number != last.Number+1 || m.From <= last.From {
+		return nil, fmt.Errorf("amendment %d from epoch %d does not follow amendment %d from epoch %d", m.Number, m.From, last.Number, last.From)
+	}
+	if err := a.CheckSigned(m, m.From, Office); err != nil {
+		return nil, err
+	}
+	if !ed25519.Verify(a.Operator[:], canon.Append(a.Domain("agreement"), m.proposal), m.Agreement[:]) {
+		return nil, errors.New("the operator did not sign this amendment")
+	}
+	next, err := a.WithTerms(m.Terms)
+	if err != nil {
+		return nil, err
+	}
+	next.id, next.amendment, next.previous = a.id, m, a
+	next.retire()
+	next.version = sha256.Sum256(canon.Append(append([]byte(TagPrefix+"version\n"), a.version[:]...), m.proposal))
+	return next, nil
+}
+
+// Version returns a hash of the accord's first terms and all of its amendments. With no amendments it is the accord's ID.
+//
+// Signatures show only that the parties agreed to an amendment. What shows that the ledger took it, and took no other, is
+// that a published seal names the version.
+func (a *Accord) Version() Hash { return a.version }
+
+// Includes reports whether a is the given version of the accord, or a later one.
+func (a *Accord) Includes(version Hash) bool {
+	for a != nil && a.version != version {
+		a = a.previous
+	}
+	return a != nil
+}
+
+// CheckVersion checks that a seal names this version of the accord. It may also name an earlier one, provided that none of
+// the amendments since then applies to the seal's epoch or to the next. So whoever verifies a seal has the true terms of
+// both those epochs.
+func (a *Accord) CheckVersion(s *Seal) error {
+	for ; a.version != s.Version; a = a.previous {
+		if a.amendment == nil {
+			return fmt.Errorf("epoch %d was sealed under amendments that this copy of the accord lacks: run \"tapseal accord fetch\"", s.Epoch)
+		}
+		if m := a.amendment; m.From <= s.Epoch+1 {
+			return fmt.Errorf("epoch %d was sealed without this copy's amendment %d, so the ledger never took that: see \"A lying replica\" in docs/runbook.md", s.Epoch, m.Number)
+		}
+	}
+	return nil
+}
+
+// Displaced returns the nodes with the given role that the terms t take out of service, at least for a while: those that t
+// retires, moves or gives a new key.
+func (a *Accord) Displaced(t Terms, role Role) []string {
+	return slices.DeleteFunc(a.Names(role), func(name string) bool {
+		was := a.byName[name]
+		return slices.ContainsFunc(t.Nodes, func(n Node) bool { return n.Name == name && n.Key == was.Key && n.Addr == was.Addr })
+	})
+}
+
+// WithTerms validates t as a replacement for a's terms. The result is not yet linked to a.
+func (a *Accord) WithTerms(t Terms) (*Accord, error) {
+	next, err := NewAccord(t)
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []Role{Replica, Checker} {
+		if !slices.Equal(a.Names(role), next.Names(role)) {
+			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
+		}
+	}
+	if p, q := a.Policy, next.Policy; p.MaxBody != q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
+		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch, so that takes a new accord")
+	}
+	if a.Policy.Schedule.withoutBudgets() != next.Policy.Schedule.withoutBudgets() {
+		return nil, errors.New("an amendment may change a schedule's budget and limit, but not set, remove or otherwise change one: that takes a new accord")
+	}
+	if len(a.Displaced(t, Replica)) > 1 {
+		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it: make an amendment for each")
+	}
+	if err := checkVaultChange(a.Names(Vault), next.Names(Vault)); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// WidestStripe is the most vaults over which one block of the operator's stored text is erasure-coded.
+// Each of those vaults holds one shard of the block, and all the shards together are a stripe. If the
+// accord has fewer vaults, every block is spread over all of them.
+const WidestStripe = 9
+
+// checkVaultChange refuses a change to the list of vaults that could lose stored data. It has three
+// rules:
+//
+//   - At most one vault is retired. It may be switched off at once, and a confirmed write is only
+//     guaranteed to survive the loss of one.
+//   - Enough vaults remain to hold a whole stripe, so that repair has somewhere to rebuild the retired
+//     vault's shards.
+//   - The remaining vaults keep their order. Stripes go to neighbours in the list, so each vault then
+//     goes on sharing data with only a few others.
+func checkVaultChange(was, is []string) error {
+	shared := func(names, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
+	}
+	switch kept, least := shared(was, is), min(len(was), WidestStripe); {
+	case len(kept) < max(len(was)-1, 1):
+		return errors.New("an amendment may retire only one vault, and not the only one, so that the others can rebuild its shards: make an amendment for each")
+	case len(is) < least:
+		return fmt.Errorf("an amendment must leave at least %d vaults, one for each shard of a stripe: add one in the place of the one that is retired", least)
+	case !slices.Equal(kept, shared(is, was)):
+		return errors.New("an amendment may not change the order of the vaults, which decides which of them share stripes: put them back in their order")
+	}
+	return nil
+}
+
+// Merge applies those of the given amendments that the accord does not have yet. They must be in order,
+// oldest first. It fails if one is invalid, or differs from the accord's amendment with the same
+// number.
+func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
+	known := a.Amendments()
+	for i := range amendments {
+		m := &amendments[i]
+		if n := m.Number; n >= 1 && n <= uint64(len(known)) {
+			if !bytes.Equal(Marshal(m), Marshal(&known[n-1])) {
+				return nil, fmt.Errorf("there are two different amendments numbered %d", n)
+			}
+			continue
+		}
+		var err error
+		if a, err = a.Amend(m); err != nil {
+			return nil, fmt.Errorf("amendment %d: %w", m.Number, err)
+		}
+	}
+	return a, nil
+}
+
+// At returns the accord with the terms that are in force in the given epoch. At(0) has the first terms.
+func (a *Accord) At(epoch uint64) *Accord {
+	for a.amendment != nil && a.amendment.From > epoch {
+		a = a.previous
+	}
+	return a
+}
+
+// CancelTime is how long a tap waits for a gateway to end an exchange that has passed [Policy.MaxAge].
+// After that, the tap closes the connection and records the end of the exchange itself.
+const CancelTime = 30 * time.Second
+
+// Serves reports whether a model name stands for the same profile in the given epoch and under
+// all later terms. A tap serves only such models, because it cannot know in which epoch an answer will
+// fall, and an answer from a profile that is not declared in that epoch is a mismatch.
+func (a *Accord) Serves(name string, epoch uint64) bool {
+	m, digest := a.Model(name)
+	ok := m != nil
+	for oldest := a.At(epoch); ok && a != oldest; {
+		a = a.previous
+		ok = a.Declares(name, digest)
+	}
+	return ok
+}
+
+// LastAmendment returns the amendment that introduced these terms, or nil for the first terms. The caller must not change it.
+func (a *Accord) LastAmendment() *Amendment { return a.amendment }
+
+// Previous returns the accord as it was before its last amendment, or nil.
+func (a *Accord) Previous() *Accord { return a.previous }
+
+// AmendmentCount returns how many amendments a includes. Unlike [Accord.Amendments], it copies nothing.
+func (a *Accord) AmendmentCount() uint64 {
+	if a.amendment == nil {
+		return 0
+	}
+	return a.amendment.Number
+}
+
+// Amendments returns the amendments that a includes, oldest first.
+func (a *Accord) Amendments() []Amendment {
+	if a.amendment == nil {
+		return nil
+	}
+	return append(a.previous.Amendments(), *a.amendment)
+}
+
+// codeAccord encodes or decodes an accord's first terms and its amendments.
+func codeAccord(first *Terms, amendments *[]Amendment) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		first.Code(c)
+		canon.List(c, amendments, CodeSigned)
+	}
+}
+
+// Marshal returns the accord's first terms and its amendments, in the encoding that is hashed and signed. With
+// them, whoever knows the accord's identity can verify any statement.
+func (a *Accord) Marshal() []byte {
+	return canon.Encode(codeAccord(&a.At(0).Terms, new(a.Amendments())))
+}
+
+// ParseAccord reverses [Accord.Marshal], and verifies each amendment. Anybody can make up an accord, so the caller
+// must compare the result's ID with one that it trusts.
+func ParseAccord(data []byte) (*Accord, error) {
+	var first Terms
+	var amendments []Amendment
+	if err := canon.Decode(data, codeAccord(&first, &amendments)); err != nil {
+		return nil, err
+	}
+	a, err := NewAccord(first)
+	if err != nil {
+		return nil, err
+	}
+	for i := range amendments {
+		if a, err = a.Amend(&amendments[i]); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}

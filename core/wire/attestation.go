@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// An Attestation is a checker's statement of whether it can replay a profile, which means that one of its
+// replayers gives the profile's known answers. Without attestations, the operator could serve a model that
+// is declared, and that nobody is able to check.
+//
+// A checker's first attestation of a profile must say that it is able. It replaces that with a later version
+// whenever the answer changes.
+type Attestation struct {
+	Profile Hash
+	Version uint64 // from 1
+	Able    bool
+	Signed
+}
+
+func (*Attestation) Kind() string  { return "attestation" }
+func (t *Attestation) Key() string { return fmt.Sprintf("attestation/%s/%s", t.Profile, t.Signer) }
+
+func (t *Attestation) Body(c *canon.Coder) {
+	t.Profile.Code(c)
+	c.U64(&t.Version)
+	c.Bool(&t.Able)
+}
+
+// Verify checks that a checker signed the attestation, and that the accord has declared the profile.
+func (t *Attestation) Verify(a *Accord) error {
+	if a.Profile(t.Profile) == nil {
+		return fmt.Errorf("the accord has never declared the profile %s", t.Profile)
+	}
+	if t.Version == 0 || t.Version == 1 && !t.Able {
+		return fmt.Errorf("the attestations of %s must begin with a version 1 that says it is able", t.Signer)
+	}
+	return a.CheckSigned(t, AnyEpoch, Checker)
+}
+
+// Attestations holds the latest known attestation of each profile by each checker, all verified.
+type Attestations []Attestation
+
+// Latest returns a checker's attestation of a profile. If there is none, the result's Version is 0.
+func (ts Attestations) Latest(profile Hash, checker string) Attestation {
+	if i := ts.index(profile, checker); i >= 0 {
+		return ts[i]
+	}
+	return Attestation{}
+}
+
+func (ts Attestations) index(profile Hash, checker string) int {
+	return slices.IndexFunc(ts, func(t Attestation) bool { return t.Profile == profile && t.Signer == checker })
+}
+
+// With returns a copy of ts that also has whichever of the given attestations are new, or later versions. So a
+// replica cannot undo an attestation by answering with an older version.
+func (ts Attestations) With(news ...Attestation) Attestations {
+	ts = slices.Clone(ts)
+	for _, t := range news {
+		if i := ts.index(t.Profile, t.Signer); i < 0 {
+			ts = append(ts, t)
+		} else if t.Version > ts[i].Version {
+			ts[i] = t
+		}
+	}
+	return ts
+}
+
+// Attested reports whether three checkers have each said, at some time, that they could replay the
+// profile. Checkers that have since been replaced count too, so that replacing one does not stop the service.
+func (ts Attestations) Attested(profile Hash) bool {
+	n := 0
+	for i := range ts {
+		if ts[i].Profile == profile {
+			n++
+		}
+	}
+	return n >= Checkers
+}
+
+// CheckServable returns nil if taps may admit requests for the named model, and otherwise says why not.
+//
+// A model must first have been attested by all the checkers. After that it is stopped only while two of them say that
+// they cannot replay it, since there could then be no verdict. One checker cannot stop it, nor can checkers that are
+// merely down. Nor can any request, because attestations depend on the known answers alone.
+func (ts Attestations) CheckServable(a *Accord, name string) error {
+	_, profile := a.Model(name)
+	var silent, unable []string
+	for _, checker := range a.Names(Checker) {
+		if t := ts.Latest(profile, checker); t.Version == 0 {
+			silent = append(silent, checker)
+		} else if !t.Able {
+			unable = append(unable, checker)
+		}
+	}
+	switch {
+	case !ts.Attested(profile):
+		return fmt.Errorf("the model %s has not yet been attested by %s: give their replayers an engine with its profile", name, strings.Join(silent, " and "))
+	case len(unable) >= 2:
+		return fmt.Errorf("the model %s cannot be replayed by %s: see their replayers' logs", name, strings.Join(unable, " and "))
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// A Hash is a SHA-256 digest. Its text form is hexadecimal.
+type Hash [32]byte
+
+func (h Hash) String() string                   { return hex.EncodeToString(h[:]) }
+func (h Hash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+func (h *Hash) Code(c *canon.Coder)             { c.Fixed(h[:]) }
+
+// A Key is 32 bytes of key material. Its text form is hexadecimal.
+type Key [32]byte
+
+func (k Key) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
+func (k *Key) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+
+func unhex(dst, text []byte) error {
+	if len(text) != 2*len(dst) {
+		return fmt.Errorf("want %d hexadecimal digits, have %d", 2*len(dst), len(text))
+	}
+	_, err := hex.Decode(dst, text)
+	return err
+}
+
+// LeafHash is the RFC 6962 hash of a leaf.
+func LeafHash(data []byte) Hash {
+	return sha256.Sum256(append(make([]byte, 1, 128), data...))
+}
+
+// NodeHash is the RFC 6962 hash of an interior node.
+func NodeHash(left, right Hash) Hash {
+	b := [65]byte{1}
+	copy(b[1:], left[:])
+	copy(b[33:], right[:])
+	return sha256.Sum256(b[:])
+}
+
+// A Tree is an RFC 6962 Merkle tree with all its nodes in memory, so that any leaf's inclusion path is
+// cheap to produce. It suits the small trees of frames and seals, and not the large ones of lanes.
+type Tree struct {
+	leaves int
+	nodes  []Hash // the leaves, then each level above them, ending with the root
+}
+
+// NewTree builds the tree over the given leaf hashes, of which there must be at least one. It keeps the
+// slice and appends the interior nodes to it, so the caller must not use the slice afterwards.
+func NewTree(leaves []Hash) Tree {
+	nodes := leaves
+	for level := leaves; len(level) > 1; {
+		start := len(nodes)
+		for ; len(level) > 1; level = level[2:] {
+			nodes = append(nodes, NodeHash(level[0], level[1]))
+		}
+		nodes = append(nodes, level...) // an odd one out moves up unchanged
+		level = nodes[start:]
+	}
+	return Tree{len(leaves), nodes}
+}
+
+// Root returns the tree's root.
+func (t Tree) Root() Hash { return t.nodes[len(t.nodes)-1] }
+
+// AppendPath appends the inclusion path of leaf i, lowest sibling first.
+func (t Tree) AppendPath(path []Hash, i int) []Hash {
+	for level, n := t.nodes, t.leaves; n > 1; level, n, i = level[n:], (n+1)/2, i/2 {
+		if i^1 < n {
+			path = append(path, level[i^1])
+		}
+	}
+	return path
+}
+
+// CheckPath verifies that path leads from the leaf at index to the root of a tree of the given size.
+func CheckPath(leaf Hash, index, size uint64, path []Hash, root Hash) error {
+	if index >= size {
+		return errors.New("the index is outside the tree")
+	}
+	// inner is the number of levels before this leaf's path joins the path of the last leaf. Each of
+	// those levels has a sibling. Above them the path runs along the tree's right edge, where a sibling
+	// can only be on the left, and there is one for each remaining 1 bit of the index.
+	inner := bits.Len64(index ^ (size - 1))
+	if len(path) != inner+bits.OnesCount64(index>>inner) {
+		return errors.New("the inclusion path has the wrong length")
+	}
+	for level, sibling := range path {
+		if level < inner && index>>level&1 == 0 {
+			leaf = NodeHash(leaf, sibling)
+		} else {
+			leaf = NodeHash(sibling, leaf)
+		}
+	}
+	if leaf != root {
+		return errors.New("the inclusion path does not lead to the root")
+	}
+	return nil
+}

@@ -1,0 +1,368 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// This file defines what a tap writes. An exchange is one request with its answer. The operator's gateway
+// sends answers to the tap in frames, and a frame holds one piece of new output for each exchange that
+// has any. The tap appends a [Record] to its lane for each frame and for each exchange that ends, and
+// then signs the lane's new [Head].
+
+// A LaneID names a lane, which is the append-only log that one tap writes. A tap opens a new lane each
+// time it starts, and each time it finds that the replicas have fenced its lane, so that they refuse
+// further records. Each tap numbers its lanes from 1.
+type LaneID struct {
+	Tap    string
+	Number uint64
+}
+
+func (id LaneID) String() string { return fmt.Sprintf("%s/%d", id.Tap, id.Number) }
+
+// Compare orders lanes by tap name, then number.
+func (id LaneID) Compare(other LaneID) int {
+	return cmp.Or(cmp.Compare(id.Tap, other.Tap), cmp.Compare(id.Number, other.Number))
+}
+
+func (id *LaneID) Code(c *canon.Coder) {
+	c.Name(&id.Tap)
+	c.U64(&id.Number)
+}
+
+// checkWriter verifies that s was signed by the lane's own tap.
+func (id LaneID) checkWriter(a *Accord, s Statement) error {
+	if s.signed().Signer != id.Tap {
+		return fmt.Errorf("the %s of lane %s is signed by %q", s.Kind(), id, s.signed().Signer)
+	}
+	return a.CheckSigned(s, AnyEpoch, Tap)
+}
+
+// A LaneClaim is a tap's request to open a lane. The ledger accepts only one claim for each lane, so
+// each lane has only one writer.
+type LaneClaim struct {
+	Lane  LaneID
+	Nonce Hash // random, so that two processes with the same key never make the same claim
+	// Mask hides the index of a record in a receipt: see [Release.MaskIndex]. It is secret, because neither clients nor
+	// the operator are shown a lane claim. A tap derives it from its key and the lane, so a repeated claim has the same mask.
+	Mask Hash
+	Signed
+}
+
+func (*LaneClaim) Kind() string             { return "lane" }
+func (l *LaneClaim) Key() string            { return fmt.Sprintf("lane/%s/%010d", l.Lane.Tap, l.Lane.Number) }
+func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l) }
+
+func (l *LaneClaim) Body(c *canon.Coder) {
+	l.Lane.Code(c)
+	l.Nonce.Code(c)
+	l.Mask.Code(c)
+}
+
+// A FinishReason says why an exchange ended.
+type FinishReason uint8
+
+const (
+	Open FinishReason = iota // the exchange has not ended
+
+	// The operator's gateway may give these reasons.
+	Stop           // the model ended its answer
+	Length         // the answer reached max_tokens, or the end of the context
+	Cancelled      // the gateway stopped the answer, and claims that the tap asked it to
+	Aborted        // the operator ended it early, or its engine failed
+	Overloaded     // refused: the model has no room
+	Unavailable    // refused: the request cannot be stored in the vaults, or the engine is down
+	Unauthorized   // refused: the engine does not accept the client's credentials
+	ContextTooLong // refused: the prompt does not fit in the model's context
+	Rejected       // the engine cannot handle this input, which it may find out part way through the answer
+
+	// Only the tap records these.
+	Disconnected // the connection to the gateway ended
+	ClientGone   // the client closed its connection
+	SlowReader   // the client did not read the answer fast enough
+	Uncommitted  // no majority of replicas took a piece in time, or the tap was stopped
+	OverAge      // the exchange ran for longer than Policy.MaxAge
+
+	// Worked ends a seed of idle work whose results the gateway has returned.
+	Worked
+)
+
+// LastPieceReason is the highest finish reason that a gateway may give to a client's request.
+const LastPieceReason = Rejected
+
+var finishReasonNames = [...]string{
+	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
+	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "worked",
+}
+
+func (e FinishReason) String() string { return finishReasonNames[e] }
+
+// Complete reports whether the model itself ended the answer. Only such an answer has a [Usage].
+func (e FinishReason) Complete() bool { return e == Stop || e == Length }
+
+// Refusal reports whether e is a reason that can only be given before any output.
+func (e FinishReason) Refusal() bool { return Overloaded <= e && e <= ContextTooLong }
+
+// Usage is an engine's count of the tokens in an exchange. Clients are shown it, so it is committed and
+// replayed like the answer's text.
+type Usage struct {
+	Prompt     uint32
+	Completion uint32 // including those of the reasoning
+	Reasoning  uint32 // 0 if the engine does not count them apart
+}
+
+// UsageSize is the length of an encoded [Usage].
+const UsageSize = 12
+
+// Code describes the encoding of the counts.
+func (u *Usage) Code(c *canon.Coder) {
+	c.U32(&u.Prompt)
+	c.U32(&u.Completion)
+	c.U32(&u.Reasoning)
+}
+
+// A Party says who ended an exchange.
+type Party uint8
+
+const (
+	ByOperator Party = iota
+	ByClient
+	ByTap
+	// ByInput means that the operator's engine ended it, and blames what clients sent: that request, or more
+	// requests than it has room for. Any client can cause that, and the operator can also claim it falsely, so it is
+	// counted apart from both.
+	ByInput
+
+	// Parties is the number of parties.
+	Parties = int(ByInput) + 1
+)
+
+func (p Party) String() string { return [...]string{"operator", "client", "tap", "input"}[p] }
+
+// By returns the party that is responsible for the finish reason.
+func (e FinishReason) By() Party {
+	switch e {
+	case ClientGone, SlowReader:
+		return ByClient
+	case Uncommitted, OverAge:
+		return ByTap
+	case Overloaded, Unauthorized, ContextTooLong, Rejected:
+		return ByInput
+	}
+	return ByOperator
+}
+
+// Padded rounds a size up to 32, 64, 128 or a multiple of 256. It leaves 0 as it is.
+//
+// Every size that a tap records is padded. On a quiet link, a frame holds one token of one answer, and the
+// lengths of an answer's tokens are enough to confirm a guess of its text.
+func Padded(size uint32) uint32 {
+	if size == 0 || size > 128 {
+		return (size + 255) &^ 255
+	}
+	return max(32, uint32(1)<<bits.Len32(size-1))
+}
+
+// A RecordKind says what a record commits to.
+type RecordKind uint8
+
+const (
+	HeartbeatRecord  RecordKind = iota // the tap is alive; only Totals is set
+	FrameRecord                        // one frame of pieces
+	ExchangeRecord                     // one exchange that ended
+	DisconnectRecord                   // the connection numbered Conn ended, and Frame was its last frame
+	TickRecord                         // one tick of a release schedule; Number and Digest are like a frame's, for the tree of its receipts
+)
+
+// Totals are the running counts of what a draw can pick from a lane. Every record carries them, so a
+// single record shows which exchange, which bytes or which credit of the lane it holds.
+type Totals struct {
+	Exchanges uint64 // exchange records with output
+	Bytes     uint64 // the padded sizes of frame records
+	Credit    uint64 // of exchange records, in accelerator-microseconds; see [Compute]
+}
+
+func (t *Totals) Code(c *canon.Coder) {
+	c.U64(&t.Exchanges)
+	c.U64(&t.Bytes)
+	c.U64(&t.Credit)
+}
+
+func (t Totals) Plus(u Totals) Totals {
+	return Totals{t.Exchanges + u.Exchanges, t.Bytes + u.Bytes, t.Credit + u.Credit}
+}
+
+// HasOutput reports whether there is any traffic to draw from. Idle work is not traffic.
+func (t Totals) HasOutput() bool { return t.Exchanges > 0 || t.Bytes > 0 }
+
+// After returns the lane's totals after appending r, given that t were the totals before.
+func (t Totals) After(r *Record) Totals {
+	switch {
+	case r.Kind == FrameRecord:
+		t.Bytes += uint64(r.Size)
+	case r.Kind == ExchangeRecord && r.Size > 0:
+		t.Exchanges++
+	}
+	t.Credit += r.Credit
+	return t
+}
+
+// A Record is one entry in a lane, and one leaf of the lane's Merkle tree. It holds hashes and counts,
+// and never any text. The meaning of some fields depends on its Kind:
+//
+//	        FrameRecord               ExchangeRecord
+//	Frame   the frame's number        the frame of the exchange's last piece
+//	Number  how many pieces it has    the exchange's number
+//	Size    bytes in all its pieces   bytes in the whole answer     (both [Padded])
+//	Digest  the root over its leaves  the [Digest] of the whole exchange
+//
+// Frames are numbered from 1 on each connection. Connections and exchanges are numbered from 1 in each
+// lane.
+type Record struct {
+	Kind   RecordKind
+	Finish FinishReason // of an exchange
+	Conn   uint32       // the number of the connection to a gateway
+	First  uint64       // the frame of an exchange's first piece, or 0 if it had none
+	Frame  uint64       // a frame's number, or the frame of an exchange's last piece
+	Number uint64       // an exchange's number, or how many pieces a frame has
+	Size   uint32       // bytes of output, padded
+	Credit uint64       // what an exchange's work earned; see [Compute]
+	Nonce  Nonce        // what the tap added to Digest
+	Digest Hash         // an exchange's last digest, or the root over a frame's leaves
+	Totals Totals       // of the lane, this record included
+}
+
+// RecordSize is the length of every encoded record.
+const RecordSize = 115
+
+func (r *Record) Code(c *canon.Coder) {
+	canon.Enum(c, &r.Kind, TickRecord)
+	canon.Enum(c, &r.Finish, Worked)
+	by := r.Finish.By()
+	canon.Enum(c, &by, ByInput)
+	c.Require(by == r.Finish.By(), "wrong party for the finish reason")
+	c.U32(&r.Conn)
+	c.U64(&r.First)
+	c.U64(&r.Frame)
+	c.U64(&r.Number)
+	c.U32(&r.Size)
+	c.U64(&r.Credit)
+	c.Require(r.Credit == 0 || r.Kind == ExchangeRecord && r.Credit <= MaxCredit, "impossible credit")
+	c.Fixed(r.Nonce[:])
+	r.Digest.Code(c)
+	r.Totals.Code(c)
+}
+
+// Append appends the record's encoding, whose [LeafHash] is its leaf in the lane.
+func (r *Record) Append(dst []byte) []byte { return canon.Append(dst, r.Code) }
+
+// ParseRecord decodes one record.
+func ParseRecord(data []byte) (r Record, err error) {
+	err = canon.Decode(data, r.Code)
+	return r, err
+}
+
+// Counters are what a tap has counted on a lane so far. Each [Head] carries them.
+type Counters struct {
+	Totals               // those of the last record
+	Oldest        uint64 // an exchange's number; every exchange below it has ended and has its record
+	Admitted      uint64 // requests and seeds passed to the operator
+	AdmittedBytes uint64 // the sum of those requests' padded sizes
+
+	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and
+	// cannot be drawn by request yet. If the lane closes, they never can.
+	Begun uint64
+	// Delivered is the bytes of text that the tap has released to clients that were still there, rounded down to
+	// a multiple of [DeliveredUnit]. Text is released after its commit, so this lags behind Totals.
+	Delivered uint64
+
+	// These count the exchanges that did not run to their end, by the Party that ended them.
+	Unanswered   [Parties]uint64 // the sum of the padded sizes of the requests that got no output
+	Refused      [Parties]uint64 // the number of those requests
+	CutShort     [Parties]uint64 // the number of answers that had output
+	AbortedBytes uint64          // the sum of the padded sizes of those answers that the operator ended
+
+	// OverAge counts the refused requests and cut answers that ran until Policy.MaxAge. The operator may have stalled any
+	// of them. But clients can cause long answers, long queues, and long runs of tokens that add no text.
+	OverAge uint64
+
+	// TurnedAway counts the requests that the tap refused itself, which have no record, by the reason:
+	//
+	//   - ByOperator: no gateway was offering to take requests;
+	//   - ByInput: the gateway had as many open as it said that it could take;
+	//   - ByClient: the link was over its quota or its rate limit;
+	//   - ByTap: the tap could not commit or had only just opened its lane, or the audit had stopped the link or the model.
+	TurnedAway [Parties]uint64
+	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
+	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.
+	Unserved time.Duration
+
+	IdleCredit uint64 // the part of Totals.Credit that idle work earned
+
+	Choices Choices // zero unless the accord sets a [Schedule]
+}
+
+// DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
+const DeliveredUnit = 1024
+
+func (t *Counters) code(c *canon.Coder) {
+	t.Totals.Code(c)
+	c.U64(&t.Oldest)
+	c.U64(&t.Admitted)
+	c.U64(&t.AdmittedBytes)
+	c.U64(&t.Begun)
+	c.U64(&t.Delivered)
+	for _, counts := range [...]*[Parties]uint64{&t.Unanswered, &t.Refused, &t.CutShort} {
+		for i := range counts {
+			c.U64(&counts[i])
+		}
+	}
+	c.U64(&t.AbortedBytes)
+	c.U64(&t.OverAge)
+	for i := range t.TurnedAway {
+		c.U64(&t.TurnedAway[i])
+	}
+	CodeDuration(c, &t.Unserved)
+	if t.Credit > 0 {
+		c.U64(&t.IdleCredit)
+	}
+	t.Choices.Code(c)
+}
+
+// A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never
+// signs two different heads of one size. The head of an empty lane has only Lane set, and no signature.
+type Head struct {
+	Lane     LaneID
+	Size     uint64
+	Root     Hash
+	Counters Counters
+	Signed
+}
+
+func (*Head) Kind() string { return "head" }
+
+func (h *Head) Body(c *canon.Coder) {
+	h.Lane.Code(c)
+	c.U64(&h.Size)
+	h.Root.Code(c)
+	h.Counters.code(c)
+}
+
+// Verify checks that the lane's own tap signed the head.
+func (h *Head) Verify(a *Accord) error {
+	if h.Size > 0 {
+		return h.Lane.checkWriter(a, h)
+	}
+	if *h != (Head{Lane: h.Lane}) {
+		return errors.New("the head of an empty lane is not empty")
+	}
+	return nil
+}
+
+// Growth returns to - from, or 0 if that would be negative, which it never is for an honest tap's counters.
+func Growth(from, to uint64) uint64 { return to - min(from, to) }

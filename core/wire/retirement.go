@@ -1,0 +1,89 @@
+package wire
+
+import "slices"
+
+// An amendment retires a tap, a gateway or a vault by leaving it out of the terms. The node is not cut off at once, as a
+// replaced key is, because it still has work to do: a tap's link must be recorded until the stated epoch, a gateway may be
+// that link's only one, and a vault holds shards that a draw may need. This file says how long that lasts.
+
+// Retired is the role of a caller whose retirement is complete. It may learn just enough to know that it should exit.
+const Retired Role = "retired"
+
+// A Retirement is a node's removal from the accord.
+type Retirement struct {
+	Node        // as the last terms that had it listed it
+	From uint64 // the first epoch whose terms lack it
+
+	LastHeld uint64 // for a vault, the last epoch in which an exchange that it stored can end
+}
+
+// Progress is how far the audit has got: the last epoch that is sealed, and the last whose samples all have their reveals.
+type Progress struct{ Sealed, Settled uint64 }
+
+// Done reports whether the node should take no more work, and exit.
+func (r Retirement) Done(p Progress) bool {
+	if r.Role == Vault {
+		return p.Settled >= r.LastHeld
+	}
+	return p.Sealed+1 >= r.From
+}
+
+// Admitted reports whether the other nodes still work with the node. A tap or a gateway has the whole of the stated epoch
+// in which to finish the answers that are under way.
+func (r Retirement) Admitted(p Progress) bool { return !r.Done(p) || p.Sealed < r.From }
+
+// retire fills in the retirements of an accord that has just been amended: the earlier ones, and those of the amendment.
+// A node that the amendment lists again is no longer retired.
+func (a *Accord) retire() {
+	from, p := a.amendment.From, &a.Policy
+	longest := uint64((p.MaxAge.Duration + CancelTime + p.Silence.Duration) / p.Epoch.Duration)
+	all := slices.Clone(a.previous.retirements)
+	for _, n := range a.previous.Nodes {
+		all = append(all, Retirement{Node: n, From: from, LastHeld: from + longest})
+	}
+	for _, r := range all {
+		_, listed := a.byName[r.Name]
+		_, keyTaken := a.byKey[r.Key]
+		if !listed && !keyTaken && r.Role != Office {
+			a.retirements, a.byKey[r.Key] = append(a.retirements, r), r.Node
+		}
+	}
+}
+
+// Retirements returns the nodes that amendments have retired, oldest first. The caller must not change the list.
+func (a *Accord) Retirements() []Retirement { return a.retirements }
+
+// Retirement returns the named node's retirement, if an amendment has retired it, from whatever epoch.
+func (a *Accord) Retirement(name string) (Retirement, bool) {
+	for _, r := range a.retirements {
+		if r.Name == name {
+			return r, true
+		}
+	}
+	return Retirement{}, false
+}
+
+// RetiredBy reports whether the named node was retired from the given epoch or an earlier one.
+func (a *Accord) RetiredBy(name string, epoch uint64) bool {
+	_, retired := a.At(epoch).Retirement(name)
+	return retired
+}
+
+// LastListed is like [Accord.Node], but also finds a node that is retired.
+func (a *Accord) LastListed(name string) (Node, bool) {
+	if r, ok := a.Retirement(name); ok {
+		return r.Node, true
+	}
+	return a.Node(name)
+}
+
+// NamesSince is like [Accord.Names], but adds the nodes that are retired only from a later epoch than the given one.
+func (a *Accord) NamesSince(role Role, epoch uint64) []string {
+	names := a.Names(role)
+	for _, r := range a.retirements {
+		if r.Role == role && r.From > epoch {
+			names = append(names, r.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// A Reveal records whether the operator answered a challenge in time. Either a tap signs the hash of
+// the encrypted opening that it posted, or a replica gathers a majority's signatures that the deadline
+// passed. The ledger keeps whichever comes first.
+type Reveal struct {
+	Epoch  uint64
+	Index  uint32
+	Blob   Hash     // the SHA-256 of the encrypted opening; zero if the deadline passed
+	Lapses []Signed // only if the deadline passed: the signatures of the challenge's [Lapse], in the order of their names
+	Signed
+}
+
+func (*Reveal) Kind() string { return "reveal" }
+
+func (r *Reveal) Key() string { return fmt.Sprintf("%sreveal/%08d", EpochPrefix(r.Epoch), r.Index) }
+
+// Missed reports whether the deadline passed.
+func (r *Reveal) Missed() bool { return r.Blob == Hash{} }
+
+func (r *Reveal) Body(c *canon.Coder) {
+	c.U64(&r.Epoch)
+	c.U32(&r.Index)
+	r.Blob.Code(c)
+	if r.Missed() {
+		canon.List(c, &r.Lapses, func(s *Signed, c *canon.Coder) {
+			c.Name(&s.Signer)
+			c.Fixed(s.Signature[:])
+		})
+	}
+}
+
+// Verify checks that a tap signed the reveal or, if it was missed, that a majority of replicas says so.
+func (r *Reveal) Verify(a *Accord) error {
+	if !r.Missed() {
+		return a.CheckSigned(r, r.Epoch, Tap)
+	}
+	if err := a.CheckSigned(r, r.Epoch, Replica); err != nil {
+		return err
+	}
+	return r.checkLapses(a)
+}
+
+// MaxOutput returns the most bytes of text that an answer of the given number of tokens may have. A tap
+// has no tokenizer, so this is how it enforces max_tokens.
+func MaxOutput(tokens uint32) int { return 256 * int(tokens) }
+
+// MaxMetadata returns the most bytes of replay metadata that an answer of the given number of tokens may
+// have, under a profile that allows perToken for each. There is room for a final hash as well.
+func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(tokens) + len(Hash{}) }
+
+// MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
+// largest prompt; the longest answer, with its metadata; a 36-byte [Leaf] for each piece of the fullest
+// frame; and the fixed fields.
+func (p *Policy) MaxOpening() int {
+	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
+}
+
+// LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
+const LargestOpening = 21 << 20

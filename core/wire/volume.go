@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// This file keeps the draw from being diluted. With a fixed number of samples, an operator could record a mass of cheap,
+// correct answers, so that few samples fell on its bad ones. So the accord declares the volume of traffic that its sample
+// count is meant for. Beyond that volume the samples grow in proportion, up to a ceiling, and the taps keep the traffic
+// within what the ceiling covers.
+
+// DeclaresVolume reports whether the samples grow with the traffic.
+func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
+
+// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Service
+// stops for an overdue seal well before an epoch gets that long.
+const maxSampleMultiple = 64
+
+// SampleCount returns how many samples the epoch gets: those of its answers, and then those of its credit.
+func (s *Seal) SampleCount(a *Accord) int { return s.answerSamples(a) + s.creditSamples(a) }
+
+// answerSamples returns how many samples the epoch's answers get: none if it has no output, and otherwise the policy's
+// number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
+// See [Seal.baseSamples] for an epoch that ended early.
+func (s *Seal) answerSamples(a *Accord) int {
+	p, t := a.At(s.Epoch).Policy, s.Totals()
+	switch {
+	case !t.HasOutput():
+		return 0
+	case !p.DeclaresVolume():
+		return int(s.baseSamples(p))
+	}
+	return int(min(max(s.baseSamples(p), p.ForVolume(t)), p.ForLength(p.MaxSamples, s.Length)))
+}
+
+// creditSamples returns how many samples the epoch's credit gets: none if it has none, and otherwise the policy's number,
+// or more if it ran long. Unlike traffic, credit cannot be diluted with filler, so its samples need not grow with it: the
+// capacity limits real work, and any credit beyond that is false, and fails if it is drawn.
+func (s *Seal) creditSamples(a *Accord) int {
+	p := a.At(s.Epoch).Policy
+	if s.Totals().Credit == 0 {
+		return 0
+	}
+	return int(s.baseSamples(p))
+}
+
+// ForLength scales a number of samples up for an epoch that ran long.
+func (p Policy) ForLength(samples uint32, length time.Duration) uint64 {
+	n := scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
+	return min(n, maxSampleMultiple*uint64(samples))
+}
+
+// ForVolume returns how many samples some traffic calls for. The policy must declare a volume.
+func (p Policy) ForVolume(t Totals) uint64 {
+	return max(scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
+}
+
+// scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.
+func scale(samples uint32, amount, per uint64) uint64 {
+	hi, lo := bits.Mul64(uint64(samples), amount)
+	if hi >= per {
+		return math.MaxUint64
+	}
+	n, _ := bits.Div64(hi, lo, per)
+	return n
+}
+
+// covered returns how many requests or padded bytes the ceiling on samples covers in an epoch. The policy must declare a volume.
+func (p *Policy) covered(by Basis) float64 {
+	return float64(by.Population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+}
+
+// VolumePolicy returns the policy that covers the least traffic in a second, among those of the epochs after a seal, or nil if
+// none declares a volume. So an amendment that raises the volume lets in no more traffic until it applies. last may be nil.
+func (a *Accord) VolumePolicy(by Basis, last *Seal) (least *Policy) {
+	rate := func(p *Policy) float64 { return p.covered(by) / p.Epoch.Seconds() }
+	for terms, oldest := a, a.At(epochAfter(last)); ; terms = terms.previous {
+		if p := &terms.Policy; p.DeclaresVolume() && (least == nil || rate(p) < rate(least)) {
+			least = p
+		}
+		if terms == oldest {
+			return least
+		}
+	}
+}
+
+func epochAfter(last *Seal) uint64 {
+	if last == nil {
+		return 1
+	}
+	return last.Epoch + 1
+}
+
+// LinkQuota returns how many requests or padded bytes one link may add to an epoch of [Accord.VolumePolicy], which must not be
+// nil. The links' quotas add up to the traffic that the ceiling on samples covers.
+//
+// Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
+// proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
+func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
+	covered, taps := a.VolumePolicy(by, last).covered(by), a.NamesSince(Tap, epochAfter(last))
+	var own, all float64
+	if last != nil {
+		for i := range last.Cut {
+			e := &last.Cut[i]
+			added := float64(by.Population(e.Added()))
+			if slices.Contains(taps, e.Head.Lane.Tap) {
+				all += added
+			}
+			if e.Head.Lane.Tap == tap {
+				own += added
+			}
+		}
+	}
+	equal := 1 / float64(len(taps))
+	if all == 0 {
+		return covered * equal
+	}
+	return covered * (equal + own/all) / 2
+}
+
+// LeastQuota returns the [Accord.LinkQuota] of a link that had none of the last epoch's traffic, under the latest terms.
+func (a *Accord) LeastQuota(by Basis) float64 {
+	return a.Policy.covered(by) / float64(len(a.Names(Tap))) / 2
+}

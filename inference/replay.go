@@ -1,0 +1,156 @@
+package inference
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/link"
+)
+
+// A Replayer computes again, for a checker, what an [Engine] of one profile emitted for the operator.
+type Replayer interface {
+	// Replay answers x as an honest engine would have, and passes each piece to emit. It returns after the
+	// last piece, or once emit returns false. emit does not keep the piece or its slices.
+	//
+	// metadata is what the operator committed with its answer. A replayer may take from it whatever the
+	// operator was free to choose, and may stop where it runs out. It must compute all the rest, and above
+	// all the metadata that it emits. A batch-invariant engine ignores the argument.
+	//
+	// A streamed answer should come in the smallest pieces that the engine can make, ideally a token each. The
+	// pieces' Exchange and Profile fields are ignored.
+	//
+	// trace is a second hash of the engine's state. It must be impossible to compute from the pieces, so that
+	// whoever knows it must have run the model. It covers the tokens that metadata covers, or all of them if
+	// that is empty. It must not depend on how the output was divided into pieces, since a checker whose trace
+	// differs from the others' is taken not to have replayed.
+	//
+	// An error never counts against the operator, except for [ErrImpossible]. So a replayer that is in any
+	// doubt, say because its engine fails or refuses the request, must return an error and not other output.
+	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace audit.Hash, err error)
+}
+
+// ErrImpossible means that no honest engine could have written the metadata, or have answered the request at
+// all. The fault is the operator's, so a retry will not help.
+var ErrImpossible = errors.New("impossible metadata")
+
+// A Job is all that a replayer learns about an exchange. It leaves out the text and the token counts that the
+// operator claimed, so the only way to the committed hashes is to run the model.
+type Job struct {
+	Exchange link.Exchange
+	Profile  audit.Hash
+	Metadata []byte
+	Finish   audit.FinishReason
+	Extents  []link.Extent // how far into the answer each of the wanted hashes reaches; each is within the next
+	Units    []uint32      // only for a seed, and in place of the extents: the units of idle work whose hashes are wanted
+}
+
+// NewJob returns the job that checks a verified opening.
+func NewJob(j *link.JointOpening) *Job {
+	return &Job{Exchange: j.Exchange, Profile: j.Answer.Profile, Metadata: j.Answer.Metadata, Finish: j.Answer.Finish, Extents: j.Extents()}
+}
+
+// Code describes the job's encoding.
+func (j *Job) Code(c *canon.Coder) {
+	j.Exchange.Code(c)
+	c.Fixed(j.Profile[:])
+	c.Bytes(&j.Metadata)
+	canon.Enum(c, &j.Finish, audit.LastPieceReason)
+	canon.List(c, &j.Extents, (*link.Extent).Code)
+	canon.ListUpTo(c, link.SeedUnits, &j.Units, func(unit *uint32, c *canon.Coder) { c.U32(unit) })
+	c.Require((len(j.Extents) > 0) != (len(j.Units) > 0) && (len(j.Units) > 0) == j.Exchange.Idle(), "a job needs extents, or units if it is for a seed")
+	for i := 1; i < len(j.Extents); i++ {
+		c.Require(j.Extents[i-1].Within(j.Extents[i]), "a job's extents are out of order")
+	}
+}
+
+// Run replays the job, and returns the hashes that an honest answer has at each of its extents, with the
+// replayer's trace. The answer matches at an extent if these are the hashes that the tap committed.
+//
+// Run takes the operator's word that an answer was cut short, since an operator may always abort one. It
+// replays such an answer up to the cut. Everything else is computed, so a false claim shows as a difference
+// in the hashes. For example, if the operator claims Stop where the model would have gone on, the replayed
+// text is longer.
+func (j *Job) Run(ctx context.Context, a *audit.Accord, r Replayer) (hashes []link.Hashes, trace audit.Hash, err error) {
+	var (
+		claimed = j.Extents[len(j.Extents)-1]
+		honest  = link.Piece{Profile: j.Profile}
+		ends    []link.Extent // where each of the replay's pieces ended
+	)
+	trace, err = r.Replay(ctx, &j.Exchange, j.Metadata, func(p *link.Piece) bool {
+		honest.Extend(p)
+		e := honest.Extent()
+		ends = append(ends, e)
+		if j.Finish.Complete() {
+			return e.Text <= claimed.Text
+		}
+		return e.Text < claimed.Text || e.Text == claimed.Text && e.Metadata < claimed.Metadata
+	})
+	if err != nil {
+		return nil, trace, err
+	}
+	if honest.Finish != audit.Open && !honest.Finish.Complete() {
+		return nil, trace, fmt.Errorf("the replay itself ended as %v: check the replaying engine", honest.Finish)
+	}
+	honest.Profile = j.Profile
+	if !j.Finish.Complete() {
+		honest.Finish, honest.Usage = j.Finish, audit.Usage{}
+	}
+	extents := slices.Clone(j.Extents)
+	for i := range extents {
+		e := &extents[i]
+		// The operator says how much metadata goes with a prefix. If it could say none, it could keep the
+		// hash of its state back until the end, and never end. So a prefix must have the metadata of all
+		// but the last of its pieces. That last one is excused, because the engine that served the answer
+		// may have divided it differently.
+		if n := sort.Search(len(ends), func(k int) bool { return ends[k].Text >= e.Text }); n > 0 {
+			e.Metadata = max(e.Metadata, ends[n-1].Metadata)
+		}
+		if e.Finished && j.Finish.Complete() {
+			e.Text, e.Metadata = max(e.Text, uint32(len(honest.Text))), max(e.Metadata, uint32(len(honest.Metadata)))
+		}
+	}
+	return link.HashPrefixes(a, &j.Exchange, &honest, extents), trace, nil
+}
+
+// HashKnownAnswer has r answer the request of a known answer, and returns the hash that belongs in its Answer
+// field. The hash covers the text, the ending, the metadata and the trace.
+func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *audit.KnownAnswer) (audit.Hash, error) {
+	x := &link.Exchange{Request: link.Request{
+		Model: model, MaxTokens: k.MaxTokens, Temperature: k.Temperature, TopP: 1, Seed: new(uint64(k.Seed)), Stream: true, Prompt: []byte(k.Prompt),
+	}}
+	if k.Salted {
+		x.Seed, x.TextSalt = nil, sha256.Sum256(binary.BigEndian.AppendUint32(nil, k.Seed))
+	}
+	var answer link.Piece
+	trace, err := r.Replay(ctx, x, k.Metadata, func(p *link.Piece) bool { answer.Extend(p); return true })
+	if err != nil {
+		return audit.Hash{}, err
+	}
+	answer.Profile = audit.Hash{} // the profile's digest covers the known answers, so it cannot be in them
+	return sha256.Sum256(append(canon.Append([]byte("tapseal/v2/known-answer\n"), answer.Code), trace[:]...)), nil
+}
+
+// ErrWrongAnswer means that an engine runs, but is not the one that a profile describes.
+var ErrWrongAnswer = errors.New("the engine does not give the profile's known answers")
+
+// CheckKnownAnswers returns nil if r gives all of a model's known answers. A replayer that fails this must
+// not replay the model, because it would accuse an honest operator.
+func CheckKnownAnswers(ctx context.Context, r Replayer, m *audit.Model) error {
+	for i := range m.KnownAnswers {
+		got, err := HashKnownAnswer(ctx, r, m.Name, &m.KnownAnswers[i])
+		if err != nil {
+			return fmt.Errorf("known answer %d of %s: %w", i+1, m.Name, err)
+		}
+		if got != m.KnownAnswers[i].Answer {
+			return fmt.Errorf("%w: number %d of %s differs; compare the engine's weights, template, build, flags and processor with the profile", ErrWrongAnswer, i+1, m.Name)
+		}
+	}
+	return nil
+}
