@@ -19,17 +19,17 @@
 // bits, so sparse units do not apply, and the sums that Strassen's method multiplies would not fit an int8 tensor core.
 // None of this is a proof that there is no shortcut. docs/compute.md says what the design rests on.
 //
-// [Unit] is the function. [Worker] is how a gateway or a replayer asks for it, and remote.go carries that over HTTP to
-// an operator's own accelerators.
+// [Compute] is the function. Its products are in portable.go, and again in vnni_amd64.go for processors with AVX-512 VNNI.
+// [Worker] is how a gateway or a replayer asks for it, and remote.go carries that over HTTP to an operator's own accelerators.
 package idle
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash"
 
 	"golang.org/x/crypto/chacha20"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
@@ -46,7 +46,8 @@ type Worker interface {
 	Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error)
 }
 
-// CPU is a [Worker] that computes each unit on the calling goroutine, as fast as it can.
+// CPU is a [Worker] that computes each unit on the calling goroutine. With AVX-512 VNNI it comes close to a core's
+// peak. Any other processor gives the same results, about 200 times more slowly.
 type CPU struct{}
 
 // Work implements [Worker].
@@ -55,89 +56,54 @@ func (CPU) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (au
 	if err != nil {
 		return audit.Hash{}, err
 	}
-	u := Begin(shape, seed)
-	for range shape.Steps {
-		if ctx.Err() != nil {
-			return audit.Hash{}, ctx.Err()
-		}
-		u.Step()
-	}
-	return u.Result(), nil
+	return compute(ctx, fastest(), shape, seed)
 }
 
 // Compute returns the result of one unit. The shape must be valid.
 func Compute(shape audit.IdleShape, seed audit.Hash) audit.Hash {
-	u := Begin(shape, seed)
-	for range shape.Steps {
-		u.Step()
-	}
-	return u.Result()
+	result, _ := compute(context.Background(), fastest(), shape, seed) // fails only when the context ends
+	return result
 }
 
-// A Unit is one unit of idle work in progress. It is not safe for concurrent use.
-type Unit struct {
-	width       int
-	weights     []byte // each byte is an int8
-	activations []byte
-	nextRow     []byte
-	sums        hash.Hash
-}
+// A kernel takes over a unit's two matrices, in which each byte is an int8. It returns a function that takes the next
+// step, and returns that step's row sums, which are valid until the step after.
+type kernel func(weights, activations []byte, width int) (step func() []uint32)
 
-// Begin returns a unit that has taken no step yet. The shape must be valid.
-func Begin(shape audit.IdleShape, seed audit.Hash) *Unit {
+func compute(ctx context.Context, k kernel, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
 	key := sha256.Sum256(append(canon.Append([]byte("tapseal/v2/idle-key\n"), shape.Code), seed[:]...))
 	rows, width := int(shape.Rows), int(shape.Width)
-	entries := make([]byte, (width+rows)*width)
-	cipher, _ := chacha20.NewUnauthenticatedCipher(key[:], make([]byte, chacha20.NonceSize)) // fails only for other sizes
-	cipher.XORKeyStream(entries, entries)
+	entries := keyStream(key, (width+rows)*width)
+	step := k(entries[:width*width], entries[width*width:], width)
 
-	u := &Unit{width: width, weights: entries[:width*width], activations: entries[width*width:], nextRow: make([]byte, width), sums: sha256.New()}
-	u.sums.Write(append([]byte("tapseal/v2/idle-result\n"), key[:]...))
-	return u
-}
-
-// Step computes one product. A unit is complete after as many steps as its shape says.
-func (u *Unit) Step() {
-	var sum [4]byte
-	for rest := u.activations; len(rest) > 0; rest = rest[u.width:] {
-		binary.BigEndian.PutUint32(sum[:], multiplyRow(u.nextRow, rest[:u.width], u.weights))
-		u.sums.Write(sum[:])
-		copy(rest, u.nextRow)
-	}
-}
-
-// Result returns the hash of the steps so far.
-func (u *Unit) Result() audit.Hash { return audit.Hash(u.sums.Sum(nil)) }
-
-// multiplyRow computes one row of a product. It writes the row's next activations to next, and returns the sum of its
-// mixed entries. It takes four entries at a time, so that each activation is loaded a quarter as often.
-//
-// The race detector would make this function fifty times slower. It touches only one unit's own memory.
-//
-//go:norace
-func multiplyRow(next, row, weights []byte) (sum uint32) {
-	n := len(row)
-	for j := 0; j < n; j += 4 {
-		w0, w1, w2, w3 := weights[j*n:][:n], weights[(j+1)*n:][:n], weights[(j+2)*n:][:n], weights[(j+3)*n:][:n]
-		var a, b, c, d int32
-		for k, activation := range row {
-			x := int32(int8(activation))
-			a += x * int32(int8(w0[k]))
-			b += x * int32(int8(w1[k]))
-			c += x * int32(int8(w2[k]))
-			d += x * int32(int8(w3[k]))
+	result := sha256.New()
+	result.Write(append([]byte("tapseal/v2/idle-result\n"), key[:]...))
+	sums := make([]byte, 4*rows)
+	for range shape.Steps {
+		if ctx.Err() != nil {
+			return audit.Hash{}, ctx.Err()
 		}
-		for i, entry := range [4]int32{a, b, c, d} {
-			mixed := mix(uint32(entry))
-			next[j+i], sum = byte(mixed>>24), sum+mixed
+		for i, sum := range step() {
+			binary.BigEndian.PutUint32(sums[4*i:], sum)
 		}
+		result.Write(sums)
 	}
-	return sum
+	return audit.Hash(result.Sum(nil)), nil
 }
 
-// mix is a permutation of 32-bit words in which every bit of the result depends on every bit of h.
-func mix(h uint32) uint32 {
-	h = (h ^ h>>16) * 0x85ebca6b
-	h = (h ^ h>>13) * 0xc2b2ae35
-	return h ^ h>>16
+// keyStream returns the first n bytes of ChaCha20's stream, where n is at least one block.
+//
+// On amd64, package chacha20 has no vector code and chacha20poly1305 has. Sealing zeros gives the same stream from its
+// second block on, several times faster, followed by a tag that is of no use here.
+func keyStream(key [32]byte, n int) []byte {
+	const block = 64
+	stream, nonce := make([]byte, n+chacha20poly1305.Overhead), make([]byte, chacha20.NonceSize)
+	cipher, _ := chacha20.NewUnauthenticatedCipher(key[:], nonce) // fails only for other sizes
+	cipher.XORKeyStream(stream[:block], stream[:block])
+	sealer, err := chacha20poly1305.New(key[:])
+	if err != nil { // Go's FIPS 140-only mode forbids it
+		cipher.XORKeyStream(stream[block:n], stream[block:n])
+		return stream[:n]
+	}
+	sealer.Seal(stream[block:block], nonce, stream[block:n], nil)
+	return stream[:n]
 }

@@ -7,9 +7,12 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http/httptest"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/chacha20"
 
@@ -79,9 +82,41 @@ func TestAUnitIsWhatItsDefinitionSays(t *testing.T) {
 	for i := range 20 {
 		shape := audit.IdleShape{Rows: 1 + random.Uint32N(5), Width: 64 * (1 + random.Uint32N(3)), Steps: 1 + random.Uint32N(4)}
 		seed := audit.Hash{byte(i)}
-		if got, want := Compute(shape, seed), naive(shape, seed, untouched); got != want {
-			t.Errorf("%+v: got %v, and the naive twin %v", shape, got, want)
+		want := naive(shape, seed, untouched)
+		for name, k := range map[string]kernel{"portable": portable, "fastest": fastest()} {
+			if got, _ := compute(t.Context(), k, shape, seed); got != want {
+				t.Errorf("%+v: the %s kernel gives %v, and the definition %v", shape, name, got, want)
+			}
 		}
+	}
+}
+
+// sameSteps fails unless this processor's kernel gives the portable one's sums, in a step and in the one that depends on it.
+func sameSteps(t *testing.T, weights, activations []byte, width int) {
+	t.Helper()
+	fast, slow := fastest()(weights, slices.Clone(activations), width), portable(weights, activations, width)
+	for step := range 2 {
+		if !slices.Equal(fast(), slow()) {
+			t.Fatalf("the sums of step %d differ, for %d rows of %d", step, len(activations)/width, width)
+		}
+	}
+}
+
+// The shapes lie on both sides of a tile's edge, and of the rows that are kept in the cache together.
+func TestTheKernelsAgreeOnEveryKindOfShape(t *testing.T) {
+	for _, shape := range [][2]int{{1, 64}, {15, 64}, {17, 128}, {31, 192}, {32, 64}, {33, 64}, {97, 448}, {4097, 64}, {290, 1024}} {
+		rows, width := shape[0], shape[1]
+		entries := keyStream([32]byte{byte(rows)}, (width+rows)*width)
+		sameSteps(t, entries[:width*width], entries[width*width:], width)
+	}
+}
+
+// Random entries never come near the sums at which narrower or saturating arithmetic would go wrong.
+func TestTheKernelsAgreeOnExtremeEntries(t *testing.T) {
+	const width = 2048
+	for _, weight := range []byte{0x80, 0x7f, 0xff} {
+		activations := slices.Concat(bytes.Repeat([]byte{0x80}, width), bytes.Repeat([]byte{0x7f}, width))
+		sameSteps(t, bytes.Repeat([]byte{weight}, width*width), activations, width)
 	}
 }
 
@@ -104,11 +139,13 @@ func TestNoEntryOfAnyProductCanBeWrongByEvenOne(t *testing.T) {
 
 // If activations drifted towards zero or a few values, sparse or narrower arithmetic would be a shortcut.
 func TestActivationsStayUniform(t *testing.T) {
-	u := Begin(audit.IdleShape{Rows: 4, Width: 64, Steps: 1024}, audit.Hash{})
+	entries := keyStream([32]byte{}, (64+4)*64)
+	activations := entries[64*64:]
+	step := portable(entries[:64*64], activations, 64)
 	var counts [256]int
 	for range 1024 {
-		u.Step()
-		for _, a := range u.activations {
+		step()
+		for _, a := range activations {
 			counts[a]++
 		}
 	}
@@ -119,15 +156,16 @@ func TestActivationsStayUniform(t *testing.T) {
 	}
 }
 
-// offByAStep is a worker that stops one step early.
+// offByAStep is a worker that takes one step too many at the start.
 type offByAStep struct{}
 
-func (offByAStep) Work(_ context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
-	u := Begin(shape, seed)
-	for range shape.Steps - 1 {
-		u.Step()
+func (offByAStep) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+	ahead := func(weights, activations []byte, width int) func() []uint32 {
+		step := portable(weights, activations, width)
+		step()
+		return step
 	}
-	return u.Result(), nil
+	return compute(ctx, ahead, shape, seed)
 }
 
 func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
@@ -167,11 +205,19 @@ func FuzzMessages(f *testing.F) {
 }
 
 func BenchmarkUnit(b *testing.B) {
-	shape := audit.IdleShape{Rows: 4, Width: 64, Steps: 16}
-	for b.Loop() {
-		Compute(shape, audit.Hash{})
+	for _, s := range [][3]uint32{{4, 64, 16}, {128, 512, 256}, {256, 1024, 8}, {256, 1024, 32}, {128, 1024, 64}, {128, 2048, 32}, {240, 4096, 32}, {2048, 16384, 1}} {
+		shape := audit.IdleShape{Rows: s[0], Width: s[1], Steps: s[2]}
+		b.Run(fmt.Sprint(s), func(b *testing.B) {
+			for b.Loop() {
+				Compute(shape, audit.Hash{})
+			}
+			rate := float64(shape.Operations()) * float64(b.N) / b.Elapsed().Seconds()
+			b.ReportMetric(rate, "multiply-adds/s")
+			if peak, err := Peak(1, time.Second); err == nil {
+				b.ReportMetric(100*rate/peak, "%-of-peak")
+			}
+		})
 	}
-	b.ReportMetric(float64(shape.Operations())*float64(b.N)/b.Elapsed().Seconds(), "operations/s")
 }
 
 // replaceable is a worker whose build can be changed. With none, it is down.
