@@ -205,7 +205,7 @@ func FuzzMessages(f *testing.F) {
 }
 
 func BenchmarkUnit(b *testing.B) {
-	for _, s := range [][3]uint32{{4, 64, 16}, {128, 512, 256}, {256, 1024, 8}, {256, 1024, 32}, {128, 1024, 64}, {128, 2048, 32}, {240, 4096, 32}, {2048, 16384, 1}} {
+	for _, s := range [][3]uint32{{4, 64, 16}, {128, 512, 256}, {256, 1024, 8}, {256, 1024, 32}, {128, 2048, 32}, {240, 4096, 32}, {2048, 16384, 1}} {
 		shape := audit.IdleShape{Rows: s[0], Width: s[1], Steps: s[2]}
 		b.Run(fmt.Sprint(s), func(b *testing.B) {
 			for b.Loop() {

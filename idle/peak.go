@@ -13,8 +13,7 @@ import (
 // It knows only AVX-512 VNNI. A processor that also has a matrix unit, such as Intel's AMX, has a far higher peak.
 func Peak(cores int, within time.Duration) (float64, error) {
 	const trial = 100 * time.Millisecond
-	loop := peakLoop()
-	if loop == nil {
+	if !Fast() {
 		return 0, errors.New("this processor has no AVX-512 VNNI, so its peak cannot be measured, and the worker would be far below it")
 	}
 	var best float64
@@ -25,7 +24,7 @@ func Peak(cores int, within time.Duration) (float64, error) {
 		for range cores {
 			busy.Go(func() {
 				for time.Since(began) < trial {
-					done.Add(int64(loop()))
+					done.Add(multiplyAtPeak())
 				}
 			})
 		}

@@ -16,7 +16,8 @@ import (
 // lane, and a step writes the next activations in the order in which it reads them. Activations are the unsigned operand,
 // and are stored with 128 added. Each entry of the product starts from minus what that adds to it.
 
-var hasVNNI = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VNNI
+// Fast reports whether this processor has AVX-512 VNNI, with which [CPU] comes close to its peak.
+func Fast() bool { return cpu.X86.HasAVX512F && cpu.X86.HasAVX512VNNI }
 
 // A tile is the part of a product that is held in registers.
 const (
@@ -35,7 +36,7 @@ type group [tileRows]uint32
 const add128 = 0x80808080
 
 func fastest() kernel {
-	if hasVNNI {
+	if Fast() {
 		return vnni
 	}
 	return portable
@@ -79,16 +80,11 @@ func alignedGroups(n int) []group {
 	return unsafe.Slice((*group)(unsafe.Pointer(&memory[skip])), n)
 }
 
-// peakLoop returns a function that multiplies for about a millisecond at the core's peak, or nil if that is not known.
-func peakLoop() func() (multiplyAdds int) {
-	if !hasVNNI {
-		return nil
-	}
-	return func() int {
-		const rounds = 200_000
-		spin(rounds)
-		return rounds * tileRows * tileColumns * 4
-	}
+// multiplyAtPeak keeps the core's multipliers busy for about a millisecond. It needs [Fast].
+func multiplyAtPeak() (multiplyAdds int64) {
+	const rounds = 200_000
+	spin(rounds)
+	return rounds * tileRows * tileColumns * 4
 }
 
 // tile computes one tile of a step. It reads width/4 groups of activations, tileColumns rows of weights, and as many

@@ -2,6 +2,9 @@
 
 package idle
 
+// Fast reports whether this processor has AVX-512 VNNI, with which [CPU] comes close to its peak.
+func Fast() bool { return false }
+
 func fastest() kernel { return portable }
 
-func peakLoop() func() (multiplyAdds int) { return nil }
+func multiplyAtPeak() (multiplyAdds int64) { return 0 }

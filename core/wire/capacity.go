@@ -118,7 +118,7 @@ func (c Compute) check(p *Policy) error {
 	case c.Credit(1, c.Idle.Operations()) == 0 || c.Credit(1, c.Idle.Operations()) >= uint64(c.Expiry.Microseconds()):
 		return errors.New("at compute's rate, a unit of idle work must take at least a microsecond and less than the expiry: change its steps")
 	case !(0 < c.Budget && c.Budget <= 1):
-		return errors.New("compute's budget must be a share above 0 and at most 1")
+		return errors.New("compute needs a budget, a share above 0 and at most 1; real hardware has no default, and docs/compute.md shows how to measure one")
 	case !(0 <= c.ServedCap && c.ServedCap <= 1):
 		return errors.New("compute's served_cap must be a share from 0 to 1")
 	}

@@ -1,5 +1,5 @@
 // Command idlegpu prints cpu.jsonl: units of idle work as the CPU computes them, for idlegpu.py to compare a GPU's with.
-// It takes about a minute.
+// Without AVX-512 VNNI it takes about a minute.
 package main
 
 import (

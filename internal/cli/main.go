@@ -35,6 +35,7 @@ type Commands struct {
 	Keys    keysCmd    `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord  accordCmd  `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
 	Engine  engineCmd  `cmd:"" group:"Deploying" help:"Check that an inference server replays exactly, or make its profile."`
+	Idle    idleCmd    `cmd:"" group:"Deploying" help:"Do idle work on this machine's cores, or measure their peak."`
 	Genesis genesisCmd `cmd:"" group:"Deploying" help:"Write a replica's first state. Run it once, when the accord is new."`
 	Loss    lossCmd    `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
 	Fsck    fsckCmd    `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
