@@ -4,7 +4,6 @@ package idle
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"golang.org/x/sys/cpu"
 )
@@ -46,7 +45,7 @@ func fastest() kernel {
 func vnni(weights, activations []byte, width int) func() []uint32 {
 	rows, groups := len(activations)/width, width/4
 	bands := (rows + tileRows - 1) / tileRows // a band is a tile's rows, over the whole width
-	current, next := alignedGroups(bands*groups), alignedGroups(bands*groups)
+	current, next := make([]group, bands*groups), make([]group, bands*groups)
 	for row := range rows {
 		for g := range groups {
 			current[row/tileRows*groups+g][row%tileRows] = binary.LittleEndian.Uint32(activations[row*width+4*g:]) ^ add128
@@ -70,14 +69,6 @@ func vnni(weights, activations []byte, width int) func() []uint32 {
 		current, next = next, current
 		return sums[:rows]
 	}
-}
-
-// alignedGroups returns groups whose vectors each lie in one cache line.
-func alignedGroups(n int) []group {
-	const line = 64
-	memory := make([]byte, n*int(unsafe.Sizeof(group{}))+line)
-	skip := -uintptr(unsafe.Pointer(&memory[0])) % line
-	return unsafe.Slice((*group)(unsafe.Pointer(&memory[skip])), n)
 }
 
 // multiplyAtPeak keeps the core's multipliers busy for about a millisecond. It needs [Fast].

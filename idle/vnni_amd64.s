@@ -7,7 +7,7 @@
 
 #define START(j, upper, lower) \
 	VPBROADCASTD (4*j)(DX), upper; \
-	VMOVDQA32    upper, lower
+	VMOVDQU32    upper, lower
 
 // MULTIPLY adds the products of four weights, and of the group of activations in Z16 and Z17, to one column.
 #define MULTIPLY(weights, upper, lower) \
@@ -43,7 +43,7 @@
 	APPEND(c, a);        \
 	APPEND(d, a);        \
 	VPXORD    Z23, a, a; \
-	VMOVDQA32 a, next
+	VMOVDQU32 a, next
 
 #define CONSTANT(value, vector) \
 	MOVL         $value, AX; \
@@ -70,8 +70,8 @@ TEXT ·tile(SB), NOSPLIT, $0-48
 	PCALIGN $64
 
 loop:
-	VMOVDQA32 (SI), Z16
-	VMOVDQA32 64(SI), Z17
+	VMOVDQU32 (SI), Z16
+	VMOVDQU32 64(SI), Z17
 	MULTIPLY((DI), Z0, Z1)
 	MULTIPLY((DI)(BX*1), Z2, Z3)
 	MULTIPLY((DI)(BX*2), Z4, Z5)
