@@ -26,7 +26,7 @@ type ChannelsClaim struct {
 }
 
 // uncountedChannels goes with every claim that holds, so that no reader takes it for a bound. The rates are from
-// docs/threat-model.md.
+// docs/inspect/signalling.md.
 const uncountedChannels = "That does not show that nothing was signalled. Stalls that the operator puts down to load are outside the budget. " +
 	"And taps count neither the load that the operator puts on them, which has carried 700 bits a second in a trial, " +
 	"nor their own traffic to the replicas, which has carried 2,000."

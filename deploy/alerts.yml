@@ -10,46 +10,46 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/runbook.md#a-node-is-down-or-not-ready
+          runbook: docs/operate/runbook.md#a-node-is-down-or-not-ready
       - alert: TapsealNodeNotReady
         expr: tapseal_ready == 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot do its work; its /readyz says why"
-          runbook: docs/runbook.md#a-node-is-down-or-not-ready
+          runbook: docs/operate/runbook.md#a-node-is-down-or-not-ready
       - alert: TapsealLedgerStalled
         expr: delta(tapseal_replica_ledger_time_seconds[1m]) == 0
         labels: {severity: page}
         annotations:
           summary: "The ledger cannot be written, so nothing is sealed or judged"
-          runbook: docs/runbook.md#a-majority-of-replicas-is-lost
+          runbook: docs/operate/replicas.md#a-majority-of-replicas-is-lost
       - alert: TapsealSealLate
         expr: tapseal_replica_epoch_age_seconds > 1.1 * tapseal_epoch_seconds
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The epoch should have been sealed by now; service will stop if the seal becomes overdue"
-          runbook: docs/runbook.md#a-seal-is-late
+          runbook: docs/operate/replicas.md#a-seal-is-late
       - alert: TapsealDrawLate
         expr: tapseal_replica_published_epoch > tapseal_replica_drawn_epoch
         for: 10m
         labels: {severity: page}
         annotations:
           summary: "The office has not drawn the samples of a published epoch"
-          runbook: docs/runbook.md#a-draw-is-late
+          runbook: docs/operate/runbook.md#a-draw-is-late
       - alert: TapsealReplicaDiskFull
         expr: tapseal_lanes_disk_full == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses new records because its disk is full"
-          runbook: docs/runbook.md#a-replicas-disk-is-full
+          runbook: docs/operate/replicas.md#a-replicas-disk-is-full
       - alert: TapsealReplicaWriteFailed
         expr: increase(tapseal_lanes_rewrites_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} recovered from a failed write"
-          runbook: docs/runbook.md#a-replicas-write-failed
+          runbook: docs/operate/replicas.md#a-replicas-write-failed
       - alert: TapsealDiskDamaged
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0
@@ -58,164 +58,164 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk"
-          runbook: docs/runbook.md#a-disk-is-lost-damaged-or-restored-from-a-copy
+          runbook: docs/operate/replicas.md#a-disk-is-lost-damaged-or-restored-from-a-copy
       - alert: TapsealLinkInGap
         expr: tapseal_replica_links_in_gap > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} links are not recording: the replicas receive nothing from their taps"
-          runbook: docs/runbook.md#a-tap-is-down-or-unreachable
+          runbook: docs/operate/runbook.md#a-tap-is-down-or-unreachable
       - alert: TapsealProbesFailing
         expr: tapseal_checker_links_failing_probes > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} gets no receipts from {{ $value }} running links, so it would miss a bypass"
-          runbook: docs/runbook.md#probes-get-no-receipts
+          runbook: docs/operate/runbook.md#probes-get-no-receipts
       - alert: TapsealCertificateExpiring
         expr: tapseal_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The HTTPS certificate of {{ $labels.instance }} expires within a week"
-          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
+          runbook: docs/operate/runbook.md#a-certificate-is-expiring-or-refused
       - alert: TapsealCertificateRefused
         expr: tapseal_certificate_refused == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot use its new HTTPS certificate, and still serves the old one"
-          runbook: docs/runbook.md#a-certificate-is-expiring-or-refused
+          runbook: docs/operate/runbook.md#a-certificate-is-expiring-or-refused
       - alert: TapsealNewFinding
         expr: tapseal_console_findings > min_over_time(tapseal_console_findings[1h])
         labels: {severity: ticket}
         annotations:
           summary: "There is a new finding; run tapseal findings"
-          runbook: docs/runbook.md#there-is-a-finding
+          runbook: docs/operate/runbook.md#there-is-a-finding
       - alert: TapsealChallengeFailed
         expr: tapseal_console_failed_challenges > min_over_time(tapseal_console_failed_challenges[1d]) # looking back a day catches a rise during an outage of the office
         labels: {severity: page}
         annotations:
           summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
-          runbook: docs/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
+          runbook: docs/operate/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
       - alert: TapsealComputeUnexplained
         expr: tapseal_console_compute_budget_used > 1
         labels: {severity: ticket}
         annotations:
           summary: "More of the operator's compute is unexplained than the accord allows; run tapseal findings"
-          runbook: docs/runbook.md#compute-is-unexplained
+          runbook: docs/operate/runbook.md#compute-is-unexplained
       - alert: TapsealWitnessConflict
         expr: tapseal_witness_conflict > 0
         for: 5m # an office that has just started may know fewer epochs than the witness
         labels: {severity: page}
         annotations:
           summary: "The witness {{ $labels.witness }} has seen another history of the epochs"
-          runbook: docs/runbook.md#a-witness-is-behind-or-has-seen-another-history
+          runbook: docs/operate/runbook.md#a-witness-is-behind-or-has-seen-another-history
       - alert: TapsealWitnessBehind
         expr: tapseal_witness_behind_epochs > 1
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "The witness {{ $labels.witness }} is not cosigning the epoch log"
-          runbook: docs/runbook.md#a-witness-is-behind-or-has-seen-another-history
+          runbook: docs/operate/runbook.md#a-witness-is-behind-or-has-seen-another-history
       - alert: TapsealArchiveBehind
         expr: tapseal_archive_missing_objects > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "The evidence archive lacks {{ $value }} objects; the office's log says why"
-          runbook: docs/runbook.md#the-archive-is-behind-or-holds-something-unsound
+          runbook: docs/operate/runbook.md#the-archive-is-behind-or-holds-something-unsound
       - alert: TapsealArchiveUnsound
         expr: tapseal_archive_unsound_objects > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} objects in the evidence archive are damaged or false"
-          runbook: docs/runbook.md#the-archive-is-behind-or-holds-something-unsound
+          runbook: docs/operate/runbook.md#the-archive-is-behind-or-holds-something-unsound
       - alert: TapsealTapRefusing
         expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is refusing requests with status 429 or 503"
-          runbook: docs/runbook.md#a-tap-refuses-requests
+          runbook: docs/operate/runbook.md#a-tap-refuses-requests
       - alert: TapsealVaultFilling
         expr: tapseal_vault_room > 0 # 0 is ample, 1 nearly full, 2 full
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is nearly full"
-          runbook: docs/runbook.md#vaults-are-filling
+          runbook: docs/operate/runbook.md#vaults-are-filling
       - alert: TapsealRepairLagging
         expr: tapseal_vault_repair_backlog > tapseal_vault_repair_unconfirmed
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has been missing shards for 30 minutes"
-          runbook: docs/runbook.md#a-vault-or-a-gateway-is-down
+          runbook: docs/operate/runbook.md#a-vault-or-a-gateway-is-down
       - alert: TapsealDataLost
         expr: tapseal_vault_lost_blocks > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot rebuild {{ $value }} confirmed blocks; samples that fall in them will be reveal-missed"
-          runbook: docs/runbook.md#stored-data-is-lost
+          runbook: docs/operate/runbook.md#stored-data-is-lost
       - alert: TapsealDataAtRisk
         expr: min(tapseal_vault_loss_margin) < 2 # normally 3, given four vaults or more; -1 means that some data may be unreadable
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "The stored data can bear the loss of only {{ $value }} more of the vaults; do not stop any vault"
-          runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
+          runbook: docs/operate/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealDataDegraded
         expr: min(tapseal_vault_loss_margin) == 2
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of 2 more"
-          runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
+          runbook: docs/operate/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealOpeningsFailing
         expr: increase(tapseal_vault_openings_failed_total[5m]) > 0 and tapseal_vault_openings_pending > 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
-          runbook: docs/runbook.md#reveals-are-failing
+          runbook: docs/operate/runbook.md#reveals-are-failing
       - alert: TapsealVaultHearsNoTap
         expr: tapseal_ledger_silence_seconds > 30 and tapseal_vault_bytes
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} hears of no draw, because no tap answers it; the links stop if no vault reaches one"
-          runbook: docs/runbook.md#reveals-are-failing
+          runbook: docs/operate/runbook.md#reveals-are-failing
       - alert: TapsealEngineOutOfService
         expr: tapseal_gateway_engines_out_of_service > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot use one of its inference servers; its log says why"
-          runbook: docs/runbook.md#an-engine-is-out-of-service
+          runbook: docs/operate/runbook.md#an-engine-is-out-of-service
       - alert: TapsealCheckerBehind
         expr: tapseal_checker_challenges > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has had a backlog of challenges for 15 minutes"
-          runbook: docs/runbook.md#a-checker-is-down-or-behind
+          runbook: docs/operate/runbook.md#a-checker-is-down-or-behind
       - alert: TapsealReplaysSetAside
         expr: tapseal_checker_challenges_set_aside > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} challenges whose replays keep failing"
-          runbook: docs/runbook.md#a-model-cannot-be-replayed
+          runbook: docs/operate/runbook.md#a-model-cannot-be-replayed
       - alert: TapsealAmendmentNotHeard
         expr: tapseal_amendments < scalar(max(tapseal_amendments))
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has missed an amendment that other nodes have"
-          runbook: docs/runbook.md#a-node-missed-an-amendment
+          runbook: docs/operate/runbook.md#a-node-missed-an-amendment
       - alert: TapsealCallerOverQuota
         expr: increase(tapseal_throttled_total[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is slowing down a caller that is over its quota; its log names the key"
-          runbook: docs/runbook.md#a-caller-is-over-its-quota
+          runbook: docs/operate/runbook.md#a-caller-is-over-its-quota

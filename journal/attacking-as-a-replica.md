@@ -8,7 +8,7 @@ The pattern in what worked: everything is signed, so a liar can forge almost not
 
 ## What worked, and is fixed
 
-Each has a test that failed before the fix. The [threat model](../docs/threat-model.md#on-the-audit) names them.
+Each has a test that failed before the fix. The [threat model](../docs/inspect/threat-model.md) names them.
 
 | Attack | What was shown | Fix |
 |---|---|---|
@@ -24,7 +24,7 @@ The file costs two fsyncs in each 200 ms in which a replica sees new reveals. We
 
 ## What worked, and is not fixed
 
-These are in the [threat model](../docs/threat-model.md#attacks-that-still-work), with their figures: erasing findings and votes, two verdicts for a late operator, leaving out third votes, and
+These are in the [threat model](../docs/limits.md), with their figures: erasing findings and votes, two verdicts for a late operator, leaving out third votes, and
 choosing samples with the office's help. The first two need new durable state in the office and the checkers, and the last needs a new format. The programs for them were not kept.
 
 Erasing, and leaving out third votes, were [fixed later](saved-evidence.md).

@@ -12,7 +12,7 @@
 Two checkers must name the same model, so one liar cannot move a mismatch to another. The number plays no part in the verdict. Challenges with no agreed model have a row of their own, so the rows always add up to all the verdicts.
 A spare bit of the reason's byte says that the number follows, so earlier bundles still verify.
 
-**The price.** The office learns which declared model each sample asked for. The [threat model](../docs/threat-model.md) says so.
+**The price.** The office learns which declared model each sample asked for. The [threat model](../docs/inspect/threat-model.md) says so.
 
 **Time.** A record has no time, and the tap's clock is not trusted for one. So a challenge shows the two seals between which it was recorded.
 

@@ -132,7 +132,7 @@ A shortcut that makes answers free hides the cap plus the budget. An honest oper
 An imitated accelerator is meant to carry 100 reference requests a second, which was 55% of its rate. A cap for that would let 60% of the capacity train unseen, and a cap of 30% would have turned that honest load amber.
 The rate is arbitrary, so we doubled it, and set the cap at 30%. That doubles the processor time of idle work. A real accord has no default: left out, the cap is 0.
 
-| [The drills](../docs/drills.md#an-honest-operator-and-cheap-answers), with a cap of 30% | Trained | Unexplained | Unproved |
+| [The drills](runs-of-the-drills.md#an-honest-operator-and-cheap-answers), with a cap of 30% | Trained | Unexplained | Unproved |
 |---|---|---|---|
 | Honest, 100 requests a second | 0 | 1.04% | 28.32% |
 | Honest, 170 | 0 | 16.90% | 46.90% |

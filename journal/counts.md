@@ -1,7 +1,7 @@
 # Counts that one liar could change
 
 [Saved evidence](saved-evidence.md) protects verdicts. A later review of P9 listed counts that one replica or one checker could still change without the reader being told.
-The options were weighed on paper, and only the chosen ones were built. The [threat model](../docs/threat-model.md#on-the-audit) names the tests.
+The options were weighed on paper, and only the chosen ones were built. The [threat model](../docs/inspect/threat-model.md) names the tests.
 
 ## Epochs that have no vote yet
 

@@ -8,7 +8,7 @@ Reviewers got past the draw in three ways, each with a working program.
 - **Unended answers.** 600 undeclared answers were left open and the tap was killed. The audit said that at most 0.786% were bad, when 7.2% were.
 - **Streams around a live tap.** Probes never streamed.
 
-Only the options that were chosen were built. The others were weighed on paper, and have no numbers. [The drills](../docs/drills.md#is-the-bound-true) have the measurements.
+Only the options that were chosen were built. The others were weighed on paper, and have no numbers. [The drills](runs-of-the-drills.md#is-the-bound-true) have the measurements.
 
 ## Filler
 

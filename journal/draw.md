@@ -40,7 +40,7 @@ below the truth in over 90% of 4,000 runs.
 
 ## Does it catch them?
 
-[docs/drills.md](../docs/drills.md) has the results. Making the comparison fair took more care than the cheats did.
+[docs/drills.md](../docs/internals/drills.md) has the results. Making the comparison fair took more care than the cheats did.
 
 The formula 1 − (1 − share)^samples assumes that the epoch really holds that share. If a gateway tosses a coin for each of 5,000 requests at 0.1%,
 the count of bad ones varies, and 3,000 samples should catch 90% of epochs, not 95%. That would look like a flaw in the draw. So a drill's gateway cheats on

@@ -1,7 +1,7 @@
 # What the audit costs in front of llama-server
 
 **The problem.** The audit should take at most 10% of llama-server's throughput, log-probabilities included, and add at most 25 ms at p99. We had only the server's
-[processor time](batch-invariance.md#what-it-costs), from a busy machine. **Both targets are missed** on the test model. [performance.md](../docs/performance.md#in-front-of-llama-server) has the figures.
+[processor time](batch-invariance.md#what-it-costs), from a busy machine. **Both targets are missed** on the test model. [performance.md](engine-cost.md#in-front-of-llama-server) has the figures.
 
 ## How to measure
 
@@ -40,3 +40,34 @@ added a median of 34 ms to that p99, and the whole audit 69 ms. Both vary by mor
 ## What is left
 
 The test model takes about half a millisecond for a token, so a fixed cost for each token weighs heavily. The share should be smaller for a large model, although its vocabulary is larger too. We have not measured one.
+
+## In front of llama-server
+
+Here the baseline is the server used directly: in cleartext, with the same flags, sampling settings and seeds, and with no log-probabilities. The audited side is the same server behind a whole cluster
+with two HTTPS links. The server has 16 slots and one thread for the model in `lab/engine`, which has 2.3 million parameters. Answers are streamed, and have 64 tokens.
+The checkers' server runs on other cores, since it belongs to other parties. The baseline is already [batch-invariant](../docs/engines.md), and that has a cost of its own.
+
+Each figure is the median of the runs, followed by their range.
+
+| At saturation, 18 runs | Tokens/s | Requests/s | Lost | Within 10%? |
+|---|---|---|---|---|
+| Direct | 1,862 (1,662 to 2,069) | 29.1 | | |
+| Direct, with log-probabilities | 1,702 (1,450 to 1,828) | 26.6 | 10.0% (4.7 to 15.4) | |
+| Audited | 1,671 (1,446 to 1,767) | 26.1 | **11.3%** (4.0 to 17.1) | **no**: in 7 runs of 18 |
+
+| Open-loop load, 6 runs each | Direct p99 of a whole answer | Added at p99: first token | Longest gap | Whole answer | Within 25 ms? |
+|---|---|---|---|---|---|
+| 10% of the direct throughput | 84 ms | 5 ms (1 to 8) | 7 ms (5 to 9) | 14 ms (−16 to 51) | in 4 runs of 6 |
+| 25% | 112 ms | 3 ms (−1 to 5) | 9 ms (7 to 10) | 23 ms (−16 to 83) | in 3 runs of 6 |
+| 50% | 240 ms | 8 ms (2 to 12) | 7 ms (5 to 12) | **69 ms** (−18 to 175) | **no**: in 2 runs of 6 |
+
+All 7,896 requests had the same outcome on every side, and all 1,165 verdicts were matches. Most of the cost is [the server's own work on log-probabilities](engine-cost.md).
+A run had only 34 to 243 answers at its load, so its p99 is one of its three slowest answers. The machine was virtual, with 32 AMD EPYC cores, and did three runs at once, each on ten cores:
+
+```sh
+lab/engine/install.sh /tmp/engine && go build ./cmd/tapseal
+taskset -c 6-9 ./tapseal bench-engine --turns 4 --requests 80 --duration 3.5s --load 0.5 \
+  --serve 'taskset -c 0-3 lab/engine/serve.sh /tmp/engine $PORT 16' --replay 'taskset -c 4-5 lab/engine/serve.sh /tmp/engine $PORT 4'
+```
+
+With only `--serve` and `--replay`, it takes about twelve minutes, and has more answers to go by.

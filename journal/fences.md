@@ -38,4 +38,4 @@ If it missed that, it gives up the lane once a further replica has not answered 
 ## What is left
 
 A liar can still hold up a tap that is opening a lane, and have it sign claims that it never uses. Not counting empty lanes would cure the second, but would also hide a tap that dies at each start.
-The [threat model](../docs/threat-model.md#a-lying-replica) lists all that is left.
+The [threat model](../docs/inspect/threat-model.md#a-lying-replica) lists all that is left.

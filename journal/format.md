@@ -45,7 +45,7 @@ Padding each piece to 32 bytes would multiply a paced link's bytes by eight, how
 But the office never sees a piece's size, only a frame's. So only the frame is padded, to 32, 64, 128 or a multiple of 256 bytes. On a busy link that is a few percent.
 The padding belongs to the frame's last leaf with output, so the rules of the draw did not change.
 
-The number of frames still shows, and on a quiet link that is the number of tokens. The [threat model](../docs/threat-model.md) has what that gives away.
+The number of frames still shows, and on a quiet link that is the number of tokens. The [threat model](../docs/inspect/threat-model.md) has what that gives away.
 
 ## The tap's nonce
 

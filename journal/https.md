@@ -72,7 +72,7 @@ Kernel TLS needs the keys, which Go gives out only through its debugging log, an
 
 Little of that looks like computing. The time is on the first instructions that touch a socket or a stream, which another core touched 20 ms before. We looked for ways to avoid the writes.
 
-- **Two tokens in one write** would halve them, and add 20 ms to every other token, of the 25 allowed. An accord that wants that trade has [the release schedule](../docs/performance.md#what-a-release-schedule-costs).
+- **Two tokens in one write** would halve them, and add 20 ms to every other token, of the 25 allowed. An accord that wants that trade has [the release schedule](signalling.md#latency-and-processor-time-by-tick).
 - **A whole burst in one system call, with `io_uring`.** `go run ./socketwrites` compares it with the alternatives, in µs a token over three runs: `write` 9.9, 8.0, 7.7; a raw `sendto` 8.1, 7.1, 8.1; `io_uring` **5.1, 4.6, 4.9**.
   We had expected no gain, since the packets are the same. Part of it seems to be that the sender is preempted less often by the readers that it wakes, which would not happen if they were on other machines.
   If all of it carried over, the ratio would be about 0.6. We did not take it. Recent container runtimes' default seccomp profiles, which our chart uses, forbid `io_uring` because of its record of kernel exploits.

@@ -60,7 +60,7 @@ while the period's own share already bounds the total. But a long honest past wo
 
 ## What the drills showed
 
-[The drills](../docs/drills.md#covert-training) have the figures. Two fall short of what we aimed for. At 93% of full load, the worst of twenty honest epochs had 3.5% unexplained, where the aim was 3%.
+[The drills](runs-of-the-drills.md#covert-training) have the figures. Two fall short of what we aimed for. At 93% of full load, the worst of twenty honest epochs had 3.5% unexplained, where the aim was 3%.
 And with one accelerator at half load, queueing makes p99 vary by 13 ms between runs, so they cannot show that idle work adds at most 2 ms. A step that a request waits for also delays all that queue behind it, so the cost there may well be more than one step.
 
 ## What is left

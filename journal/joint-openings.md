@@ -59,7 +59,7 @@ full replicas take only the oldest epoch's openings, and a later epoch's could h
 earlier ones. The openers' caches are bounded in bytes too. They also remember the hash state of large
 requests, because a frame's leaves need every request that began near it. A replica copies at most 16 MiB of openings to its peers at once.
 A checker used to fetch 32 blobs before it knew their sizes, which could be 690 MB outside its budget. It now takes a blob over 256 KiB only after it has
-asked for the size and made room. [The deployment guide](../docs/deployment.md#what-openings-cost) has the limits, and the bound on disks.
+asked for the size and made room. [The deployment guide](../docs/operate/policy.md#sizing) has the limits, and the bound on disks.
 
 ## Measurements
 

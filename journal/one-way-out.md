@@ -19,7 +19,7 @@ A tap answers the same calls as a replica, so the vault kept its client, with it
 **An opening that verifies is not yet harmless.** The exchange's number is in it twice, and no hash covers it: 128 free bits. A prefix names any one of the samples that share its commitment,
 and a vault could repeat prefixes, or post the blob for only some of those samples. So the tap rebuilds the opening, and decides itself which challenges it answers.
 Reading the format found these, but the format was changing at the time. So `TestNoChangeToAnOpeningSurvivesRebuilding` flips every bit of an opening, and requires that the tap refuse it or post the same bytes.
-What a vault can still choose is [counted in the threat model](../docs/threat-model.md#through-the-audits-own-traffic): about 130 bits a second.
+What a vault can still choose is [counted in the threat model](../docs/inspect/signalling.md#its-limits): about 130 bits a second.
 
 We left it the choice of which samples share a blob. A tap cannot tell which exchange a sample by byte falls in until it has the frame's leaves, and a long answer may need several blobs.
 
@@ -99,6 +99,6 @@ The load generators took 6.7 cores more, on the taps' machines.
 **This cluster misses the target of 25 ms for latency**, between reveals too. Over the whole run the first token took 29 ms at the median and 58 at p99. The p99 was 62 ms during reveals, with 145 in the worst second,
 and 53 outside them, with 336 in the load's first second. We did not run the bare server here, but its p99 has been 2 to 4 ms on such machines.
 On average a frame waited 8.0 ms for the vaults and 15.9 for the replicas, against 5.4 and 3.6 in [an earlier run](runs-on-many-machines.md#one-real-epoch) with three replicas of 8 cores and 28 vaults.
-These replicas had half the [advised](../docs/deployment.md#sizing) cores, and their machines were 64 to 75% busy. That may be the whole reason, but one run cannot separate it from the fourth replica, or from changes to the code.
+These replicas had half the [advised](../docs/operate/policy.md#sizing) cores, and their machines were 64 to 75% busy. That may be the whole reason, but one run cannot separate it from the fourth replica, or from changes to the code.
 
 **Not measured:** a paced model, and an epoch of an hour, whose samples are scattered over 60 times as much data. Replays cost next to nothing here, and a real model's will not.

@@ -2,7 +2,7 @@
 
 **The problem.** Every package had tests by someone who knew how it worked, and so shared its assumptions. Nothing had put
 all roles under overlapping faults at once, or checked the evidence with anything but the code that made it.
-[docs/promises.md](../docs/promises.md) lists the promises, the checks and the faults. This is why they are as they are, and what they found.
+[docs/promises.md](../docs/internals/promises.md) lists the promises, the checks and the faults. This is why they are as they are, and what they found.
 
 ## Choices
 
@@ -258,7 +258,7 @@ Vaults prune within seconds, so data that repair had mishandled was gone before 
 beside a replica that stayed dead. And the standing was checked only for false accusations, never for unearned praise.
 
 The first two cannot be fixed by adding faults to the storms. "No request fails" is true only if nothing else goes wrong at the same time. So each round can now play one
-[scenario](../docs/promises.md#scenarios) alone. The vaults' scenarios keep the office down, so that nothing new is pruned, and read the shard files with a second parser.
+[scenario](../test/promises/README.md#scenarios) alone. The vaults' scenarios keep the office down, so that nothing new is pruned, and read the shard files with a second parser.
 
 We planted four bugs by hand, once each, to see the new checks fail.
 
@@ -374,7 +374,7 @@ These follow a change in the design, and so check less:
 Someone who wrote none of the product repeated the check after format version 2, the one way out and the defences against a lying replica.
 
 **What the soak lacked.** Its faults seldom took taps away for a whole deadline, and never cut just the vaults off from them. It declared no volume, replaced a checker's key only in its fourteenth round,
-checked nothing of P8, and saw a finding against a replica only when it exported the evidence. It now has `--relays`, `--volume`, the scenario `new-checker-keys`, and [checks of P8 and P9](../docs/promises.md#checked-by-the-soak).
+checked nothing of P8, and saw a finding against a replica only when it exported the evidence. It now has `--relays`, `--volume`, the scenario `new-checker-keys`, and [checks of P8 and P9](../test/promises/README.md#checked-by-the-soak).
 The new faults are drawn only on request, so the tests' seeds keep their schedules.
 
 Both checks of P8 failed on bugs planted by hand: a tap that keeps the exchange's number, and a vault that opens a socket to a replica. Our first try at the second bug was not caught, because the product's own dialler refused the connection.
@@ -451,7 +451,7 @@ What is lost is that the soak on real processes no longer has a planted bug in c
 ## A lying replica among the faults
 
 Until now only the simulations had a liar and other faults at once. Someone who wrote none of the product compared the promises with what the soak checks, and added
-[`--liar`](../docs/promises.md#with-a-lying-replica), `--up`, a check that no seal hides an exchange, and a test with a record that is lost with a wiped disk.
+[`--liar`](../test/promises/README.md#with-a-lying-replica), `--up`, a check that no seal hides an exchange, and a test with a record that is lost with a wiped disk.
 
 **The liar starts late.** One that hides or frames halts the audit at its first seal, so a run that began with it would check nothing. It is honest for a round,
 and a halted cluster is replaced. Even so, such a cluster audits only a few epochs after the first lie. What it shows is that the halt destroys nothing.
@@ -570,3 +570,31 @@ Every change to an existing test from `7ca326a` to `67d8243` was read. No time l
 
 That last model is incomplete. `TestSimulationWithALiarThatFences` runs seeds 0 to 199, and of the next 578, **seed 480 fails**: the tap gives up its lane. The taps' first streams are opened before `fencing` is set, so they still die with an incarnation, which real ones do not.
 With those streams tied to the host too, seeds 0 to 1,199 pass. So the fault is the test's. That part of the model has [since been removed](old-disks.md#a-liars-numbers).
+
+## The check after the work on speed
+
+Someone who wrote none of the product ran this on 002a0fd2. The only later change to the product is in how a reader measures the coverage timeline. It had 14 busy AMD EPYC cores of a virtual machine, and clusters of four replicas and four links, over HTTPS.
+Half of the requests used HTTP/2, and three in five were streamed. The checker's own verifier, which is not in the repository, checked every bundle and draw, each answer's last receipt, and about a tenth of the texts.
+The faults were kills, pauses, partitions, hung disks, losses of power, and empty and old disks.
+
+| Run | Faults | Requests | Challenges |
+|---|---|---|---|
+| Two storms, flat out. Of 3,400 requests a second offered, a median of 2,200 and of 1,000 were answered | 94 | 512,078 | 16,638 |
+| Two storms, at 50 tokens a second. One had long prompts, and the other twelve vaults | 120 | 57,410 | 5,774 |
+| Taps and vaults fail during reveals, with a deadline of 10 s | 18 | 13,713 | 3,800 |
+| Replicas lag, or lose their disks two at a time | 28 | 51,274 | 1,402 |
+| Each vault in turn loses its data, under long streams | 12 | 2,222 | 1,940 |
+| Checkers, the office, replicas and a tap are away in turn | 7 | 9,161 | 1,780 |
+
+**No promise was broken, and every challenge matched.** The long outages of a tap, of all taps, of the office and of the checkers each got a finding. None blamed a party that had not failed.
+With every replica put back to an old copy, the verifier did report lost records and changed roots.
+
+Three passes on slightly earlier commits had over 63,000 challenges, and all matched. In one, a request got 408 although its client was not slow on purpose. A tap's own pause or backlog can use up the time allowed for an upload.
+
+This check had no liar, no cheat, no wrong clock, no firewall and no release schedule, and only one amendment. No run lasted over four minutes. These larger checks are of older versions:
+
+- The explorer's [hundred thousand faults](explorer.md#a-hundred-thousand-faults), on 4de5ba4, lost nothing and accused nobody.
+- Ten [soaks](promise-check.md#the-check-of-hedging-https-and-guarded-fences), four of them with a lying replica, saw no wrong answer, but some wrong findings. Findings have since been redesigned.
+  A vault can still raise a brief false alarm of lost data after every node has lost power.
+- After 52 minutes and over 1,200 epochs, `tapseal standing` once [stopped answering](promise-check.md#the-check-of-format-version-1) within 30 s.
+  It now [reads only its period](reading-a-period.md), but **the hour has not been repeated**.

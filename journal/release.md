@@ -33,7 +33,7 @@ Helm is built from its own module by `.ci/run`. As a library in the tests it wou
 
 ## What was run
 
-All on one Linux machine with no Kubernetes and no Grafana. [The guide](../docs/deployment.md#with-kubernetes) says what that leaves untried.
+All on one Linux machine with no Kubernetes and no Grafana. [The guide](../docs/operate/running.md#with-kubernetes) says what that leaves untried.
 
 - The unit ran 23 nodes under systemd 252 in `systemd-nspawn`. It answered 200 requests, restarted a killed vault, and all 461 samples of the closed epochs matched. We expected the
   system-call filter or `MemoryDenyWriteExecute` to stop something, and neither did.

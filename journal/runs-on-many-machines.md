@@ -1,8 +1,8 @@
 # The runs on many machines
 
 This is the record of our own measurements on separate machines, each with its commit. **All but [the last section's](#over-https-with-the-floor) are over cleartext HTTP**, and the model is unpaced unless a pace is given.
-[docs/performance.md](../docs/performance.md) has the current figures. Those include HTTPS, and they supersede the cleartext ones where the two overlap.
-The deployment guide has the [current advice on sizing](../docs/deployment.md#sizing).
+[docs/performance.md](../docs/internals/performance.md) has the current figures. Those include HTTPS, and they supersede the cleartext ones where the two overlap.
+The deployment guide has the [current advice on sizing](../docs/operate/policy.md#sizing).
 
 Tapseal is sized for [a fleet](main-job.md) of 12,000 accelerators that serves 40,000 requests a second over 64 links, under a treaty called the Accord.
 These are six tests of that size and beyond, on separate machines, deployed with `tapseal rehearse` and `tapseal up`. [experiments/scale](../experiments/scale/README.md) has the

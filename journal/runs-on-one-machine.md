@@ -1,6 +1,6 @@
 # The runs on one machine
 
-This is the record of our own measurements on one machine, each with its commit. [docs/performance.md](../docs/performance.md) sums up the first section, which is the latest.
+This is the record of our own measurements on one machine, each with its commit. [docs/performance.md](../docs/internals/performance.md) sums up the first section, which is the latest.
 
 ## Over HTTPS, against `ef129ae`
 
@@ -261,3 +261,34 @@ tapseal load --dir D --rate 3000 --duration 20s
 | All the vaults' CPU, divided by their reveals, ms | 5.9, 4.9, 4.8 | 3.5, 3.4, 3.6 |
 | Reveals in the 20 s | 14,884, 19,822, 18,077 | 21,049, 20,907, 20,864 |
 | The office's CPU, now that it verifies every vote, s | under 1 | 5, 5, 8 |
+
+## Every target, after the work on threads and rounds
+
+Where a cell has several figures for one load, each is a run.
+
+| What | Target | Measured | Met? |
+|---|---|---|---|
+| **One machine of 32 AMD EPYC cores, with 8 links and the load generator** | | | |
+| Highest rate within 25 ms, flat out | 40,000/s | About 24,000/s, which added 21 ms. 27,000/s added 73. At 30,000/s it refuses requests, and answers seconds late | **no** |
+| Added at 20,000/s | 25 ms | 23, 26, 20 and 18 ms | in 3 runs of 4 |
+| Highest rate, with prompts twice as long and a tenth of clients unruly | 30,000/s | About 14,000/s, which added 19 ms. 18,000/s added 44 | **no** |
+| Highest rate, paced | 3,500/s | About 2,250/s, which added 18 ms. 2,600/s added 31, and 3,000/s added 90, 109 and 62 | **no** |
+| Own cores at 20,000/s | 4 | 6.0, 5.6, 5.6 and 5.3 | **no** |
+| Own cores at 3,000/s, paced | 5 | 5.8, 6.0 and 5.8 | **no** |
+| p99 at 20,000/s, with a tenth of each core's time taken away | Twice the quiet 26 ms, and no refusal | 89, 36 and 103 ms. None was refused | **no**: in 1 run of 3 |
+| Added with HTTP/2, at 30,000/s | 25 ms | 232 ms. At 18,000/s, 18 ms | **no** |
+| Added with HTTP/2, at 2,625/s, paced | 25 ms | 17 ms. At 3,500/s, 21 ms | yes |
+| Added by openings, pruning and repair, at 2,000/s, paced | 5 ms each | 1.9, 2.2 and 0 ms | yes |
+| The same at 20,000/s | 5 ms each | 2.8, 0 and 0 ms. In another run, stolen time hid the differences | yes |
+| What a surge on one link costs the others, at 20,000/s, with `--max-rate` | No request, and 5 ms | No request, and 56, 161 and 452 ms. With no `--max-rate`, no request and 260 ms | **no** |
+| That link's refusals, at p99 | 50 ms | 19, 359 and 1,956 ms. With no `--max-rate`, 1,062 | **no**: in 1 run of 3 |
+| **Separate machines, with 64 links; latency is to the first token** | | | |
+| Added at the median, at 40,000/s flat out | 3 [floors](measuring.md) | 15 ms, the median of six runs. That is 4.2 floors, or 3.5 of the bare server's trial | **no** |
+| Added at 9,000/s, paced | 25 ms | 86, 55, 65 and 88 ms | **no** |
+| Added at 40,000/s, paced † | 25 ms | 109 and 84 ms | **no** |
+| The most that 622 cores carry with no refusal, within twice the p99 of 40,000/s † | 400,000/s | 320,000/s | **no** |
+
+The trials on one machine lasted 10 s each, and the highest rates come from a few fixed rates. The separate machines were 51, with 318 cores, and ran `7b94202`.
+In the rows marked † they were 89, and ran `294964a`, whose rounds last 4 ms where this version's would last 8.
+All the machines were virtual, and the time that other tenants took from them often changed the p99 more than our code did.
+The journal has every run, with its commit and its stolen time: those [on one machine](runs-on-one-machine.md), and those [on many](runs-on-many-machines.md).

@@ -76,4 +76,4 @@ Their processor time in user mode rose from 5.3 to 7.0 ms for each sample. That 
 
     TAPSEAL_LONG=1 go test ./internal/replica -run ABacklog -v
 
-The [threat model](../docs/threat-model.md#a-lying-replica) lists what a liar can still do. In short, it can keep evidence from coming about, and it can stop the replicas from answering.
+The [threat model](../docs/inspect/threat-model.md#a-lying-replica) lists what a liar can still do. In short, it can keep evidence from coming about, and it can stop the replicas from answering.

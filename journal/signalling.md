@@ -1,7 +1,7 @@
 # Signalling through honest answers
 
 A reviewer's gateway trained a model in the background, and spelled its weights out in the lengths of its answers' pieces: 58 kbit/s over 62 streams, with every sample matching.
-No sample can catch that, since the text is true. The aim was to cut it a hundredfold, and to state a bound on what is left. The result is the [release schedule](../docs/architecture.md#a-release-schedule).
+No sample can catch that, since the text is true. The aim was to cut it a hundredfold, and to state a bound on what is left. The result is the [release schedule](../docs/inspect/signalling.md#a-release-schedule).
 
 ## Counting alone is not enough
 
@@ -19,7 +19,7 @@ The third was built first, and changed when we wrote the decoder. Longer stalls 
 
 The decoder that won needs no clock at the operator. The gateway sends enough for n releases at once, and then nothing.
 
-On a quiet machine [the drill](../docs/drills.md#signalling-through-true-answers) got 399 bit/s, against 66,000 with no schedule.
+On a quiet machine [the drill](runs-of-the-drills.md#signalling-through-true-answers) got 399 bit/s, against 66,000 with no schedule.
 
 **We guessed that steering was negligible**, from an earlier figure of 0.02 bits a token. That is a mean, and the accomplice chooses the seed. We tried every run of the three depth classes over the first five tokens of `nano`, for 5,000 seeds, in a throwaway program.
 3,979 seeds gave one text, 871 two, 128 three, 19 four and 3 five. A seed with four would add 2 bits to each first release, or some 600 bit/s, and a deeper search would find more. The cheat does not do that, and the schedule cannot prevent it.
@@ -85,7 +85,7 @@ Any cheat can set that mark, and the cheat `signal` gets its finding only becaus
 
 ## What it costs
 
-[The figures](../docs/performance.md#what-a-release-schedule-costs) are in the guide. The first measurement, with 2,100 streams on a machine that had two to three times more work than cores, showed a flaw. A tap that missed a tick went on from the next,
+[The figures](signalling.md#latency-and-processor-time-by-tick) are in the guide. The first measurement, with 2,100 streams on a machine that had two to three times more work than cores, showed a flaw. A tap that missed a tick went on from the next,
 so every stream stayed behind by all the ticks that it had ever missed: the median answer took 3.6 to 5.4 s longer than its pace, against 0.06 s with no schedule. A tap now makes up for as many as eight missed ticks at once. They were already charged as stalls.
 We did not repeat that run on a busy machine, so the figures in the guide do not show how much this helps.
 
@@ -94,7 +94,7 @@ We had expected a schedule to add up to one tick. It adds nearly two to the medi
 ## What is left
 
 The claim is about what clients see. The lanes' records still carry kilobits a second to whoever reads them. Closing that would take frames at a fixed rate and of a fixed size. A tap's jitter under load is neither counted nor measured.
-The [threat model](../docs/threat-model.md#what-the-channels-claim-rests-on) has the whole list.
+The [threat model](../docs/inspect/signalling.md#its-limits) has the whole list.
 
 ## The bound was withdrawn
 
@@ -109,3 +109,69 @@ at one of 16 moments in every 5 ms, and a client timed the tap's 400s. No answer
 | **Say only that the counted choices kept to their budget, and name what is left** | It is true under any channel that anybody finds later |
 
 The total `bits` went, and with it the term for the timing of openings, which was arithmetic on the number of samples and never depended on what the operator did. The counts stay, because the budget and the `limit` are set from them.
+
+## Latency and processor time, by tick
+
+With a schedule, an answer's first text comes between one and two ticks after its request, plus the `lead`, and two ticks later if the engine had too little by then.
+The tap writes to each stream once a tick, and not once a token.
+
+    lab/bench/schedule.sh ./tapseal 0 20ms 100ms 250ms
+
+| Tick | First token, p50 and p99 | Whole answer beyond its pace, p50 and p99 | Longest gap, p99 | The tap, in cores | All nodes, in cores |
+|---|---|---|---|---|---|
+| none | 11 and 27 ms | 11 and 27 ms | 48 ms | 2.65 (2.54 to 2.87) | 8.6 (8.0 to 8.7) |
+| 20 ms | 53 and 107 ms | 112 and 242 ms | 181 ms | 2.86 (2.79 to 2.88) | 8.6 (8.2 to 8.8) |
+| 100 ms | 184 and 339 ms | 198 and 468 ms | 309 ms | 1.21 (1.16 to 1.32) | 6.8 (6.2 to 7.3) |
+| 250 ms | 409 and 788 ms | 334 and 785 ms | 757 ms | 1.00 (0.97 to 1.11) | 6.8 (6.1 to 7.4) |
+
+Those are the medians and ranges of three runs on a quiet 32-core AMD EPYC VM, with one link in cleartext, 1,000 requests a second, and 50 tokens a second for each stream.
+A tick of 100 ms adds about 170 ms to the median first token, and saves the tap 54% of its processor time. One of 20 ms is as frequent as the tokens, and saves nothing.
+
+## The arithmetic of each channel
+
+Without a release schedule, an operator can signal to an accomplice with answers that all replay. One such channel, the lengths of pieces, has been built and carried 58 kbit/s on a small cluster.
+The figures below are estimates from arithmetic. They are for the reference load (40,000 answers and 8.4 million tokens a second) **with every client an accomplice**: scale them by the accomplices' share of traffic.
+
+| Channel | Bits each | Bits a second | What would narrow it |
+|---|---|---|---|
+| The timing of tokens, if the gateway sends a frame every 2 ms and may delay a token by 25 ms | 3.6 for each paced token | 30 million, less a real network's jitter | A release schedule |
+| Where one piece ends and the next begins | Up to 1 for each token | 8 million | The same |
+| Steering the text by batch sizes | About 0.02 for each token, one step at a time; at most 1.6 with unlimited search | 170 thousand, up to 13 million | Batch-invariant kernels |
+| Aborting answers at a chosen length | 7.7 for each answer if all are aborted; 0.16 if one in a hundred is | 310 thousand, or 6 thousand | A budget on aborted answers, whose records show them |
+| Refusing requests | 1 for each request if half are refused; 0.08 if one in a hundred is | 40 thousand, or 3 thousand | The budget on unanswered input reports it |
+
+The operator can no longer grind a receipt's hashes, which means searching for input that gives a wanted hash, nor choose a piece's position in its frame. The tap draws a nonce once
+a frame has come, mixes it into every digest, and shuffles the leaves by it (`TestGrindingBitsIntoReceiptsFails`). Without a schedule, a receipt still shows its frame's place in the lane and its number of pieces, which the operator chooses.
+
+**The stand-in's metadata still has a choice in it.** A batch's size puts each token in one of three depth classes, which round sums differently. The operator decides how it batches, so it may pick any class for any token,
+and the answer will match as long as it really computes the token that way. That is log2(3) = 1.58 bits for each token, which the profile rounds up to `steering_bits = 2`. A checker that colludes reads all of them in an opening:
+up to 42 bytes in an answer of 211 tokens, and 6.5 KB in the longest, but only if the answer is drawn. A client sees only those that change a token, as in the table. No other bit of the metadata can be changed
+(`TestMetadataHasNoFreeBitsButTheClass`). A batch-invariant engine has no such choice.
+
+In the table, only the 0.02 is measured: batch sizes offered a choice of token at 1.6% of `nano`'s steps and 1.8% of `small`'s (`TestBatchSizesSeldomOfferAChoiceOfToken`, which is seeded).
+
+For scale, a terabyte of weights takes 12 days at 8 million bits a second, and three days at 30 million. So Tapseal makes
+the *content* of answers a poor way to steal a model. It does not stop a patient operator whose accomplices are a large part of its traffic.
+
+### Through the audit's own traffic
+
+Here the accomplice watches the wires from the taps to the replicas, and holds a checker's keys. [No byte on those wires](../docs/internals/architecture.md#the-relay) is the operator's, but it still makes some choices. These are upper bounds from arithmetic, for 3,000 samples an hour and 64 taps.
+
+| Channel | Bits each | Bits a second |
+|---|---|---|
+| When an opening is handed in, to the tap's tick of 250 ms | 16 for each sample, if it waits until service stops; 5 if it keeps to a deadline of 10 s | 13 |
+| Which taps get it. Each posts it once, and they all refuse it about three ticks later | 2 for each tap, or 128 for each sample | 107 |
+| Whether a vault is asking each tap about the oldest draw. Only a replica can read this, since a standby's size is fixed | 1 for each tap and second, while a draw is unsettled | 64 |
+| Which of an exchange's samples share a blob | at most 12 for each sample | 10 |
+| Frame records: when a gateway sends each frame, to the microsecond (13 bits), how many pieces it has (17), their padded size (18), and when it reconnects | at most 50 for each frame, at 300 frames a second from each of a link's two gateways | 1.9 million |
+| Exchange records: the frames of an answer's first and last pieces (21 bits each, within a `max_age` of an hour), its padded size (15), how it ended, and whether the request was turned away | at most 64 for each request, at 40,000 a second | 2.6 million |
+
+The last two rows need no accomplice among the clients. A tap takes no more than 300 frames a second from each gateway, and 3,000 more at once in each lane (`TestAGatewayCannotSendFramesFasterThanTheStatedRate`). An honest gateway sends at most 250.
+The tap writes a frame's exchange records in the order in which it admitted them (`TestTheOrderOfAFramesExchangeRecordsIsTheTaps`). The operator could not use all these bits at once, since an answer that matches has only one size.
+The channel is real, though: before the limit, a patched gateway spelled 2 kbit/s on one link in its frames' numbers of pieces, at 1,100 frames a second, with a compliant standing.
+
+An opening also shows a checker the sizes of the pieces in the sampled frame, the order in which the gateway sent them, and the content of the sampled exchange. That content can be anything, at the price of a mismatch.
+One more channel is not measured: the gateways' connections and refusals show in the tap's log and metrics, in the tap's own words.
+
+In the other direction, into the cluster, Tapseal limits very little: prompts carry about 1.5 billion bits a second, and each request may also carry an
+`Authorization` header of up to about 16 KiB that is never retained.

@@ -27,7 +27,7 @@ Without the limit, the test's 4,200 frames were committed in 0.18 s, so the atta
 
 Exchange records are sorted by number. Putting them in the order of the frame's shuffled leaves would not do: the nonce is in the record, so a watcher could undo the shuffle.
 
-With a rate to multiply by, we counted the bits of each field again. The old estimate of 640 thousand bits a second was no bound, and [the new one](../docs/threat-model.md#through-the-audits-own-traffic) is 4.5 million.
+With a rate to multiply by, we counted the bits of each field again. The old estimate of 640 thousand bits a second was no bound, and [the new one](../docs/inspect/signalling.md#its-limits) is 4.5 million.
 
 ## The bytes of a response
 

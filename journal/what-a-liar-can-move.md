@@ -23,11 +23,11 @@ such as whether an opening came just before its deadline or just after.
 | Drop the promise for anything but evidence | True, but it lets a liar have an honest operator blamed for any delay |
 | **Promise that evidence cannot change, and that blame stays within what an honest replica measured** | The strongest that any design allows |
 
-The [new words](../docs/promises.md#the-promises) also say what the old ones left to the small print: the promise is for a liar with no other fault beside it, and a liar can stop one link as well as everything.
+The [new words](../docs/internals/promises.md) also say what the old ones left to the small print: the promise is for a liar with no other fault beside it, and a liar can stop one link as well as everything.
 
 ## What the change does not excuse
 
 New words fix nothing. A liar that leads Raft can still hold up a tap's claim to a lane, or a draw, and the delay is reported against the tap. We count that as a breach of the clause on blame, and
-[the threat model](../docs/threat-model.md#a-lying-replica) lists it as one. The cure is to charge a party only for time in which two replicas say that the next move was its own, which [came later](facts.md).
+[the threat model](../docs/inspect/threat-model.md#a-lying-replica) lists it as one. The cure is to charge a party only for time in which two replicas say that the next move was its own, which [came later](facts.md).
 
 P7 grew at the same time. It now names amendments among the things that never accuse an honest operator, because three amendments that the guide allowed did just that.

@@ -1,6 +1,6 @@
 // Tapseald runs one node of a deployed cluster. It looks up its key in the accord, the file that lists every
 // node, and takes the role that it finds there. Unlike "tapseal node", it contains none of the testing tools
-// from lab/, such as the stand-in model and the cheats. docs/deployment.md says how to run it.
+// from lab/, such as the stand-in model and the cheats. docs/operate/deploy.md says how to run it.
 package main
 
 import (

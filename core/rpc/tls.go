@@ -23,7 +23,7 @@ func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
 var ErrOtherSide = errors.New("the operator's nodes talk only to taps and to each other")
 
 // MayTalk reports whether nodes of two roles may connect. A firewall must enforce the same rule, since the operator
-// need not run this program (see docs/deployment.md).
+// need not run this program (see docs/operate/deploy.md).
 func MayTalk(a, b wire.Role) bool {
 	return a == wire.Tap || b == wire.Tap || a.Inside() == b.Inside()
 }

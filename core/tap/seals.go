@@ -51,7 +51,7 @@ type unsealedError struct {
 }
 
 func (e *unsealedError) Error() string {
-	return fmt.Sprintf(`lane %s released %d records, and the seal of epoch %d, with the root %s, still leaves some out; see "A lying replica" in docs/runbook.md`,
+	return fmt.Sprintf(`lane %s released %d records, and the seal of epoch %d, with the root %s, still leaves some out; see "A lying replica" in docs/operate/replicas.md`,
 		e.lane, e.released, e.seal.Epoch, e.seal.Root())
 }
 

@@ -100,7 +100,7 @@ func (a *Accord) CheckVersion(s *Seal) error {
 			return fmt.Errorf("epoch %d was sealed under amendments that this copy of the accord lacks: run \"tapseal accord fetch\"", s.Epoch)
 		}
 		if m := a.amendment; m.From <= s.Epoch+1 {
-			return fmt.Errorf("epoch %d was sealed without this copy's amendment %d, so the ledger never took that: see \"A lying replica\" in docs/runbook.md", s.Epoch, m.Number)
+			return fmt.Errorf("epoch %d was sealed without this copy's amendment %d, so the ledger never took that: see \"A lying replica\" in docs/operate/replicas.md", s.Epoch, m.Number)
 		}
 	}
 	return nil

@@ -1,5 +1,5 @@
 # Each party installs this chart in a namespace of its own, and gives a count for the roles that it runs.
-# docs/deployment.md has the steps, under "With Kubernetes".
+# docs/operate/running.md has the steps, under "With Kubernetes".
 
 # The text of the accord. Give it with --set-file accord=accord.toml.
 accord: ""

@@ -1,4 +1,4 @@
-// Table measures every speed target of docs/performance.md on this machine, with nginx and
+// Table measures every speed target of docs/internals/performance.md on this machine, with nginx and
 // Tessera in the same run. It writes table.md, trials.json and two plots. From this folder's parent:
 //
 //	go run ./table [-out DIR] [-rows peak,curve,...] [-rate N]

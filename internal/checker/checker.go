@@ -371,7 +371,7 @@ func (c *checker) confirmed(ctx context.Context, votes []*audit.Vote) (batch []a
 		if err == nil {
 			batch = append(batch, votes[i])
 		} else if !errors.Is(err, ledger.ErrFrozen) {
-			c.fault(fmt.Errorf(`%s: the replicas have seen different reveals; see "A lying replica" in docs/runbook.md`, votes[i].Key()))
+			c.fault(fmt.Errorf(`%s: the replicas have seen different reveals; see "A lying replica" in docs/operate/replicas.md`, votes[i].Key()))
 		}
 	}
 	return batch

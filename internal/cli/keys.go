@@ -9,7 +9,7 @@ import (
 )
 
 // keysCmd makes one party's keys. The opening key is a key pair that the three checkers share. The operator
-// encrypts each sampled request and answer to it, so that only the checkers can read them. docs/deployment.md
+// encrypts each sampled request and answer to it, so that only the checkers can read them. docs/operate/deploy.md
 // gives the order of the steps.
 type keysCmd struct {
 	New      keysNewCmd      `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`

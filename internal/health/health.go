@@ -52,7 +52,7 @@ type Line struct {
 	Advice string `json:"advice,omitempty"`
 }
 
-// advice says, for each role and bad state, what to do and what is affected meanwhile. docs/runbook.md
+// advice says, for each role and bad state, what to do and what is affected meanwhile. docs/operate/runbook.md
 // has an entry for each.
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {

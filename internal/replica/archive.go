@@ -24,7 +24,7 @@ func (r *replica) archive(ctx context.Context, state rules.State) error {
 	for epoch := state.LastArchived() + 1; epoch <= state.LastFrozen(); epoch++ {
 		p, d := state.CosignedSeal(epoch), state.Draw(epoch)
 		if p == nil || d == nil {
-			return fmt.Errorf(`a replica has erased the draw of epoch %d, or its seal, from the ledger; see "A lying replica" in docs/runbook.md`, epoch)
+			return fmt.Errorf(`a replica has erased the draw of epoch %d, or its seal, from the ledger; see "A lying replica" in docs/operate/replicas.md`, epoch)
 		}
 		proofs, err := r.checkedProofs(ctx, state, p, d)
 		if err != nil {
@@ -76,7 +76,7 @@ func (r *replica) archivedBundle(ctx context.Context, epoch uint64, stored rules
 	}
 	bundle := new(audit.Bundle)
 	if audit.Unmarshal(data, bundle) != nil || bundle.Published.Seal.Epoch != epoch {
-		return nil, nil, fmt.Errorf("what was archived for epoch %d is not its bundle; see \"A lying replica\" in docs/runbook.md", epoch)
+		return nil, nil, fmt.Errorf("what was archived for epoch %d is not its bundle; see \"A lying replica\" in docs/operate/replicas.md", epoch)
 	}
 	return bundle, data, nil
 }

@@ -31,7 +31,7 @@ func (r *replica) haltOnPanic(err *error) {
 	if cause == nil {
 		return
 	}
-	why := fmt.Errorf(`this replica has halted, because its ledger has been tampered with or it has met a bug (%v); see "A lying replica" in docs/runbook.md`, cause)
+	why := fmt.Errorf(`this replica has halted, because its ledger has been tampered with or it has met a bug (%v); see "A lying replica" in docs/operate/replicas.md`, cause)
 	if r.halt.CompareAndSwap(nil, &why) {
 		r.self.Log.Error("serving only saved evidence", "reason", why, "stack", string(debug.Stack()))
 	}

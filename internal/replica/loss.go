@@ -30,14 +30,14 @@ const (
 	reminderWait = 2 * time.Second
 
 	lossRemedy = `if the accord is new, run "tapseal genesis" for each replica; otherwise put back the replicas' own disks, ` +
-		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/runbook.md)`
+		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
 )
 
 // checkNotRolledBack returns an error if the ledger records that it was found to be an old copy.
 func checkNotRolledBack(state rules.State) error {
 	if why, marked := state.RolledBack(); marked {
 		return fmt.Errorf(`%w: a majority of the replicas' disks went back in time: %s; `+
-			`the office and the operator must accept the loss with "tapseal loss" (see docs/runbook.md)`, ledger.ErrHistoryLost, why)
+			`the office and the operator must accept the loss with "tapseal loss" (see docs/operate/replicas.md)`, ledger.ErrHistoryLost, why)
 	}
 	return nil
 }

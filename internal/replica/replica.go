@@ -278,7 +278,7 @@ func (r *replica) checkServing(state rules.State) error {
 		return err
 	}
 	if err := *r.refusal.Load(); err != nil {
-		return fmt.Errorf("%w; see \"A lying replica\" in docs/runbook.md", err)
+		return fmt.Errorf("%w; see \"A lying replica\" in docs/operate/replicas.md", err)
 	}
 	if r.epochAge(state) > rules.ServiceLimit(state.OpenPolicy()) {
 		return fmt.Errorf("the seal of epoch %d is overdue", state.LastSealed()+1)

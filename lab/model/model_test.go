@@ -168,7 +168,7 @@ func BenchmarkPrompt(b *testing.B) {
 }
 
 // The operator chooses batch sizes, so it can choose among the tokens that they
-// give. This measures how often there is a choice, for docs/threat-model.md.
+// give. This measures how often there is a choice, for docs/inspect/signalling.md.
 func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
 	const answers, tokens = 50, 200
 	for _, m := range Declared() {

@@ -16,7 +16,7 @@ import (
 
 type changes = []bubble.Change
 
-// A kind is one of the amendments that docs/deployment.md allows. Where it is about one node, that is number 1 of its role.
+// A kind is one of the amendments that docs/operate/amend.md allows. Where it is about one node, that is number 1 of its role.
 type kind struct {
 	name    string
 	changes func(c *bubble.Cluster) changes

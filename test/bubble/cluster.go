@@ -253,7 +253,7 @@ type nodeFlags struct {
 // start runs a new process on a host whose last one is dead. The caller holds mu.
 //
 // A host keeps its first accord.toml, so that it must learn of amendments by itself. Only if an amendment has changed
-// its own key or address, or has stranded it, is it given the new file and key, as docs/deployment.md tells its administrator to.
+// its own key or address, or has stranded it, is it given the new file and key, as docs/operate/amend.md tells its administrator to.
 func (c *Cluster) start(h *host) {
 	if c.stopping {
 		return

@@ -2,5 +2,5 @@
 // the odds say, and that an honest operator is never caught. The clusters run on a fake clock, except in
 // commands_test.go, drills_test.go and engine_test.go, most of which need TAPSEAL_LONG=1.
 //
-// Comments cite the promises of docs/promises.md by number, such as P1.
+// Comments cite the promises of docs/internals/promises.md by number, such as P1.
 package cheats

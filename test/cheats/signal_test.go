@@ -12,7 +12,7 @@ import (
 )
 
 // An operator that signals gives only true answers. Under a release schedule its accomplice still gets bits, but no more than
-// the taps count, and stalling ordinary clients' streams is over the budget. The rates are in docs/drills.md.
+// the taps count, and stalling ordinary clients' streams is over the budget. The rates are in docs/internals/drills.md.
 func TestSignallingIsCountedAndReported(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--taps=1", "--cheat=signal", "--pace=50", "--release-tick=100ms", "--policy=schedule.budget=5", "--epoch=1s", "--samples=10", "--deadline=1m")

@@ -19,7 +19,7 @@ import (
 // prometheus is the URL of a running Prometheus server.
 type prometheus string
 
-// startPrometheus runs a server that scrapes every node, under the labels that docs/deployment.md asks for.
+// startPrometheus runs a server that scrapes every node, under the labels that docs/operate/running.md asks for.
 func startPrometheus(t *testing.T, program string, c *harness.Cluster) prometheus {
 	config := "global: {scrape_interval: 1s}\nscrape_configs:\n- job_name: tapseal\n  static_configs:\n"
 	for _, n := range c.Nodes() {

@@ -17,10 +17,10 @@ import (
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
-// followCeremony runs the shell blocks of the first three steps of docs/deployment.md, as one person who plays every party.
+// followCeremony runs the shell blocks of the first three steps of docs/operate/deploy.md, as one person who plays every party.
 // It changes only /etc/tapseal, and returns the accord's file.
 func followCeremony(t *testing.T) string {
-	guide, dir := string(must(os.ReadFile("../../docs/deployment.md"))), t.TempDir()
+	guide, dir := string(must(os.ReadFile("../../docs/operate/deploy.md"))), t.TempDir()
 	write(filepath.Join(dir, "hosts"), regexp.MustCompile("(?s)```\n(# address .*?)```").FindStringSubmatch(guide)[1])
 	check(accord.SaveModel(filepath.Join(dir, "model.toml"), model.Named("nano").Declaration()))
 	steps := guide[strings.Index(guide, "**1. Each party"):strings.Index(guide, "**4. Each party")]

@@ -55,7 +55,7 @@ func wantRefused(t *testing.T, program, reason string, args ...string) {
 	}
 }
 
-// This test follows docs/deployment.md with the production binaries and a real engine, and ends with a clean audit over HTTPS. Each
+// This test follows docs/operate/deploy.md with the production binaries and a real engine, and ends with a clean audit over HTTPS. Each
 // party has its own folder, and only .pub files, opening.age and the accord pass between folders.
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()

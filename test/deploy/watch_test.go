@@ -44,7 +44,7 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 		}
 		everyMetric += metrics
 	}
-	for _, file := range []string{alertRules, "../../docs/runbook.md", "../../docs/deployment.md"} {
+	for _, file := range []string{alertRules, "../../docs/operate/runbook.md", "../../docs/operate/replicas.md", "../../docs/operate/running.md"} {
 		for _, metric := range regexp.MustCompile(`tapseal_\w+`).FindAllString(string(must(os.ReadFile(file))), -1) {
 			if !strings.Contains(everyMetric, "# TYPE "+metric+" ") {
 				t.Errorf("%s names %s, which no node has", file, metric)
@@ -107,10 +107,14 @@ func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 
 func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
 	t.Parallel()
-	runbook := strings.NewReplacer("'", "", ",", "", " ", "-").Replace(strings.ToLower(string(must(os.ReadFile("../../docs/runbook.md")))))
-	for _, link := range regexp.MustCompile(`runbook.md#(\S+)`).FindAllStringSubmatch(string(must(os.ReadFile(alertRules))), -1) {
-		if !strings.Contains(runbook, "##-"+link[1]+"\n") {
-			t.Errorf("the runbook has no entry %s", link[1])
+	links := regexp.MustCompile(`runbook: (\S+)#(\S+)`).FindAllStringSubmatch(string(must(os.ReadFile(alertRules))), -1)
+	if len(links) == 0 {
+		t.Error("no alert leads to the runbook")
+	}
+	for _, link := range links {
+		page := strings.NewReplacer("'", "", ",", "", " ", "-").Replace(strings.ToLower(string(must(os.ReadFile("../../" + link[1])))))
+		if !strings.Contains(page, "##-"+link[2]+"\n") {
+			t.Errorf("%s has no entry %s", link[1], link[2])
 		}
 	}
 	output(t, exec.Command(harness.Tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))

@@ -31,14 +31,14 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
-// This test runs the README's shell blocks as a reader would, changing only the paths.
+// This test runs the shell blocks of the README and docs/start.md as a reader would, changing only the paths.
 func TestTheReadmesCommandsWork(t *testing.T) {
 	longtest.Only(t)
 	harness.Tool(t, "curl")
 	c := harness.New(t)
 	here := strings.NewReplacer("./tapseal", harness.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())
 	var blocks []string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, root+"/README.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, root+"/README.md")+read(t, root+"/docs/start.md"), -1) {
 		blocks = append(blocks, here.Replace(block[1]))
 	}
 	// Each demo has a test of its own, and Binary has done the build.
@@ -135,5 +135,31 @@ func TestEveryTestThatADocumentNamesExists(t *testing.T) {
 		if !slices.Contains(tests, "func "+name) {
 			t.Errorf("a document names %s, and there is no such test", name)
 		}
+	}
+}
+
+// A person must be able to finish the documents. Words are counted as wc counts them.
+func TestTheDocumentsStayShort(t *testing.T) {
+	const readme, page, all, terms = 1000, 2500, 40_000, 80
+	if n := len(strings.Fields(read(t, root+"/README.md"))); n > readme {
+		t.Errorf("the README has %d words, and may have %d", n, readme)
+	}
+	total := 0
+	err := filepath.WalkDir(root+"/docs", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".md" {
+			return err
+		}
+		n := len(strings.Fields(read(t, path)))
+		total += n
+		if n > page && filepath.Base(filepath.Dir(path)) != "spec" {
+			t.Errorf("%s has %d words, and may have %d", path, n, page)
+		}
+		return nil
+	})
+	if err != nil || total > all {
+		t.Errorf("docs/ has %d words, and may have %d (%v)", total, all, err)
+	}
+	if n := strings.Count(read(t, root+"/docs/glossary.md"), "**") / 2; n > terms {
+		t.Errorf("the glossary has %d terms, and may have %d", n, terms)
 	}
 }

@@ -3,5 +3,5 @@
 //
 // Read audit_test.go first, for the main path. client_test.go covers the HTTP API, evidence_test.go
 // offline verification, intruder_test.go and flood_test.go hostile peers, and up_test.go the
-// supervisor. Comments cite the promises of docs/promises.md by number, such as P1.
+// supervisor. Comments cite the promises of docs/internals/promises.md by number, such as P1.
 package e2e

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// tasks are what docs/deployment.md lets an administrator do. They run one at a time, among the faults. Replacing
+// tasks are what docs/operate/amend.md lets an administrator do. They run one at a time, among the faults. Replacing
 // a vault is listed twice, since it is the one task that moves data which exists nowhere else.
 var tasks = []func(*action){
 	(*action).restart, (*action).replaceKeys, (*action).move, (*action).moveLinks, (*action).replaceVault, (*action).replaceVault,

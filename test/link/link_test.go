@@ -1,7 +1,7 @@
 // Package link tests the tap's side of the link protocol. It runs a real tap and real replicas on a fake
 // clock (see package bubble). The test plays the gateway frame by frame, so it can send what no honest gateway would.
 //
-// Comments cite the promises of docs/promises.md by number, such as P1.
+// Comments cite the promises of docs/internals/promises.md by number, such as P1.
 package link
 
 import (

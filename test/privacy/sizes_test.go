@@ -94,7 +94,7 @@ func TestRecordedSizesDoNotSingleOutAPrompt(t *testing.T) {
 }
 
 // Padding cannot hide how many frames an answer had, which on a quiet link is its number of tokens. This
-// measures what that shows about an answer that ends by itself, for docs/threat-model.md.
+// measures what that shows about an answer that ends by itself, for docs/inspect/threat-model.md.
 func TestTheNumberOfTokensStillNarrowsTheGuesses(t *testing.T) {
 	t.Parallel()
 	const guesses = 2000

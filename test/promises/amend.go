@@ -19,7 +19,7 @@ import (
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
 
-// amend changes the number of samples and replaces one node's key, as docs/deployment.md says to.
+// amend changes the number of samples and replaces one node's key, as docs/operate/amend.md says to.
 // It acts in a calm, for an epoch that will be sealed and drawn in the storm that follows.
 func (r *run) amend(ctx context.Context, turn int) {
 	rng := rand.New(rand.NewPCG(r.Seed, 1<<32+uint64(turn)))

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package promises holds a real cluster to what docs/promises.md lists, under load and seeded faults.
+// Package promises holds a real cluster to what docs/internals/promises.md lists, under load and seeded faults.
 //
 // A run is a series of rounds. Each is a storm of faults and then a calm, in which service must
 // resume and every challenge end. Clients and watchers record all that they are told, and each

@@ -40,7 +40,7 @@ func (r *recorder) note(format string, args ...any) {
 	fmt.Fprintln(r.timeline, stamp(time.Now()), fmt.Sprintf(format, args...))
 }
 
-// violate records that a promise, named as in docs/promises.md, is broken.
+// violate records that a promise, named as in docs/internals/promises.md, is broken.
 func (r *recorder) violate(promise, format string, args ...any) {
 	line := fmt.Sprintf("VIOLATION %s: %s", promise, fmt.Sprintf(format, args...))
 	r.count("violations", 1)

@@ -2,5 +2,5 @@
 // evidence that it has verified. The tests look at each place where an inspector could read the
 // standing: the command line, the console and the webhook.
 //
-// Comments cite the promises of docs/promises.md by number, such as P1.
+// Comments cite the promises of docs/internals/promises.md by number, such as P1.
 package standing

@@ -61,7 +61,7 @@ done`
 10.214.2.2 tap-0..1 -- nsenter --net=/run/netns/taps
 10.214.3.2 replica-0..2 office-0 checker-0..2 replayer-0..2 -- nsenter --net=/run/netns/world`
 
-	// This is the rule of docs/deployment.md, with a counter on each way. The taps' ports are not known until the cluster is made.
+	// This is the rule of docs/operate/deploy.md, with a counter on each way. The taps' ports are not known until the cluster is made.
 	firewall = `nft -f - <<END
 table inet wayout {
 	set inner { type inet_service; flags interval; elements = { 1-65535 } }

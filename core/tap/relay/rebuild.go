@@ -24,7 +24,7 @@ import (
 // TestNoChangeToAnOpeningSurvivesRebuilding fails if the format gains another field that no hash binds.
 //
 // A vault can still choose when to hand in each commitment's opening, to which taps, and with which others of the same
-// exchange. docs/threat-model.md counts those choices.
+// exchange. docs/inspect/signalling.md counts those choices.
 
 // A draw is one epoch's verified draw, and what the tap has done about it.
 type draw struct {

@@ -1,6 +1,6 @@
 // Package relay is the part of a tap that stands between the operator's nodes and the audit. Gateways and vaults can
 // reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
-// docs/promises.md). The relay:
+// docs/internals/promises.md). The relay:
 //
 //   - follows the audit, by asking every replica on its own schedule (relay.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, and what may be pruned (inward.go);

@@ -25,7 +25,7 @@ import (
 	"golang.org/x/oauth2"
 )
 
-// Flags say how people sign in. docs/deployment.md explains them.
+// Flags say how people sign in. docs/operate/deploy.md explains them.
 type Flags struct {
 	Issuer       string   `placeholder:"URL" help:"Office: let people sign in to the console with this OpenID Connect provider."`
 	ClientID     string   `placeholder:"ID" help:"Office: the console's client ID at that provider."`

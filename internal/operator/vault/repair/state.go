@@ -17,7 +17,7 @@ import (
 // has finished another round. MaxLag allows for two rounds that each wait for a hung peer.
 const MaxLag = 7 * time.Second
 
-// These say why a vault is not caught up. docs/runbook.md explains each.
+// These say why a vault is not caught up. docs/operate/runbook.md explains each.
 var (
 	errComparing  = errors.New("catching up: it has yet to compare its shards with enough of its peers")
 	errRebuilding = errors.New("catching up: it is rebuilding shards that it lacks")
