@@ -4,6 +4,27 @@ One entry for each decision that shaped Tapseal: the problem, the options with t
 A figure here is as it was when the decision was made, often on a busy machine, and its entry says so.
 [The architecture](../docs/internals/architecture.md) has the result without the history.
 
+## The twelve that matter most
+
+| Problem | Choice | The deciding number |
+|---|---|---|
+| [Every answer waits for a replicated log](commit-path.md) | One log for each tap, with no leader | Killing a replica stalls it for 22 to 43 ms, and etcd for 364 ms at best |
+| [A stream may release only committed bytes](streaming.md) | One record for each frame, not for each token | About 40,000 records a second, against up to 8.4 million |
+| [The operator must keep all its text](retention.md) | A 6+3 erasure code, written before the commit | 0.62 of the text on disk, against 1.20 for three copies; a slow vault costs 1 ms, and not 75 |
+| [Retaining and committing in turn is slow](overlap.md) | Stay slow: done at once, a power cut makes an honest operator look like a cheat | It would have saved a third of the added delay |
+| [A frame is dear, and waiting for one is too](rounds.md) | Frames leave by the clock | Sending them at once took seven more cores, with a worse p99 |
+| [Bad output can be rare and huge](draw.md) | Half the samples by byte, from a verifiable draw | They caught stolen weights in 58 epochs of 60, and samples by request in 5 |
+| [An overloaded operator looks like a stalling one](reveal-fact.md) | The deadline measures silence | 0 missed reveals, against 5,520 with a fixed deadline |
+| [The audit's own traffic can carry secrets](one-way-out.md) | Only taps leave the site, and they rebuild each opening | 256 MiB in 4.6 s before; about 130 bits a second after |
+| [A replica may lie](facts.md) | Signed facts that only grow; not Byzantine consensus | CometBFT stops with two of six down, and a disk that was full for 3 s killed it three times of three |
+| [A real engine must replay exactly](batch-invariance.md) | Require bits that do not depend on the batch | 1,940 replays of 1,940, against 8 of 314, for a third of the throughput |
+| [Training sends nothing through a tap](idle-work.md) | Fill spare time with work that can be sampled | 10% of training showed as 10.4% unexplained, on imitated accelerators |
+| [Fault tests were slow and flaky](fake-clock.md) | Run the real roles on a fake clock | 2.9 s for a scenario, against 24 |
+
+## Every entry
+
+Where a later entry replaced all or part of one, the answer says so.
+
 | Entry | The question | The answer |
 |---|---|---|
 | **Aim** | | |
@@ -11,7 +32,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [load](load.md) | How is it measured without flattery? | An open loop that checks every answer |
 | [measuring](measuring.md) | How is a gain told from a quiet host? | Stolen time and the floor beside every trial, and noise on demand |
 | **Serving** | | |
-| [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame |
+| [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame. **Its hashes were replaced by [format](format.md)** |
 | [format](format.md) | What must change so that any engine can be audited? | Typed events in one string of bytes, opaque metadata, padding, and a nonce from the tap |
 | [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
@@ -26,16 +47,16 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [baseline](baseline.md) | What is speed measured against? | The first version that did the whole job |
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
 | [pipes](pipes.md) | Can a frame cost less? | Yes, without gRPC, growing files or late timers; the saving bought shorter rounds |
-| [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one |
+| [batching](batching.md) | How long may a frame wait to fill? | A little longer than the vaults take over one. **Replaced by [rounds](rounds.md)** |
 | [rounds](rounds.md) | Should frames leave by the clock, or as soon as they can? | By the clock: every 8 ms, or 4 if the links are few |
 | [overlap](overlap.md) | Can a frame be retained and committed at the same time? | No. After a power cut, an honest operator and a cheat would look the same |
 | [threads](threads.md) | Why did one trial collapse, and the next not? | A backlog cut answers into more pieces, and idle threads woke for nothing |
 | [tail](tail.md) | What makes the p99 on one machine? | Reveals and pruning on the shared disk, each hiding the other |
-| [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself |
+| [slowest](slowest.md) | How do requests get past paused vaults, and past a link that surges? | A twin of the segment on other vaults; a limit that each tap finds for itself. **That limit was replaced by [overload](overload.md)** |
 | [overload](overload.md) | Why did a busy host collapse, and how should a tap refuse load? | The generator ran out of threads; by a fixed rate and the gateway's capacity, before parsing |
 | [https](https.md) | How does a tap serve HTTPS cheaply? | The short path serves TLS, through its public API alone |
 | [http2](http2.md) | And HTTP/2? | Streams of our own on a library's framer, with one write for all of a connection's tokens |
-| [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less |
+| [frames](frames.md) | What limits one machine with eight HTTPS links? | The processor; so frames are fewer, and openings read less. **Its rounds were replaced by [rounds](rounds.md)** |
 | [price-of-a-commit](price-of-a-commit.md) | How close can a commit come to one message and one sync? | About 1.5 times that: replicas read while they sync, and join the batches that have queued |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [pieces](pieces.md) | What do a token and a prompt cost, and why do paced streams have gaps? | Mostly cache misses, so compression keeps no table; threads wait for a processor |
@@ -54,7 +75,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs |
 | [release](release.md) | How do parties get the same bytes, and what must a Helm chart not do? | A version in the source and an empty environment; no automatic genesis, and no automatic restart of a replica |
 | [file-layer](file-layer.md) | How do we stop taking a failed read for lost data? | One classifier, and proof of the loss before anything is discarded |
-| [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
+| [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses. **Its stored findings were replaced by [facts](facts.md)** |
 | [old-terms](old-terms.md) | What keeps a node from working under an old accord, and an unreachable vault from being accused? | Amendments travel ahead of every message on a request's path; a deadline runs only while a vault is in touch |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
 | [retirement](retirement.md) | When does a retired node leave, and which amendments are refused? | At a point in the audit's progress; each party asks its own nodes what they can spare |
@@ -67,7 +88,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [one-verdict](one-verdict.md) | How does a challenge get only one verdict, under the right terms? | Replicas remember the first reveal, so checkers need no disk; seals name the accord's version |
 | [counts](counts.md) | How do the counts of epochs, probes and votes withstand one liar? | Replicas remember what they saw published; figures go by the median checker; a checker asks the replicas in turn |
 | [fences](fences.md) | How can one replica be kept from ending a healthy lane? | Each replica checks the grounds for a fence, the tap needs two replicas' word, and a majority reserves each lane |
-| [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock |
+| [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock. **Replaced by [facts](facts.md)** |
 | [what-a-liar-can-move](what-a-liar-can-move.md) | Why did the promise about one liar change? | Evidence can be protected, but a measurement can be moved within the honest range in any design |
 | [facts](facts.md) | How can findings and blame withstand a liar with less machinery? | Replicas sign what they measure, and readers derive the rest. CometBFT and no consensus both lost |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
@@ -75,7 +96,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
-| [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
+| [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte. **Its single key was replaced by [two-draw-keys](two-draw-keys.md)** |
 | [two-draw-keys](two-draw-keys.md) | How are the office and a replica kept from trying seals? | A second VRF key, which the checkers share and use only on a cosigned seal |
 | [dilution](dilution.md) | What if the operator floods the draw, or keeps answers out of it? | Samples grow with the traffic, taps share a ceiling by the last seal, and what cannot be drawn counts as bad |
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer's committed tokens earn if the tap's nonce entered their arithmetic, and only up to a cap |
@@ -93,9 +114,9 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
-| [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger |
+| [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger. **That store was replaced by [facts](facts.md)** |
 | [users](users.md) | How can a user with no key check an answer? | A pinned accord, clients that hold text back until its receipt, and Merkle proofs that outlive the records |
-| [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
+| [console](console.md) | When may the console show green? | Not merely when nothing bad was heard. **Its rule was replaced by [standing](standing.md)** |
 | [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough |
@@ -110,7 +131,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [runs-of-the-drills](runs-of-the-drills.md) | Which versions were drilled, and what did earlier runs give? | Close to theory; the longest test failed on 8 cores |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
-| [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side |
+| [test-time](test-time.md) | Why do the tests take so long? | On two cores, processor time. On 32, long chains of tests that each used few cores, and that now run side by side. **Replaced by [fake-clock](fake-clock.md)** |
 | [fake-clock](fake-clock.md) | Can the real roles run without real time? | Yes, in one process, at about a second of one core for a short scenario |
 | [explorer](explorer.md) | Can a program find what only people had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
 | [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but ways to end honest processes, to lose a checker's counts, and to spoil an honest replica's seal |
