@@ -11,7 +11,7 @@ function readTerms(r) {
   r.take(9 * 8 + 2 * 4); // the policy's durations, samples and max_body
   const maxTokens = r.u32();
   r.take(4 + 5 * 8 + 4); // its budgets and volume
-  r.take(40); // Compute
+  r.take(r.u32() > 0 ? 45 : 36); // Compute, which has two more fields if it declares accelerators
   if (r.bool()) r.take(47); // Schedule
   r.list(skipModel);
   return { name, operator, maxTokens, nodes: r.list(readNode) };

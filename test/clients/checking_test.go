@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// This file lets one test drive both of the packages that check receipts: the one in Go, and the one in JavaScript.
+// This file lets one test drive each of the packages that check receipts: those in Go, JavaScript and Python.
 
 // A job either sends a request through the wrapped transport, or checks a saved exchange.
 type job struct {
@@ -44,8 +44,15 @@ type outcome struct {
 // A checker makes one verifier, and runs the jobs with it in order.
 type checker func(t *testing.T, c receipt.Config, jobs ...job) []outcome
 
-// withEachChecker runs a test once for each language.
+// withEachChecker runs a test once for each client that can send requests.
 func withEachChecker(t *testing.T, test func(*testing.T, checker)) {
+	withEachProver(t, test)
+	t.Run("Python", func(t *testing.T) { test(t, checkInPython("sync")) })
+	t.Run("asynchronous Python", func(t *testing.T) { test(t, checkInPython("async")) })
+}
+
+// withEachProver runs a test once for each package that also checks saved exchanges, and proofs.
+func withEachProver(t *testing.T, test func(*testing.T, checker)) {
 	t.Run("Go", func(t *testing.T) { test(t, checkInGo) })
 	t.Run("JavaScript", func(t *testing.T) { test(t, checkInJavaScript) })
 }
@@ -128,22 +135,28 @@ func findNode(t *testing.T) string {
 	return node
 }
 
-// newDriver returns the command that runs jobs in JavaScript.
-func newDriver(t *testing.T, c receipt.Config, jobs []job) *exec.Cmd {
+func javaScriptDriver(t *testing.T) *exec.Cmd {
+	return exec.CommandContext(t.Context(), findNode(t), "../../js/test/driver.js")
+}
+
+// withJobs gives a driver its input, and returns it.
+func withJobs(driver *exec.Cmd, c receipt.Config, jobs []job) *exec.Cmd {
 	input := struct {
 		Console  string `json:"console,omitempty"`
 		AccordID string `json:"accordId,omitempty"`
 		Jobs     []job  `json:"jobs"`
 	}{c.Console, c.AccordID, jobs}
-	driver := exec.CommandContext(t.Context(), findNode(t), "../../js/test/driver.js")
 	driver.Stdin = bytes.NewReader(must(json.Marshal(input)))
 	return driver
 }
 
-func checkInJavaScript(t *testing.T, c receipt.Config, jobs ...job) (outcomes []outcome) {
-	driver := newDriver(t, c, jobs)
+func checkInJavaScript(t *testing.T, c receipt.Config, jobs ...job) []outcome {
+	return runDriver(t, javaScriptDriver(t), c, jobs)
+}
+
+func runDriver(t *testing.T, driver *exec.Cmd, c receipt.Config, jobs []job) (outcomes []outcome) {
 	driver.Stderr = t.Output()
-	output, err := driver.Output()
+	output, err := withJobs(driver, c, jobs).Output()
 	check(t, err)
 	check(t, json.Unmarshal(output, &outcomes))
 	if len(outcomes) != len(jobs) {

@@ -33,6 +33,10 @@ func TestMeasureTheCostOfACheck(t *testing.T) {
 			t.Logf("%5d tokens, %-9s unchecked stream %5d ms", tokens, api, time.Since(began).Milliseconds())
 			logCosts(t, "Go", checkInGo, user, j)
 			logCosts(t, "JavaScript", checkInJavaScript, user, j)
+			for _, mode := range []string{"sync", "async"} { // these check each byte once, and no saved exchange
+				streamed := checkInPython(mode)(t, user, j, j)[1]
+				t.Logf("%22s Python %-5s stream %5.0f ms %s", "", mode, streamed.Milliseconds, streamed.Detail)
+			}
 		}
 	}
 }

@@ -1,8 +1,9 @@
 // Package clients tests a running cluster with the clients that people really use: the quick-starts of the
-// common libraries, curl, and a browser. It also tests our own packages that check receipts, in Go and JavaScript.
+// common libraries, curl, and a browser. It also tests our own packages that check receipts, in Go, JavaScript and Python.
 //
 // The JavaScript quick-starts are in testdata, with pinned versions. They need npm and its registry, so they
-// are long tests. To see the count of those that work, run
+// are long tests. Those in Python are in testdata/python, and need the environment that "bash .ci/run python" installs,
+// with TAPSEAL_PYTHON naming its folder. To see the count of those that work, run
 //
 //	TAPSEAL_LONG=1 go test -v -run QuickStarts ./test/clients
 package clients

@@ -226,9 +226,9 @@ func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
 
 func TestOpenAIsGoLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
 	t.Parallel()
-	testCheckedLibrary(t, func(t *testing.T, user receipt.Config) library {
+	testCheckedLibraries(t, func(t *testing.T, user receipt.Config) map[string]library {
 		transport := &receipt.Transport{Verifier: must(receipt.NewVerifier(t.Context(), user))}
-		return func(t *testing.T, baseURL, model, api string) func(string) error {
+		checked := func(t *testing.T, baseURL, model, api string) func(string) error {
 			run := goLibraryWith(t, baseURL, model, api, option.WithHTTPClient(&http.Client{Transport: transport}))
 			return func(name string) error {
 				err := run(name)
@@ -238,5 +238,6 @@ func TestOpenAIsGoLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
 				return err
 			}
 		}
+		return map[string]library{"openai": checked}
 	})
 }

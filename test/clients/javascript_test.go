@@ -33,7 +33,7 @@ func javaScriptLibraries(t *testing.T, settings ...string) map[string]library {
 	return libraries
 }
 
-// startScript starts testdata/main.mjs, and returns a function that has it run one quick-start.
+// startScript starts testdata/main.mjs or its twin in Python, and returns a function that has it run one quick-start.
 func startScript(t *testing.T, script *exec.Cmd) func(name string) error {
 	names, err := script.StdinPipe()
 	check(t, err)

@@ -87,8 +87,11 @@ func testLibraries(t *testing.T, libraries map[string]library) {
 		c := harness.Start(t, "--engine", realModel+"="+serving.URL, "--replay-engine", realModel+"="+replaying.URL)
 		onCluster(t, c, realModel, toolLoops)
 	})
+	testScriptedAnswers(t, libraries)
+}
 
-	// Large models also give answers that neither of those does.
+// testScriptedAnswers tries answers that large models give, and that neither the stand-in nor the small trained model does.
+func testScriptedAnswers(t *testing.T, libraries map[string]library) {
 	t.Run("reasoning and text before two calls", func(t *testing.T) {
 		t.Parallel()
 		runQuickStarts(t, scriptedLink(t, func(q *link.Request) link.Piece {

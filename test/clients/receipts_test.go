@@ -159,6 +159,14 @@ func TestAUserWithNoKeyKeepsAProofThatOutlivesTheReceiptWindow(t *testing.T) {
 	wantVerify(t, 1, "invalid", "--accord", strings.Repeat("1", 64), kept)
 }
 
+// Such an accord has more fields, which come before the taps' keys.
+func TestClientsReadAnAccordThatDeclaresAccelerators(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--taps=1", "--vaults=3", "--accelerators=1")
+	user := asUser(t, c)
+	withEachChecker(t, func(t *testing.T, run checker) { saveAnswers(t, run, user, c.Links[0]) })
+}
+
 // A proof must not give the operator back the channel that a release schedule closes.
 func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
 	longtest.Only(t)
@@ -175,23 +183,23 @@ func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
 	}
 }
 
-// A checkedLibrary returns one of OpenAI's own libraries, set up to check receipts.
-type checkedLibrary func(t *testing.T, user receipt.Config) library
+// A checkedLibraries returns some libraries by name, set up to check receipts.
+type checkedLibraries func(t *testing.T, user receipt.Config) map[string]library
 
 func TestOpenAIsJavaScriptLibraryChecksReceiptsAndFailsClosed(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	testCheckedLibrary(t, func(t *testing.T, user receipt.Config) library {
-		return javaScriptLibraries(t, "TAPSEAL_CONSOLE="+user.Console, "TAPSEAL_ACCORD="+user.AccordID)["openai"]
+	testCheckedLibraries(t, func(t *testing.T, user receipt.Config) map[string]library {
+		return map[string]library{"openai": javaScriptLibraries(t, "TAPSEAL_CONSOLE="+user.Console, "TAPSEAL_ACCORD="+user.AccordID)["openai"]}
 	})
 }
 
-// testCheckedLibrary runs every quick-start on an honest link. On another link, the operator first routes streams around
+// testCheckedLibraries runs every quick-start on an honest link. On another link, the operator first routes streams around
 // the tap, and then replaces the dead tap with a bare server.
-func testCheckedLibrary(t *testing.T, setUp checkedLibrary) {
+func testCheckedLibraries(t *testing.T, setUp checkedLibraries) {
 	c := harness.Start(t, "--taps=2", "--vaults=3", withToken, "--cheat=bypass", "--node-flag=tap-1=--cheat=split=1")
-	start := setUp(t, asUser(t, c))
-	runQuickStarts(t, serve(t, harness.Retrying(c.Links[0]).ServeHTTP), "nano", quickStarts, map[string]library{"checked": start})
+	libraries := setUp(t, asUser(t, c))
+	runQuickStarts(t, serve(t, harness.Retrying(c.Links[0]).ServeHTTP), "nano", quickStarts, libraries)
 
 	var requests atomic.Int64
 	proxy := harness.Retrying(c.Links[1])
@@ -199,18 +207,29 @@ func testCheckedLibrary(t *testing.T, setUp checkedLibrary) {
 		requests.Add(1)
 		proxy.ServeHTTP(w, r)
 	})
-	wantRefused := func(names ...string) {
+	type client struct {
+		name string
+		run  func(string) error
+	}
+	var clients []client
+	for name, start := range libraries {
 		for api := range paths {
-			run := start(t, counted+"/v1", "nano", api)
+			clients = append(clients, client{name + ", through " + api, start(t, counted+"/v1", "nano", api)})
+		}
+	}
+	wantRefused := func(names ...string) {
+		for _, client := range clients {
 			for _, name := range names {
 				requests.Store(0)
-				if err := run(name); err == nil || !strings.Contains(err.Error(), receipt.ErrMissing.Error()) || requests.Load() != 1 {
-					t.Errorf("%s, through %s: sent %d times, and got %v", name, api, requests.Load(), err)
+				if err := client.run(name); err == nil || !strings.Contains(err.Error(), receipt.ErrMissing.Error()) || requests.Load() != 1 {
+					t.Errorf("%s, with %s: sent %d times, and got %v", name, client.name, requests.Load(), err)
 				}
 			}
 		}
 	}
-	check(t, start(t, counted+"/v1", "nano", "chat")("plain"))
+	for _, client := range clients {
+		check(t, client.run("plain"))
+	}
 	wantRefused("streamed")
 	c.Kill("tap-1")
 	harness.WaitAnswer(t, c.Links[1], harness.Request("Is the bare server up?", 1, false))

@@ -138,7 +138,7 @@ func spoil(e *receipt.Exchange) (spoilt []job) {
 func TestWhateverATapWritesPassesAndNoChangeToItDoes(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)
-	withEachChecker(t, func(t *testing.T, run checker) {
+	withEachProver(t, func(t *testing.T, run checker) {
 		var saved, spoilt []job
 		jobs := s.everyShape()
 		for i, o := range run(t, s.config, jobs...) {
@@ -157,7 +157,7 @@ func TestWhateverATapWritesPassesAndNoChangeToItDoes(t *testing.T) {
 	})
 }
 
-// The JavaScript package has its own code for the canonical prompt, so these are the requests in which two could differ.
+// Each package has its own code for the canonical prompt, so these are the requests in which two could differ.
 func TestAwkwardRequestsHaveTheSamePromptEverywhere(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)
@@ -342,16 +342,21 @@ func TestAConsoleCannotSwapThePinnedAccord(t *testing.T) {
 		if _, err := receipt.NewVerifier(t.Context(), v.config); err == nil || !strings.Contains(err.Error(), v.fails) {
 			t.Errorf("Go, with %+v: %v", v.config, err)
 		}
-		output, err := newDriver(t, v.config, nil).CombinedOutput()
-		if _, ok := err.(*exec.ExitError); !ok || !strings.Contains(string(output), v.fails) {
-			t.Errorf("JavaScript, with %+v: %v\n%s", v.config, err, output)
+		for language, driver := range map[string]func(*testing.T) *exec.Cmd{"JavaScript": javaScriptDriver, "Python": pythonDriver("sync")} {
+			t.Run(language, func(t *testing.T) {
+				output, err := withJobs(driver(t), v.config, nil).CombinedOutput()
+				message := output[bytes.LastIndex(output, []byte("Error: "))+1:] // a traceback also quotes the source
+				if _, ok := err.(*exec.ExitError); !ok || !bytes.Contains(message, []byte(v.fails)) {
+					t.Errorf("with %+v: %v\n%s", v.config, err, output)
+				}
+			})
 		}
 	}
 
 	// Nor can a saved exchange bring its own.
 	forged := checkInGo(t, impostor.config, ask(impostor.url, "chat", false, 0, ""))[0].Exchange
 	forged.Accord = impostor.Accord.Marshal()
-	withEachChecker(t, func(t *testing.T, run checker) {
+	withEachProver(t, func(t *testing.T, run checker) {
 		if o := run(t, receipt.Config{AccordID: s.config.AccordID}, job{Exchange: forged})[0]; o.Failure != "invalid" {
 			t.Errorf("got %+v", o)
 		}
@@ -368,7 +373,7 @@ func TestAnOfficeThatSaysSealedMustProveIt(t *testing.T) {
 		statuses := []receipt.Status{{State: receipt.Sealed, Epoch: 1, Proof: audit.Marshal(bareWord)}}
 		json.NewEncoder(w).Encode(map[string]any{"accord": s.Accord.Marshal(), "receipts": statuses})
 	})}
-	withEachChecker(t, func(t *testing.T, run checker) {
+	withEachProver(t, func(t *testing.T, run checker) {
 		if o := run(t, config, job{Exchange: e, Prove: true})[0]; o.Status != "" || !strings.Contains(o.Detail, "does not prove it") {
 			t.Errorf("got %+v", o)
 		}

@@ -21,8 +21,9 @@ func TestTheProgramsTheChartAndTheChangelogGiveOneVersion(t *testing.T) {
 		}
 	}
 	for file, want := range map[string]string{
-		chart + "/Chart.yaml": "\nversion: " + daemon.Release + "\nappVersion: " + daemon.Release + "\n",
-		"../../CHANGELOG.md":  "\n## " + daemon.Release + " ",
+		chart + "/Chart.yaml":         "\nversion: " + daemon.Release + "\nappVersion: " + daemon.Release + "\n",
+		"../../python/pyproject.toml": "\nversion = \"" + daemon.Release + "\"\n",
+		"../../CHANGELOG.md":          "\n## " + daemon.Release + " ",
 	} {
 		if !strings.Contains(string(must(os.ReadFile(file))), want) {
 			t.Errorf("%s lacks %q", file, want)

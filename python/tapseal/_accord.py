@@ -1,0 +1,96 @@
+"""The accord: the agreement that lists every node's key. See "The accord" and "Statements" in docs/spec/formats.md."""
+
+from dataclasses import dataclass
+
+from ._wire import Reader, Signature, expect, sha256, signed_by, tag
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What a client needs of one set of terms."""
+
+    operator: bytes
+    max_tokens: int
+    keys: dict[tuple[str, str], bytes]  # by a node's name and role
+
+
+def read_terms(r: Reader) -> Terms:
+    r.name()
+    r.take(32)  # nonce
+    operator = r.take(32)
+    r.take(3 * 32)  # opening_key, draw_key and checkers_draw_key
+    r.take(9 * 8 + 2 * 4)  # the policy's durations, samples and max_body
+    max_tokens = r.uint(4)
+    r.take(4 + 5 * 8 + 4)  # its budgets and volume
+    accelerators = r.uint(4)
+    r.take(36 + (9 if accelerators else 0))  # the rest of Compute
+    if r.flag():
+        r.take(47)  # Schedule
+    for _ in r.each():
+        skip_model(r)
+    return Terms(operator, max_tokens, dict(read_node(r) for _ in r.each()))
+
+
+def skip_model(r: Reader) -> None:
+    r.name()
+    r.name()  # engine
+    r.take(3 * 32)  # weights, tokenizer and template
+    for _ in ("build", "flags", "hardware"):
+        r.name()
+    r.take(4)  # context
+    for _ in r.each():
+        r.name()  # accepts
+    r.take(2 + 2 * 8)  # the limits on metadata, and the work of a token
+    for _ in r.each():  # known answers
+        r.blob()
+        r.take(3 * 4 + 1)
+        r.blob()
+        r.take(32)
+
+
+def read_node(r: Reader) -> tuple[tuple[str, str], bytes]:
+    name, role, key = r.name(), r.name(), r.take(32)
+    r.name()  # addr
+    r.name()  # public
+    for _ in r.each():
+        r.name()  # gateways
+    return (name, role), key
+
+
+class Accord:
+    """The first terms and their amendments, which have been verified. The caller must compare id with one that it trusts."""
+
+    def __init__(self, encoded: bytes):
+        r = Reader(encoded)
+        first, first_encoded = r.span(read_terms)
+        self.id = sha256(tag("accord") + first_encoded)
+        self.max_tokens = first.max_tokens
+        self.versions = [first]
+        epoch = 0
+        for _ in r.each():
+            epoch = self._amend(r, epoch)
+        r.end()
+
+    def _amend(self, r: Reader, last_epoch: int) -> int:
+        """Reads and applies an amendment, and returns the epoch from which it holds."""
+        (number, epoch, terms), proposal = r.span(lambda r: (r.uint(8), r.uint(8), read_terms(r)))
+        agreement = r.take(64)
+        signature = r.signature(proposal + agreement)
+        before = self.versions[-1]
+        expect(number == len(self.versions) and epoch > last_epoch, f"amendment {number} does not follow the one before")
+        expect(self._signed("amendment", signature, "office", [before]), f"amendment {number} lacks a valid signature by the office")
+        agreed = signed_by(before.operator, agreement, self.domain("agreement") + proposal)
+        expect(agreed, f"the operator did not sign amendment {number}")
+        self.versions.append(terms)
+        return epoch
+
+    def domain(self, purpose: str) -> bytes:
+        return tag(purpose) + self.id
+
+    def is_release(self, signature: Signature) -> bool:
+        """Reports whether a tap signed a release, with any key that it has had."""
+        return self._signed("release", signature, "tap", self.versions)
+
+    def _signed(self, kind: str, signature: Signature, role: str, versions: list[Terms]) -> bool:
+        keys = {terms.keys.get((signature.signer, role)) for terms in versions}
+        return any(key and signed_by(key, signature.value, self.domain(kind) + signature.signed) for key in keys)

@@ -1,0 +1,57 @@
+"""Fetches the accord from the office's console, which need not be trusted if the accord's identity is pinned."""
+
+import base64
+import re
+import threading
+import time
+from typing import Any
+from urllib.parse import urlsplit
+
+import httpx2
+
+from ._accord import Accord
+from ._wire import Signature, expect
+
+MAX_TRIES = 30  # a second apart, while the office limits the rate
+
+
+class Console:
+    """Holds the latest accord that a console has shown. It is safe for concurrent use."""
+
+    def __init__(self, url: str, accord_id: str | None, http_options: dict[str, Any]):
+        expect(accord_id is None or re.fullmatch("[0-9a-fA-F]{64}", accord_id), "an accord's identity is 64 hexadecimal digits")
+        expect(url.startswith(("https://", "http://")), "the console's address must start with https:// or http://")
+        authenticated = url.startswith("https://") or re.fullmatch(r"localhost|127(\.\d+){3}|::1", urlsplit(url).hostname or "")
+        expect(accord_id or authenticated, f"anyone on the way to {url} could send another accord: use https, or pin the accord's identity")
+        self._url, self._http_options = url.rstrip("/") + "/api/v1/accord", http_options
+        self._id = bytes.fromhex(accord_id or "")
+        self._refreshing = threading.Lock()
+        self._accord = self._fetch()
+
+    def verify(self, release: Signature) -> Accord:
+        """Raises unless a tap signed the release. It asks the console again first, since the tap may have a new key."""
+        if self._accord.is_release(release):
+            return self._accord
+        problem = f"the release lacks a valid signature by {release.signer!r} as a tap"
+        with self._refreshing:
+            if self._accord.is_release(release):  # another request has fetched the amendment meanwhile
+                return self._accord
+            try:
+                self._accord = max(self._accord, self._fetch(), key=lambda accord: len(accord.versions))
+            except (ValueError, httpx2.HTTPError) as error:
+                problem += f", and any new keys could not be fetched: {error}"
+        expect(self._accord.is_release(release), problem)
+        return self._accord
+
+    def _fetch(self) -> Accord:
+        for _ in range(MAX_TRIES):
+            response = httpx2.get(self._url, timeout=60, **self._http_options)
+            if response.status_code != 429:
+                break
+            time.sleep(1)
+        is_json = response.status_code == 200 and response.content.startswith(b'{"')
+        expect(is_json, f"{self._url} answered {response.status_code}, with no accord. Is that the address of the office's console?")
+        accord = Accord(base64.b64decode(response.json().get("accord", "")))
+        self._id = self._id or accord.id
+        expect(accord.id == self._id, f"expected the accord {self._id.hex()}, but got another one, {accord.id.hex()}")
+        return accord

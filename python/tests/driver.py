@@ -1,0 +1,51 @@
+"""Usage: python driver.py sync|async
+
+Sends requests for the Go tests in test/clients, which hold this package and those in Go and JavaScript to the same cases. It reads
+{"console", "accordId", "jobs"} as JSON, and writes a list with each job's outcome. checking_test.go describes both.
+"""
+
+import asyncio
+import json
+import sys
+import time
+import traceback
+
+import tapseal
+
+
+def send(client, request, job, outcome):
+    with client.stream(**request) as response:
+        for text in response.iter_text():
+            outcome["read"] += text
+            if job.get("firstOnly"):
+                break
+
+
+async def send_async(client, request, job, outcome):
+    async with client.stream(**request) as response:
+        async for text in response.aiter_text():
+            outcome["read"] += text
+            if job.get("firstOnly"):
+                break
+
+
+async def main(mode, config):
+    outcomes = []
+    make = tapseal.Client if mode == "sync" else tapseal.AsyncClient
+    client = make(config["console"], config.get("accordId"), on_verified=lambda e: outcomes[-1].update(exchange=e), timeout=120)
+    for job in config["jobs"] or []:
+        request = {"method": "POST" if "body" in job else "GET", "url": job["url"], "content": job.get("body")}
+        outcome, began = {"read": ""}, time.monotonic()
+        outcomes.append(outcome)
+        try:
+            if mode == "sync":
+                send(client, request, job, outcome)
+            else:
+                await send_async(client, request, job, outcome)
+        except Exception as error:
+            outcome.update(failure=error.code if isinstance(error, tapseal.ReceiptError) else "other", detail=traceback.format_exc())
+        outcome["milliseconds"] = 1000 * (time.monotonic() - began)
+    print(json.dumps(outcomes))
+
+
+asyncio.run(main(sys.argv[1], json.load(sys.stdin.buffer)))
