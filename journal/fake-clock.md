@@ -45,7 +45,7 @@ To make a test cheaper, give it longer epochs, fewer samples or fewer vaults. On
 
 ## Doing less work
 
-Ed25519 took 18 to 27% of three profiles, because a node verifies a seal again with each challenge, and a vote again in each bundle. So `audit/signature.go` remembers valid signatures, in a table of a fixed size.
+Ed25519 took 18 to 27% of three profiles, because a node verifies a seal again with each challenge, and a vote again in each bundle. So `core/wire/signature.go` remembers valid signatures, in a table of a fixed size.
 We had first refused this, as a global for the tests' sake. But an entry is true under any accord, and a real node repeats itself too. In a bubble the nodes also share the table, so **a real cluster gains less, and we have not measured how much.**
 In `test/standing` signatures are now 4% of the profile. `Observer.verifiedSeal` stays: a liar can push entries out of the table, and that cache is there to bound what a liar costs.
 

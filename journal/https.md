@@ -49,7 +49,7 @@ We had believed that the ballast takes no physical memory. But one idle tap had 
 That was a mistake. The same pool held other users' decrypted requests, and the trick was safe only while `crypto/tls` kept no slice of its buffer after a read that timed out.
 Nothing promises that, and our guard checked only the field's name and type. We saw no failure, but one would have put one user's text on another's connection.
 
-So it is gone, and `test/lint` forbids its like. This is the price, in heap for each open stream at both of its ends, with Go 1.26.8. It is what `go test ./core/openai -run KeepsNoCopy -v -count 3` logs, with either size of prompt:
+So it is gone, and `test/lint` forbids its like. This is the price, in heap for each open stream at both of its ends, with Go 1.26.8. It is what `go test ./core/api -run KeepsNoCopy -v -count 3` logs, with either size of prompt:
 
 | Prompt | With reflection | Without |
 |---|---|---|

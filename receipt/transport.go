@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // A Transport is an [http.RoundTripper] for the clients of a link. It lets no byte of an answer through until a receipt
@@ -110,7 +111,7 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 	if !last {
 		return nil
 	}
-	if answer, err := openai.ReadAnswer(e.Response); err != nil || !answer.Done && answer.ErrorCode == "" {
+	if answer, err := openaiclient.ReadAnswer(e.Response); err != nil || !answer.Done && answer.ErrorCode == "" {
 		return fmt.Errorf("the stream stopped before its last event: %w", io.ErrUnexpectedEOF)
 	}
 	if t.Verified != nil {

@@ -24,7 +24,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 var (
@@ -71,7 +71,7 @@ type Verifier struct {
 	mu      sync.Mutex
 	id      audit.Hash    // of the accord; zero only until an unpinned verifier has fetched one
 	accord  *audit.Accord // nil if only the identity is known so far
-	bodies  *openai.Verifier
+	bodies  *openaiclient.Verifier
 	learned []byte // the last encoded accord that was accepted
 }
 
@@ -157,7 +157,7 @@ func (v *Verifier) adopt(a *audit.Accord) (err error) {
 		}
 	}
 	if a != v.accord {
-		v.id, v.accord, v.bodies = a.ID(), a, openai.NewVerifier(a)
+		v.id, v.accord, v.bodies = a.ID(), a, openaiclient.NewVerifier(a)
 	}
 	return nil
 }
@@ -199,7 +199,7 @@ func (v *Verifier) check(e *Exchange) (*Result, error) {
 			return nil, err
 		}
 	}
-	saved := openai.HistoryEntry{Response: e.Response}
+	saved := openaiclient.HistoryEntry{Response: e.Response}
 	r, err := v.checkBodies(e.Request, saved.Body(), e.Receipt)
 	if err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ var chatFields = fields{
 		"chat_template_kwargs": {`{}`, "The accord fixes the chat template. To control reasoning, use reasoning_effort"},
 		"guided_json":          {"", "Use response_format"},
 		"grammar":              {"", "Use response_format"},
-		"input":                {"", "Use messages, or send the request to " + responsesPath},
+		"input":                {"", "Use messages, or send the request to " + ResponsesPath},
 		"max_output_tokens":    {"", "Use max_tokens"},
 	}),
 }
@@ -52,25 +52,25 @@ const (
 	onlyStandardSampling = "Use temperature, top_p, frequency_penalty or presence_penalty"
 )
 
-func (chat) readRequest(r *reader, q *request) {
+func (Chat) readRequest(r *Reader, q *Request) {
 	p := &q.prompt
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "messages":
-			for range r.elements() {
+			for range r.Elements() {
 				m := readMessage(r)
 				p.add(&m)
 			}
 		case "max_tokens", "max_completion_tokens":
-			n := uint32(r.int(1, MaxTokens))
+			n := uint32(r.Int(1, MaxTokens))
 			if q.MaxTokens != 0 && q.MaxTokens != n {
-				r.invalid("disagrees with the other limit on tokens")
+				r.Invalid("disagrees with the other limit on tokens")
 			}
 			q.MaxTokens = n
 		case "stream_options":
-			q.includeUsage = readStreamOptions(r)
+			q.IncludeUsage = readStreamOptions(r)
 		case "tools":
-			for range r.elements() {
+			for range r.Elements() {
 				p.addTool(r, readTool(r))
 			}
 		case "tool_choice":
@@ -80,7 +80,7 @@ func (chat) readRequest(r *reader, q *request) {
 		case "stop":
 			p.stop = r.stops()
 		case "reasoning_effort":
-			p.effort = r.oneOf(efforts...)
+			p.effort = r.OneOf(efforts...)
 		default:
 			q.readSetting(r, name, &chatFields)
 		}
@@ -88,8 +88,8 @@ func (chat) readRequest(r *reader, q *request) {
 	r.require(p.hasMessages(), "messages")
 }
 
-func readStreamOptions(r *reader) (includeUsage bool) {
-	for name := range r.members() {
+func readStreamOptions(r *Reader) (includeUsage bool) {
+	for name := range r.Members() {
 		switch string(name) {
 		case "include_usage":
 			includeUsage = r.bool()
@@ -104,9 +104,9 @@ func readStreamOptions(r *reader) (includeUsage bool) {
 
 // readWrapped reads an object of the form {"type":"function","function":{...}}, in which the API wraps tools.
 // It calls readFunction to read the inner object.
-func readWrapped(r *reader, readFunction func()) {
+func readWrapped(r *Reader, readFunction func()) {
 	found := false
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "type":
 			readFunctionType(r)
@@ -130,26 +130,26 @@ var wrapperFields = fields{
 	},
 }
 
-func readFunctionType(r *reader) {
-	if string(r.text()) != "function" {
+func readFunctionType(r *Reader) {
+	if string(r.Text()) != "function" {
 		r.unsupportedValue("must be function. Describe the tool as a function, and run it yourself")
 	}
 }
 
-func readTool(r *reader) (d definition) {
+func readTool(r *Reader) (d definition) {
 	readWrapped(r, func() { d = readDefinition(r, "parameters", fields{}) })
 	return d
 }
 
 // readDefinition reads a function, or the json_schema of a response format. They differ only in the name of
 // the field that holds the schema. others describes any further members that the dialect has there.
-func readDefinition(r *reader, schemaName string, others fields) (d definition) {
-	for name := range r.members() {
+func readDefinition(r *Reader, schemaName string, others fields) (d definition) {
+	for name := range r.Members() {
 		switch string(name) {
 		case "name":
 			d.name = r.toolName()
 		case "description":
-			d.description = r.text()
+			d.description = r.Text()
 		case schemaName:
 			d.schema = r.schema()
 		case "strict":
@@ -164,13 +164,13 @@ func readDefinition(r *reader, schemaName string, others fields) (d definition) 
 	return d
 }
 
-func readToolChoice(r *reader, p *promptBuilder) {
+func readToolChoice(r *Reader, p *promptBuilder) {
 	if r.peek() != '{' {
-		p.toolChoice = r.oneOf(toolChoices...)
+		p.toolChoice = r.OneOf(toolChoices...)
 		return
 	}
 	readWrapped(r, func() {
-		for name := range r.members() {
+		for name := range r.Members() {
 			if string(name) == "name" {
 				p.forcedTool = r.toolName()
 			} else {
@@ -181,12 +181,12 @@ func readToolChoice(r *reader, p *promptBuilder) {
 	})
 }
 
-func readResponseFormat(r *reader, p *promptBuilder) {
+func readResponseFormat(r *Reader, p *promptBuilder) {
 	var kind string
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "type":
-			kind = r.oneOf("text", "json_object", "json_schema")
+			kind = r.OneOf("text", "json_object", "json_schema")
 		case "json_schema":
 			p.jsonSchema = new(readDefinition(r, "schema", fields{}))
 		default:
@@ -211,34 +211,34 @@ var messageFields = fields{
 	},
 }
 
-func readMessage(r *reader) (m message) {
+func readMessage(r *Reader) (m message) {
 	var hasContent bool
-	var reasoning quoted // under the name that some servers give it
-	for name := range r.members() {
+	var reasoning Quoted // under the name that some servers give it
+	for name := range r.Members() {
 		switch string(name) {
 		case "role":
-			m.role = r.oneOf(roles...)
+			m.role = r.OneOf(roles...)
 		case "content":
 			hasContent = true
 			if r.peek() != '[' {
-				m.text = r.text()
+				m.text = r.Text()
 				continue
 			}
-			for range r.elements() {
+			for range r.Elements() {
 				m.parts = append(m.parts, readPart(r))
 			}
 		case "name":
-			m.name = r.text()
+			m.name = r.Text()
 		case "reasoning_content":
-			m.reasoning = r.text()
+			m.reasoning = r.Text()
 		case "reasoning":
-			reasoning = r.text()
+			reasoning = r.Text()
 		case "tool_calls":
-			for range r.elements() {
+			for range r.Elements() {
 				m.calls = append(m.calls, readToolCall(r))
 			}
 		case "tool_call_id":
-			m.callID = r.text()
+			m.callID = r.Text()
 		default:
 			r.other(&messageFields)
 		}
@@ -264,12 +264,12 @@ var partFields = fields{
 }
 
 // readPart reads one part of a message whose content is an array.
-func readPart(r *reader) (p part) {
+func readPart(r *Reader) (p part) {
 	kind := r.objectType("", noFiles, "text", "image_url")
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "text":
-			p.text = r.text()
+			p.text = r.Text()
 		case "image_url":
 			p.image, p.detail = readImage(r)
 		default:
@@ -281,16 +281,16 @@ func readPart(r *reader) (p part) {
 	return p
 }
 
-func readImage(r *reader) (url quoted, detail string) {
+func readImage(r *Reader) (url Quoted, detail string) {
 	if r.peek() != '{' { // as in LangChain's older examples
 		return r.imageURL(), ""
 	}
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "url":
 			url = r.imageURL()
 		case "detail":
-			detail = r.oneOf(details...)
+			detail = r.OneOf(details...)
 		default:
 			r.unknown("url", "detail")
 		}
@@ -300,11 +300,11 @@ func readImage(r *reader) (url quoted, detail string) {
 }
 
 // readToolCall reads a call in an assistant's message.
-func readToolCall(r *reader) (c toolCall) {
-	for name := range r.members() {
+func readToolCall(r *Reader) (c toolCall) {
+	for name := range r.Members() {
 		switch string(name) {
 		case "id":
-			c.id = r.text()
+			c.id = r.Text()
 		case "type":
 			readFunctionType(r)
 		case "function":
@@ -320,13 +320,13 @@ func readToolCall(r *reader) (c toolCall) {
 	return c
 }
 
-func readCalledFunction(r *reader) (function, arguments quoted) {
-	for name := range r.members() {
+func readCalledFunction(r *Reader) (function, arguments Quoted) {
+	for name := range r.Members() {
 		switch string(name) {
 		case "name":
 			function = r.toolName()
 		case "arguments":
-			arguments = r.text()
+			arguments = r.Text()
 		case "parsed_arguments": // OpenAI's libraries add it
 			r.value()
 		default:

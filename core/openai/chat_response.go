@@ -11,11 +11,11 @@ import (
 
 // This file writes the response to a chat completion. A stream has one chunk of JSON for each event of the
 // answer, because the members of a single chunk have no order, and a client must be able to rebuild the events.
-// Checkers hold a response to every byte of this (see isAsTapWrites), so any change here changes the format.
+// Checkers hold a response to every byte of this (see package openaiclient), so any change here changes the format.
 
-// A chatEncoder writes the body of one response.
-type chatEncoder struct {
-	head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
+// A ChatEncoder writes the body of one response.
+type ChatEncoder struct {
+	Head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
 	id           responseID
 	includeUsage bool
 	begun        bool // a chunk of the stream has been written
@@ -25,8 +25,8 @@ type chatEncoder struct {
 	room         [144]byte // holds head, unless the model's name is long
 }
 
-func (chat) newEncoder(q *request, salt wire.Salt) encoder {
-	e := &chatEncoder{id: idOf(salt), includeUsage: q.includeUsage}
+func (Chat) NewEncoder(q *Request, salt wire.Salt) Encoder {
+	e := &ChatEncoder{id: idOf(salt), includeUsage: q.IncludeUsage}
 	b, object := e.room[:0], "chat.completion"
 	if q.Stream {
 		b, object = append(b, "data: "...), "chat.completion.chunk"
@@ -35,12 +35,12 @@ func (chat) newEncoder(q *request, salt wire.Salt) encoder {
 	b = append(append(b, `","object":"`...), object...)
 	b = strconv.AppendInt(append(b, `","created":`...), createdAt(salt), 10)
 	b = AppendString(append(b, `,"model":`...), q.Model)
-	e.head = append(b, `,"choices":[`...)
+	e.Head = append(b, `,"choices":[`...)
 	return e
 }
 
-// chatFinish returns the API's finish_reason for a complete answer.
-func chatFinish(reason wire.FinishReason, calls int) string {
+// ChatFinish returns the API's finish_reason for a complete answer.
+func ChatFinish(reason wire.FinishReason, calls int) string {
 	switch {
 	case reason == wire.Length:
 		return "length"
@@ -50,7 +50,7 @@ func chatFinish(reason wire.FinishReason, calls int) string {
 	return "stop"
 }
 
-func (e *chatEncoder) whole(b []byte, p link.Piece) []byte {
+func (e *ChatEncoder) Whole(b []byte, p link.Piece) []byte {
 	var reasoning, content []byte
 	var calls [][2][]byte // the name and the arguments of each
 	for event := range e.events.Events(p.Text) {
@@ -65,7 +65,7 @@ func (e *chatEncoder) whole(b []byte, p link.Piece) []byte {
 			calls[len(calls)-1][1] = event.Text
 		}
 	}
-	b = append(append(b, e.head...), `{"index":0,"message":{"role":"assistant","content":`...)
+	b = append(append(b, e.Head...), `{"index":0,"message":{"role":"assistant","content":`...)
 	if len(content) == 0 && len(calls) > 0 {
 		b = append(b, "null"...)
 	} else {
@@ -79,22 +79,22 @@ func (e *chatEncoder) whole(b []byte, p link.Piece) []byte {
 			return e.appendNewCall(append(b, '{'), call[0], call[1])
 		})
 	}
-	b = AppendString(append(b, `,"refusal":null},"logprobs":null,"finish_reason":`...), chatFinish(p.Finish, len(calls)))
+	b = AppendString(append(b, `,"refusal":null},"logprobs":null,"finish_reason":`...), ChatFinish(p.Finish, len(calls)))
 	return appendChatUsage(append(b, "}]"...), p.Usage)
 }
 
 // appendNewCall appends the last members of a tool call, with the next id, and closes its object.
-func (e *chatEncoder) appendNewCall(b, name, arguments []byte) []byte {
+func (e *ChatEncoder) appendNewCall(b, name, arguments []byte) []byte {
 	b = fmt.Appendf(b, `"id":"call_%s%04x"`, e.id[:], e.calls)
 	e.calls++
 	b = AppendString(append(b, `,"type":"function","function":{"name":`...), name)
 	return append(AppendString(append(b, `,"arguments":`...), arguments), "}}"...)
 }
 
-func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
+func (e *ChatEncoder) Part(b []byte, p link.Piece) []byte {
 	const moreToCome = `},"finish_reason":null}]}` + "\n\n"
 	if e.inContent && p.Finish == wire.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
-		b = append(append(b, e.head...), `{"index":0,"delta":{"content":"`...)
+		b = append(append(b, e.Head...), `{"index":0,"delta":{"content":"`...)
 		return append(append(b, p.Text...), `"`+moreToCome...)
 	}
 	open := false // whether the last event's delta is still open
@@ -116,9 +116,9 @@ func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 	if !p.Finish.Complete() {
 		return append(b, moreToCome...)
 	}
-	b = append(AppendString(append(b, `},"finish_reason":`...), chatFinish(p.Finish, e.calls)), "}]}\n\n"...)
+	b = append(AppendString(append(b, `},"finish_reason":`...), ChatFinish(p.Finish, e.calls)), "}]}\n\n"...)
 	if e.includeUsage {
-		b = append(append(b, e.head...), ']')
+		b = append(append(b, e.Head...), ']')
 		b = append(appendChatUsage(b, p.Usage), "\n\n"...)
 	}
 	return b
@@ -138,8 +138,8 @@ func isPlainToken(text []byte) bool {
 }
 
 // openDelta begins a chunk, and stops inside its delta.
-func (e *chatEncoder) openDelta(b []byte) []byte {
-	b = append(append(b, e.head...), `{"index":0,"delta":{`...)
+func (e *ChatEncoder) openDelta(b []byte) []byte {
+	b = append(append(b, e.Head...), `{"index":0,"delta":{`...)
 	if !e.begun {
 		b, e.begun = append(b, `"role":"assistant"`...), true
 	}
@@ -147,7 +147,7 @@ func (e *chatEncoder) openDelta(b []byte) []byte {
 }
 
 // appendDelta appends the member of a delta that carries an event.
-func (e *chatEncoder) appendDelta(b []byte, event link.Event) []byte {
+func (e *ChatEncoder) appendDelta(b []byte, event link.Event) []byte {
 	switch event.Kind {
 	case link.Content:
 		return AppendString(append(b, `"content":`...), event.Text)
@@ -161,10 +161,10 @@ func (e *chatEncoder) appendDelta(b []byte, event link.Event) []byte {
 	return append(AppendString(append(b, `,"function":{"arguments":`...), event.Text), "}}]"...)
 }
 
-func (*chatEncoder) done(b []byte) []byte { return append(b, "data: [DONE]\n\n"...) }
+func (*ChatEncoder) Done(b []byte) []byte { return append(b, "data: [DONE]\n\n"...) }
 
-func (*chatEncoder) failure(b []byte, e *Error) []byte {
-	return append(e.appendJSON(append(b, "data: "...)), "\n\n"...)
+func (*ChatEncoder) Failure(b []byte, e *Error) []byte {
+	return append(e.AppendJSON(append(b, "data: "...)), "\n\n"...)
 }
 
 // appendChatUsage appends the token counts, and closes the JSON object that a chatEncoder's head opened.

@@ -1,3 +1,7 @@
+// Package openai translates OpenAI's two APIs, chat completions and Responses: from a request's JSON to a [link.Request],
+// and from an answer's pieces to a response's JSON. It does no I/O.
+//
+// Read dialect.go first, and then request.go. prompt.go writes the canonical prompt for every dialect.
 package openai
 
 import (
@@ -7,74 +11,75 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A dialect is one of OpenAI's APIs for asking a model, such as chat completions. It only translates: from
-// its own JSON to a [link.Request], from an answer's events to its own JSON, and, for clients, back to the
-// events. The backend never learns which dialect a client spoke.
-type dialect interface {
+// A Dialect is one of OpenAI's APIs for asking a model, such as chat completions. It only translates: from
+// its own JSON to a [link.Request], and from an answer's events to its own JSON. The backend
+// never learns which dialect a client spoke.
+type Dialect interface {
 	// readRequest reads the body of a request into q, whose sampling parameters start at their defaults. It
 	// leaves any error in r.
-	readRequest(r *reader, q *request)
-	// newEncoder returns the encoder of the response to q. It must not keep q's prompt, or anything else
+	readRequest(r *Reader, q *Request)
+	// NewEncoder returns the encoder of the response to q. It must not keep q's prompt, or anything else
 	// that shares the memory of the request's body.
-	newEncoder(q *request, salt wire.Salt) encoder
-	// readAnswer reads the body of a response: a whole one, or a stream up to the end of any release.
-	readAnswer(body []byte) (*Answer, error)
-	// isAsTapWrites reports whether a body, which readAnswer has read as a, is byte for byte what a tap writes for that
-	// answer, given the request and the receipt.
-	isAsTapWrites(body []byte, a *Answer, q *request, r *wire.Receipt) bool
+	NewEncoder(q *Request, salt wire.Salt) Encoder
 }
 
-// An encoder writes the body of one response. Each method appends to b. A [Call] uses either whole alone, or
+// An Encoder writes the body of one response. Each method appends to b. A [api.Call] uses either whole alone, or
 // else part for each release, and at last done or failure. It writes the receipts between them itself.
-type encoder interface {
-	// whole appends an unstreamed response. The piece is the entire answer, which is complete and collated.
-	whole(b []byte, p link.Piece) []byte
-	// part appends at least one server-sent event for the next piece of a stream. If the piece is complete,
+type Encoder interface {
+	// Whole appends an unstreamed response. The piece is the entire answer, which is complete and collated.
+	Whole(b []byte, p link.Piece) []byte
+	// Part appends at least one server-sent event for the next piece of a stream. If the piece is complete,
 	// the events also say how the answer ended.
-	part(b []byte, p link.Piece) []byte
-	// done appends what ends the stream of a complete answer.
-	done(b []byte) []byte
-	// failure appends the event that ends any other stream.
-	failure(b []byte, e *Error) []byte
+	Part(b []byte, p link.Piece) []byte
+	// Done appends what ends the stream of a complete answer.
+	Done(b []byte) []byte
+	// Failure appends the event that ends any other stream.
+	Failure(b []byte, e *Error) []byte
 }
 
-// chat is the dialect of /v1/chat/completions. Its methods are in the files named chat_*.go.
-type chat struct{}
+// Chat is the dialect of /v1/chat/completions. Its methods are in the files named chat_*.go.
+type Chat struct{}
 
-// responses is the dialect of /v1/responses. Its methods are in the files named responses_*.go.
-type responses struct {
-	sendsReferences bool // the client will send back the ids of output items, in place of the items; see memoPrefix
+// Responses is the dialect of /v1/responses. Its methods are in the files named responses_*.go.
+type Responses struct {
+	SendsReferences bool // the client will send back the ids of output items, in place of the items; see memoPrefix
 }
 
-// responsesFor returns the Responses dialect for a client with the given User-Agent.
-func responsesFor(userAgent string) responses {
-	return responses{sendsReferences: strings.Contains(userAgent, "ai-sdk")}
+// ResponsesFor returns the Responses dialect for a client with the given User-Agent.
+func ResponsesFor(userAgent string) Responses {
+	return Responses{SendsReferences: strings.Contains(userAgent, "ai-sdk")}
 }
 
-// dialectAt returns the dialect that is served at a request's path, or nil.
-func dialectAt(path, userAgent string) dialect {
+// DialectAt returns the dialect that is served at a request's path, or nil.
+func DialectAt(path, userAgent string) Dialect {
 	switch path {
-	case completionsPath:
-		return chat{}
-	case responsesPath:
-		return responsesFor(userAgent)
+	case CompletionsPath:
+		return Chat{}
+	case ResponsesPath:
+		return ResponsesFor(userAgent)
 	}
 	return nil
 }
 
-// dialectOf returns the dialect of a request's body, for a client that did not save the path. One dialect
+// DialectOf returns the dialect of a request's body, for a client that did not save the path. One dialect
 // requires the member "input", and the other refuses it.
-func dialectOf(request []byte) dialect {
-	r := newReader(request)
+func DialectOf(request []byte) Dialect {
+	r := NewReader(request)
 	defer r.discard()
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "messages":
-			return chat{}
+			return Chat{}
 		case "input":
-			return responses{}
+			return Responses{}
 		}
 		r.value()
 	}
-	return chat{}
+	return Chat{}
 }
+
+// The paths at which the dialects are served.
+const (
+	CompletionsPath = "/v1/chat/completions"
+	ResponsesPath   = "/v1/responses"
+)

@@ -26,7 +26,7 @@ type limit struct {
 
 // other reads the value of a member that is not one of f.known. It accepts the member only if dropping it
 // cannot change the answer.
-func (r *reader) other(f *fields) {
+func (r *Reader) other(f *fields) {
 	name := string(r.name)
 	v := r.value()
 	if r.err != nil || slices.Contains(f.ignored, name) {
@@ -51,7 +51,7 @@ func (r *reader) other(f *fields) {
 }
 
 // unknown rejects the current member of an object whose members have the given names.
-func (r *reader) unknown(names ...string) {
+func (r *Reader) unknown(names ...string) {
 	advice := "Remove it. An answer must be repeatable, so this server never ignores a field that might change it"
 	if meant := nearest(r.name, names); meant != "" {
 		advice = "Did you mean " + meant + "?"
@@ -59,9 +59,9 @@ func (r *reader) unknown(names ...string) {
 	r.reject("unknown_parameter", "", "is unknown. "+advice)
 }
 
-// oneOf reads a string that must be one of the choices.
-func (r *reader) oneOf(choices ...string) string {
-	text := r.text()
+// OneOf reads a string that must be one of the choices.
+func (r *Reader) OneOf(choices ...string) string {
+	text := r.Text()
 	for _, choice := range choices {
 		if string(text) == choice {
 			return choice
@@ -71,7 +71,7 @@ func (r *reader) oneOf(choices ...string) string {
 	if meant := nearest(text, choices); meant != "" {
 		complaint += ". Did you mean " + meant + "?"
 	}
-	r.invalid(complaint)
+	r.Invalid(complaint)
 	return ""
 }
 
@@ -79,17 +79,17 @@ func (r *reader) oneOf(choices ...string) string {
 // unread, so that the caller can choose how to read it: the type may be the object's last member.
 //
 // It rejects any type but the supported ones. The error has the advice, unless the type looks like a typo.
-func (r *reader) objectType(fallback, advice string, supported ...string) string {
+func (r *Reader) objectType(fallback, advice string, supported ...string) string {
 	if r.peek() != '{' {
 		r.value()
-		r.invalid("must be an object")
+		r.Invalid("must be an object")
 		return ""
 	}
 	kind := fallback
-	ahead := newReader(bytes.TrimLeft(r.document[r.decoder.InputOffset():], " \t\r\n,:"))
-	for name := range ahead.members() {
+	ahead := NewReader(bytes.TrimLeft(r.document[r.decoder.InputOffset():], " \t\r\n,:"))
+	for name := range ahead.Members() {
 		if string(name) == "type" {
-			kind = ahead.shortString()
+			kind = ahead.ShortString()
 			break
 		}
 		ahead.value()
@@ -112,28 +112,28 @@ func (r *reader) objectType(fallback, advice string, supported ...string) string
 	return ""
 }
 
-// invalid rejects the value that was just read.
-func (r *reader) invalid(complaint string) { r.reject("invalid_value", "", complaint) }
+// Invalid rejects the value that was just read.
+func (r *Reader) Invalid(complaint string) { r.reject("invalid_value", "", complaint) }
 
 // unsupportedValue rejects the value that was just read, which other servers may accept.
-func (r *reader) unsupportedValue(complaint string) { r.reject("unsupported_value", "", complaint) }
+func (r *Reader) unsupportedValue(complaint string) { r.reject("unsupported_value", "", complaint) }
 
 // require rejects the object that was just read for lack of a member, unless present is true.
-func (r *reader) require(present bool, member string) {
+func (r *Reader) require(present bool, member string) {
 	if !present {
 		r.reject("missing_required_parameter", member, "is required, and may not be empty")
 	}
 }
 
 // forbid rejects a member of the object that was just read, if misplaced is true.
-func (r *reader) forbid(misplaced bool, member, complaint string) {
+func (r *Reader) forbid(misplaced bool, member, complaint string) {
 	if misplaced {
 		r.reject("invalid_value", member, complaint)
 	}
 }
 
 // reject records an error about the value that was just read, or about the given member of that value.
-func (r *reader) reject(code, member, complaint string) {
+func (r *Reader) reject(code, member, complaint string) {
 	if r.err != nil {
 		return
 	}
@@ -158,7 +158,7 @@ func (r *reader) reject(code, member, complaint string) {
 
 // path returns where in the document the reader is. It stops early, at any name that is not a short
 // identifier, so that an error cannot echo a user's text.
-func (r *reader) path() (path string, whole bool) {
+func (r *Reader) path() (path string, whole bool) {
 	depth := 0
 	for step := range r.decoder.StackPointer().Tokens() {
 		depth++

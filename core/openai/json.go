@@ -10,12 +10,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// A reader parses one JSON document in a single pass. Its decoder rejects duplicate names, invalid UTF-8
+// A Reader parses one JSON document in a single pass. Its decoder rejects duplicate names, invalid UTF-8
 // and lone surrogates, because those let two parsers read one document differently.
 //
 // The reader keeps its first error, after which every method does nothing. Callers can therefore read
 // without checking each step, and get the error from close.
-type reader struct {
+type Reader struct {
 	decoder  jsontext.Decoder
 	document []byte
 	input    bytes.Buffer // holds document, which the decoder then reads without copying
@@ -24,17 +24,17 @@ type reader struct {
 	err      *Error
 }
 
-var readers = sync.Pool{New: func() any { return new(reader) }}
+var readers = sync.Pool{New: func() any { return new(Reader) }}
 
-func newReader(document []byte) *reader {
-	r := readers.Get().(*reader)
+func NewReader(document []byte) *Reader {
+	r := readers.Get().(*Reader)
 	r.document, r.input, r.err = document, *bytes.NewBuffer(document), nil
 	r.decoder.Reset(&r.input)
 	return r
 }
 
-// close checks that nothing follows the document, discards r, and returns r's error.
-func (r *reader) close() error {
+// Close checks that nothing follows the document, discards r, and returns r's error.
+func (r *Reader) Close() error {
 	defer r.discard()
 	if r.err == nil && len(bytes.TrimLeft(r.decoder.UnreadBuffer(), " \t\r\n")) > 0 {
 		r.malformed()
@@ -46,7 +46,7 @@ func (r *reader) close() error {
 }
 
 // discard returns r to the pool. It does not look at the rest of the document, so its cost does not grow with that.
-func (r *reader) discard() {
+func (r *Reader) discard() {
 	r.document, r.input, r.name = nil, bytes.Buffer{}, nil
 	r.decoder.Reset(&r.input)
 	if cap(r.scratch) <= 1<<20 {
@@ -55,22 +55,15 @@ func (r *reader) discard() {
 }
 
 // malformed records a syntax error. It leaves out the decoder's own message, which quotes the input.
-func (r *reader) malformed() {
+func (r *Reader) malformed() {
 	if r.err == nil {
 		r.err = &Error{Status: 400, Code: "invalid_json", Message: fmt.Sprintf(
 			"The body is not strict JSON (one value, valid UTF-8, no duplicate keys) after byte %d.", r.decoder.InputOffset())}
 	}
 }
 
-// expect rejects a response, unless ok is true. Nobody sees the message.
-func (r *reader) expect(ok bool) {
-	if !ok {
-		r.invalid("is unexpected")
-	}
-}
-
 // peek returns the kind of the next token, or 0 after an error.
-func (r *reader) peek() jsontext.Kind {
+func (r *Reader) peek() jsontext.Kind {
 	if r.err != nil {
 		return 0
 	}
@@ -82,7 +75,7 @@ func (r *reader) peek() jsontext.Kind {
 }
 
 // value reads a value of any kind. The result shares the document's memory.
-func (r *reader) value() jsontext.Value {
+func (r *Reader) value() jsontext.Value {
 	if r.err != nil {
 		return nil
 	}
@@ -96,7 +89,7 @@ func (r *reader) value() jsontext.Value {
 }
 
 // take consumes the next token if it is of the given kind.
-func (r *reader) take(kind jsontext.Kind) bool {
+func (r *Reader) take(kind jsontext.Kind) bool {
 	if r.peek() != kind {
 		return false
 	}
@@ -106,16 +99,16 @@ func (r *reader) take(kind jsontext.Kind) bool {
 	return r.err == nil
 }
 
-// members yields the names in an object, and skips any whose value is null. The loop's body must read the
-// value, or reject it. The names are in the form of [quoted].
-func (r *reader) members() iter.Seq[[]byte] {
+// Members yields the names in an object, and skips any whose value is null. The loop's body must read the
+// value, or reject it. The names are in the form of [Quoted].
+func (r *Reader) Members() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if !r.take('{') {
 			r.value()
-			r.invalid("must be an object")
+			r.Invalid("must be an object")
 		}
 		for !r.take('}') && r.err == nil {
-			r.name = r.text()
+			r.name = r.Text()
 			if !r.take('n') && (r.err != nil || !yield(r.name)) {
 				return
 			}
@@ -123,26 +116,26 @@ func (r *reader) members() iter.Seq[[]byte] {
 	}
 }
 
-// elements yields the indexes of an array. The loop's body must read each element.
-func (r *reader) elements() iter.Seq[int] {
+// Elements yields the indexes of an array. The loop's body must read each element.
+func (r *Reader) Elements() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		if !r.take('[') {
 			r.value()
-			r.invalid("must be an array")
+			r.Invalid("must be an array")
 		}
 		for i := 0; !r.take(']') && r.err == nil && yield(i); i++ {
 		}
 	}
 }
 
-// text reads a string. The result is nil only after an error, and may share the document's memory.
-func (r *reader) text() quoted {
+// Text reads a string. The result is nil only after an error, and may share the document's memory.
+func (r *Reader) Text() Quoted {
 	v := r.value()
 	if len(v) == 0 || v[0] != '"' {
-		r.invalid("must be a string")
+		r.Invalid("must be a string")
 		return nil
 	}
-	if text := quoted(v[1 : len(v)-1]); text.isCanonical() {
+	if text := Quoted(v[1 : len(v)-1]); text.isCanonical() {
 		return text
 	}
 	r.scratch, _ = jsontext.AppendUnquote(r.scratch[:0], v) // cannot fail, since the decoder has validated v
@@ -150,16 +143,16 @@ func (r *reader) text() quoted {
 }
 
 // boundedText reads a string of at least one byte, and at most the given number.
-func (r *reader) boundedText(most int) quoted {
-	text := r.text()
-	if n := len(r.unescape(text)); n == 0 || n > most {
-		r.invalid(fmt.Sprintf("must have from 1 to %d bytes", most))
+func (r *Reader) boundedText(most int) Quoted {
+	text := r.Text()
+	if n := len(r.Unescape(text)); n == 0 || n > most {
+		r.Invalid(fmt.Sprintf("must have from 1 to %d bytes", most))
 	}
 	return text
 }
 
-// unescape returns the characters that text stands for. The result is valid only until r is next used.
-func (r *reader) unescape(text quoted) []byte {
+// Unescape returns the characters that text stands for. The result is valid only until r is next used.
+func (r *Reader) Unescape(text Quoted) []byte {
 	if bytes.IndexByte(text, '\\') < 0 {
 		return text
 	}
@@ -167,8 +160,8 @@ func (r *reader) unescape(text quoted) []byte {
 	return r.scratch
 }
 
-// shortString reads a string that is expected to be short. It does not limit the length.
-func (r *reader) shortString() string { return string(r.unescape(r.text())) }
+// ShortString reads a string that is expected to be short. It does not limit the length.
+func (r *Reader) ShortString() string { return string(r.Unescape(r.Text())) }
 
 // maxSchemaDepth is how deeply a JSON schema may nest. Engines compile schemas by recursion, so a much deeper
 // one could crash them.
@@ -177,25 +170,25 @@ const maxSchemaDepth = 64
 // schema reads an object of the client's own design, such as a JSON schema. It returns it without white
 // space, and with canonical strings. The order of members and the spelling of numbers stay as they are, because
 // a chat template copies both into what the model reads.
-func (r *reader) schema() []byte {
+func (r *Reader) schema() []byte {
 	if r.peek() != '{' {
 		r.value()
-		r.invalid("must be an object")
+		r.Invalid("must be an object")
 	}
 	schema, depth := r.appendValue(nil, maxSchemaDepth)
 	if depth > maxSchemaDepth {
-		r.invalid(fmt.Sprintf("may nest at most %d objects and arrays. Move the inner parts to $defs", maxSchemaDepth))
+		r.Invalid(fmt.Sprintf("may nest at most %d objects and arrays. Move the inner parts to $defs", maxSchemaDepth))
 	}
 	return schema
 }
 
 // appendValue reads any value and appends it, as for schema. It returns how deeply the value nests. If that is
 // more than room, it has skipped the deepest parts.
-func (r *reader) appendValue(b []byte, room int) (_ []byte, depth int) {
+func (r *Reader) appendValue(b []byte, room int) (_ []byte, depth int) {
 	open, end := r.peek(), jsontext.Kind('}')
 	switch {
 	case open == '"':
-		return r.text().append(b), 0
+		return r.Text().append(b), 0
 	case open != '{' && open != '[':
 		return append(b, r.value()...), 0
 	case room == 0:
@@ -209,7 +202,7 @@ func (r *reader) appendValue(b []byte, room int) (_ []byte, depth int) {
 	for !r.take(end) && r.err == nil {
 		b = separate(b)
 		if open == '{' {
-			b = append(r.text().append(b), ':')
+			b = append(r.Text().append(b), ':')
 		}
 		var inner int
 		b, inner = r.appendValue(b, room-1)
@@ -218,27 +211,27 @@ func (r *reader) appendValue(b []byte, room int) (_ []byte, depth int) {
 	return append(b, byte(end)), depth + 1
 }
 
-func (r *reader) bool() bool {
+func (r *Reader) bool() bool {
 	kind := r.value().Kind()
 	if kind != 't' && kind != 'f' {
-		r.invalid("must be true or false")
+		r.Invalid("must be true or false")
 	}
 	return kind == 't'
 }
 
-func (r *reader) int(least, most int64) int64 {
+func (r *Reader) Int(least, most int64) int64 {
 	n, err := strconv.ParseInt(string(r.value()), 10, 64)
 	if err != nil || n < least || n > most {
-		r.invalid(fmt.Sprintf("must be an integer from %d to %d", least, most))
+		r.Invalid(fmt.Sprintf("must be an integer from %d to %d", least, most))
 	}
 	return n
 }
 
 // float reads a number, and rounds it to 32 bits.
-func (r *reader) float(least, most float64) float32 {
+func (r *Reader) float(least, most float64) float32 {
 	f, err := strconv.ParseFloat(string(r.value()), 64)
 	if err != nil || f < least || f > most {
-		r.invalid(fmt.Sprintf("must be a number from %g to %g", least, most))
+		r.Invalid(fmt.Sprintf("must be a number from %g to %g", least, most))
 	}
 	if float32(f) == 0 {
 		return 0 // and never -0, so that zero has one encoding

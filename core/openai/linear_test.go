@@ -26,16 +26,16 @@ var (
 	}
 )
 
-func parserOf(d dialect) func([]byte) {
-	return func(body []byte) { _, _ = parseRequest(d, body, MaxTokens) }
+func parserOf(d Dialect) func([]byte) {
+	return func(body []byte) { _, _ = Parse(d, body, MaxTokens) }
 }
 
 func TestARequestCostsAFixedTimeForEachByte(t *testing.T) {
 	for _, example := range chatExamples {
-		lineartest.Check(t, []byte(example), parserOf(chat{}))
+		lineartest.Check(t, []byte(example), parserOf(Chat{}))
 	}
 	for _, example := range responsesExamples {
-		lineartest.Check(t, []byte(example), parserOf(responses{}))
+		lineartest.Check(t, []byte(example), parserOf(Responses{}))
 	}
 }
 
@@ -50,5 +50,5 @@ func FuzzTimeOfARequest(f *testing.F) {
 	for _, pair := range translations {
 		seeds = append(seeds, []byte(pair[0]))
 	}
-	lineartest.Fuzz(f, func(body []byte) { _, _, _ = ParseRequest(body, MaxTokens) }, seeds...)
+	lineartest.Fuzz(f, func(body []byte) { _, _, _ = parseAny(body, MaxTokens) }, seeds...)
 }

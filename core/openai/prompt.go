@@ -26,11 +26,11 @@ const (
 type promptBuilder struct {
 	tools       []definition
 	toolChoice  string      // one of toolChoices
-	forcedTool  quoted      // the name of the tool that the model must call, in place of toolChoice
+	forcedTool  Quoted      // the name of the tool that the model must call, in place of toolChoice
 	serialCalls bool        // parallel_tool_calls is false
 	jsonObject  bool        // the answer must be some JSON object
 	jsonSchema  *definition // the answer must follow this schema
-	stop        []quoted
+	stop        []Quoted
 	effort      string // one of efforts
 
 	// messages is promptStart and the messages so far. Most prompts have nothing else, and then it needs no
@@ -50,31 +50,31 @@ var (
 
 // A definition is a named JSON schema: that of a tool's parameters, or of the answer.
 type definition struct {
-	name, description quoted
-	schema            []byte // from [reader.schema]; nil for a tool without parameters
+	name, description Quoted
+	schema            []byte // from [Reader.schema]; nil for a tool without parameters
 	strict            bool
 }
 
 // A message is one turn of the conversation.
 type message struct {
 	role      string // one of roles
-	text      quoted // the content, if it is one string
+	text      Quoted // the content, if it is one string
 	parts     []part // the content otherwise
-	name      quoted
-	reasoning quoted     // of an assistant
+	name      Quoted
+	reasoning Quoted     // of an assistant
 	calls     []toolCall // of an assistant
-	callID    quoted     // of a tool's result
+	callID    Quoted     // of a tool's result
 }
 
 // A part is some of a message's content: text, or else an image.
 type part struct {
-	text   quoted
-	image  quoted // from [reader.imageURL]
+	text   Quoted
+	image  Quoted // from [Reader.imageURL]
 	detail string // one of details
 }
 
 // A toolCall is a call that the model made in an earlier answer.
-type toolCall struct{ id, name, arguments quoted }
+type toolCall struct{ id, name, arguments Quoted }
 
 // newPromptBuilder returns a builder with room for the messages of a request of the given size.
 func newPromptBuilder(size int) promptBuilder {
@@ -182,7 +182,7 @@ func (p *promptBuilder) appendOptions(b []byte) []byte {
 		b = append(b, `"response_format":{"type":"json_object"},`...)
 	}
 	if len(p.stop) > 0 {
-		b = append(appendList(append(b, `"stop":`...), p.stop, quoted.append), ',')
+		b = append(appendList(append(b, `"stop":`...), p.stop, Quoted.append), ',')
 	}
 	if p.effort != "" {
 		b = append(AppendString(append(b, `"reasoning_effort":`...), p.effort), ',')
@@ -228,25 +228,25 @@ func separate(b []byte) []byte {
 // The remaining functions read those values of a prompt that have limits, which are the same in each dialect.
 
 // toolName reads the name of a tool. It accepts whatever a model may call, so that any answer can be sent back.
-func (r *reader) toolName() quoted { return r.boundedText(link.MaxToolName) }
+func (r *Reader) toolName() Quoted { return r.boundedText(link.MaxToolName) }
 
 // addTool adds the tool that r has just read.
-func (p *promptBuilder) addTool(r *reader, d definition) {
+func (p *promptBuilder) addTool(r *Reader, d definition) {
 	if len(p.tools) == maxTools {
-		r.invalid(fmt.Sprintf("is one too many: a request may have %d tools", maxTools))
+		r.Invalid(fmt.Sprintf("is one too many: a request may have %d tools", maxTools))
 	}
 	p.tools = append(p.tools, d)
 }
 
 // stops reads one stop string, or an array of them.
-func (r *reader) stops() (stops []quoted) {
+func (r *Reader) stops() (stops []Quoted) {
 	if r.peek() != '[' {
-		return []quoted{r.boundedText(maxStopLength)}
+		return []Quoted{r.boundedText(maxStopLength)}
 	}
-	for i := range r.elements() {
+	for i := range r.Elements() {
 		stops = append(stops, r.boundedText(maxStopLength))
 		if i == maxStops {
-			r.invalid(fmt.Sprintf("is one too many: a request may have %d stop strings", maxStops))
+			r.Invalid(fmt.Sprintf("is one too many: a request may have %d stop strings", maxStops))
 		}
 	}
 	return stops
@@ -258,8 +258,8 @@ const base64Alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123
 
 // imageURL reads a data URL that holds an image. Any other URL would have the engine fetch something that the
 // tap has not committed, and that a checker might not be able to fetch again.
-func (r *reader) imageURL() quoted {
-	url := r.text()
+func (r *Reader) imageURL() Quoted {
+	url := r.Text()
 	rest, isImage := bytes.CutPrefix(url, []byte("data:image/"))
 	kind, data, _ := bytes.Cut(rest, []byte(";base64,"))
 	padding := bytes.TrimLeft(data, base64Alphabet)

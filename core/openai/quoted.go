@@ -6,13 +6,13 @@ import (
 	"strings"
 )
 
-// A quoted is what stands between the quotes of a JSON string, in the one encoding of RFC 8785, which is also
+// A Quoted is what stands between the quotes of a JSON string, in the one encoding of RFC 8785, which is also
 // that of JavaScript's JSON.stringify. It escapes only quotes, backslashes and control characters, each in the
 // shortest way.
 //
 // Most clients send their strings in just that encoding. Keeping them in it lets a prompt be copied from the
 // request without being decoded.
-type quoted []byte
+type Quoted []byte
 
 // The characters in escaped are written as a backslash and the letter at the same place in escapeLetters. The
 // other control characters are written as \u00xx.
@@ -22,10 +22,10 @@ const (
 )
 
 // append appends the string with its quotes.
-func (q quoted) append(b []byte) []byte { return append(append(append(b, '"'), q...), '"') }
+func (q Quoted) append(b []byte) []byte { return append(append(append(b, '"'), q...), '"') }
 
 // appendUnlessEmpty appends a prefix and the string, or nothing if the string is empty.
-func (q quoted) appendUnlessEmpty(b []byte, prefix string) []byte {
+func (q Quoted) appendUnlessEmpty(b []byte, prefix string) []byte {
 	if len(q) == 0 {
 		return b
 	}
@@ -33,7 +33,7 @@ func (q quoted) appendUnlessEmpty(b []byte, prefix string) []byte {
 }
 
 // isCanonical reports whether the inside of a valid JSON string is certain to be in the canonical encoding.
-func (q quoted) isCanonical() bool {
+func (q Quoted) isCanonical() bool {
 	for {
 		i := bytes.IndexByte(q, '\\')
 		if i < 0 {
@@ -47,7 +47,7 @@ func (q quoted) isCanonical() bool {
 }
 
 // appendUnescaped appends the characters that the string stands for.
-func (q quoted) appendUnescaped(b []byte) []byte {
+func (q Quoted) appendUnescaped(b []byte) []byte {
 	for {
 		i := bytes.IndexByte(q, '\\')
 		if i < 0 {
@@ -70,7 +70,7 @@ func AppendString[Text string | []byte](b []byte, text Text) []byte {
 
 func appendEscaped[Text string | []byte](b []byte, text Text) []byte {
 	for {
-		n := unescapedPrefix(text)
+		n := UnescapedPrefix(text)
 		b = append(b, text[:n]...)
 		if n == len(text) {
 			return b
@@ -97,9 +97,9 @@ func escapedSize(text []byte) int {
 	return size
 }
 
-// unescapedPrefix returns the number of bytes before the first one that JSON must escape. It tests eight
+// UnescapedPrefix returns the number of bytes before the first one that JSON must escape. It tests eight
 // bytes at a time.
-func unescapedPrefix[Text string | []byte](text Text) (n int) {
+func UnescapedPrefix[Text string | []byte](text Text) (n int) {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; len(text)-n >= 8; n += 8 {
 		t := text[n : n+8]

@@ -18,44 +18,21 @@ const (
 // defaultTokens is the limit on an answer whose request sets none.
 const defaultTokens = 4096
 
-// A request is what a dialect has read from a client.
-type request struct {
+// A Request is what a dialect has read from a client.
+type Request struct {
 	link.Request               // Prompt is set last, from prompt
 	prompt       promptBuilder // may share the memory of the request's body
-	includeUsage bool          // the client wants token counts at the end of a stream
+	IncludeUsage bool          // the client wants token counts at the end of a stream
 	noStore      bool          // the client knows that the response will not be stored
 }
 
-// ParseRequest reads the body of a request in either dialect, which it does not keep. A field whose value is
-// null counts as absent. Any error is an [*Error].
-//
-// policyTokens is the accord's limit on an answer. A request that sets no max_tokens gets 4,096, or
-// policyTokens if that is less. The caller must refuse a request that asks for more than policyTokens.
-//
-// includeUsage reports whether the client wants token counts at the end of a stream.
-func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
-	parsed, err := parseRequest(dialectOf(body), body, policyTokens)
-	if err != nil {
-		return link.Request{}, false, err
-	}
-	return parsed.Request, parsed.includeUsage, nil
-}
-
-// PathOf returns the path to which a client posts the given request body.
-func PathOf(request []byte) string {
-	if _, ok := dialectOf(request).(responses); ok {
-		return responsesPath
-	}
-	return completionsPath
-}
-
-// parseRequest is ParseRequest for a known dialect.
-func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
-	q := &request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
-	r := newReader(body)
+// Parse is ParseRequest for a known dialect.
+func Parse(d Dialect, body []byte, policyTokens int) (*Request, error) {
+	q := &Request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
+	r := NewReader(body)
 	d.readRequest(r, q)
 	r.require(q.Model != "", "model")
-	if err := r.close(); err != nil {
+	if err := r.Close(); err != nil {
 		return nil, err
 	}
 	if q.MaxTokens == 0 {
@@ -66,11 +43,11 @@ func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
 	return q, err
 }
 
-// readSetting reads a member of a request that is the same in every dialect. Any other is left to [reader.other].
-func (q *request) readSetting(r *reader, name []byte, others *fields) {
+// readSetting reads a member of a request that is the same in every dialect. Any other is left to [Reader.other].
+func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 	switch string(name) {
 	case "model":
-		q.Model = r.shortString()
+		q.Model = r.ShortString()
 	case "temperature":
 		q.Temperature = r.float(0, 2)
 	case "top_p":
@@ -80,7 +57,7 @@ func (q *request) readSetting(r *reader, name []byte, others *fields) {
 	case "presence_penalty":
 		q.PresencePenalty = r.float(-2, 2)
 	case "seed":
-		q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+		q.Seed = new(uint64(r.Int(math.MinInt64, math.MaxInt64)))
 	case "stream":
 		q.Stream = r.bool()
 	case "ignore_eos":
@@ -92,8 +69,8 @@ func (q *request) readSetting(r *reader, name []byte, others *fields) {
 	}
 }
 
-// checkFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
-func (q *request) checkFeatures(m *wire.Model) *Error {
+// CheckFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
+func (q *Request) CheckFeatures(m *wire.Model) *Error {
 	p := &q.prompt
 	for _, use := range [...]struct {
 		used    bool

@@ -2,7 +2,9 @@ package openai
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -48,7 +50,7 @@ var accepted = []string{
 func TestEquivalentRequestsHaveOneForm(t *testing.T) {
 	want := link.Request{Model: "nano", MaxTokens: 4096, Temperature: 1, TopP: 1, Prompt: link.UserPrompt("hi")}
 	for _, body := range accepted {
-		got, _, err := ParseRequest([]byte(body), MaxTokens)
+		got, _, err := parseAny([]byte(body), MaxTokens)
 		if err != nil || !reflect.DeepEqual(got, want) || math.Float32bits(got.FrequencyPenalty)|math.Float32bits(got.PresencePenalty) != 0 {
 			t.Errorf("%s: got %+v, %v", body, got, err)
 		}
@@ -56,7 +58,7 @@ func TestEquivalentRequestsHaveOneForm(t *testing.T) {
 }
 
 func TestEverySettingReachesTheRequest(t *testing.T) {
-	got, usage, err := ParseRequest([]byte(`{"model":"org\/small","temperature":-0,"seed":-1,"stream":true,"ignore_eos":true,"top_p":0.5,
+	got, usage, err := parseAny([]byte(`{"model":"org\/small","temperature":-0,"seed":-1,"stream":true,"ignore_eos":true,"top_p":0.5,
 		"frequency_penalty":-2,"presence_penalty":0.25,"stream_options":{"include_usage":true},"max_completion_tokens":7,`+hi), MaxTokens)
 	want := link.Request{
 		Model: "org/small", MaxTokens: 7, TopP: 0.5, FrequencyPenalty: -2, PresencePenalty: 0.25,
@@ -96,7 +98,7 @@ var prompts = []struct{ name, body, want string }{
 
 func TestThePromptIsAsSpecified(t *testing.T) {
 	for _, c := range prompts {
-		if got, _, err := ParseRequest([]byte(c.body), MaxTokens); err != nil || string(got.Prompt) != c.want {
+		if got, _, err := parseAny([]byte(c.body), MaxTokens); err != nil || string(got.Prompt) != c.want {
 			t.Errorf("%s: %v\n got %s\nwant %s", c.name, err, got.Prompt, c.want)
 		}
 	}
@@ -185,9 +187,9 @@ var rejected = []struct{ body, code, param, says string }{
 
 func TestBadRequestsAreNamedButNotQuoted(t *testing.T) {
 	for _, c := range rejected {
-		_, _, err := ParseRequest([]byte(c.body), MaxTokens)
-		e := clientError(err)
-		if e.Status != 400 || e.Code != c.code || e.Param != c.param || !strings.Contains(e.Message, c.says) || bytes.Contains(e.appendJSON(nil), []byte("Secret")) {
+		_, _, err := parseAny([]byte(c.body), MaxTokens)
+		e := refusal(err)
+		if e.Status != 400 || e.Code != c.code || e.Param != c.param || !strings.Contains(e.Message, c.says) || bytes.Contains(e.AppendJSON(nil), []byte("Secret")) {
 			t.Errorf("%.150s: got %+v, want %s for %q, with %q", c.body, *e, c.code, c.param, c.says)
 		}
 	}
@@ -210,13 +212,13 @@ func TestAModelIsAskedOnlyForWhatItsProfileAccepts(t *testing.T) {
 		with(`"presence_penalty":1`):                                                            wire.Penalties,
 		with(`"ignore_eos":true`):                                                               wire.IgnoreEOS,
 	} {
-		q, err := parseRequest(chat{}, []byte(body), MaxTokens)
+		q, err := Parse(Chat{}, []byte(body), MaxTokens)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, lacks := range wire.Features {
 			others := slices.DeleteFunc(slices.Clone(wire.Features), func(f wire.Feature) bool { return f == lacks })
-			if e := q.checkFeatures(&wire.Model{Profile: wire.Profile{Accepts: others}}); (e != nil) != (lacks == needs) {
+			if e := q.CheckFeatures(&wire.Model{Profile: wire.Profile{Accepts: others}}); (e != nil) != (lacks == needs) {
 				t.Errorf("%s, for a model without %s: %v", body, lacks, e)
 			}
 		}
@@ -236,16 +238,16 @@ func FuzzParseRequest(f *testing.F) {
 		f.Add([]byte(c.body[:min(len(c.body), 200)]))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if dialectOf(body) != (chat{}) {
+		if DialectOf(body) != (Chat{}) {
 			return // FuzzResponsesRequest has those
 		}
 		original := bytes.Clone(body)
-		got, _, err := ParseRequest(body, MaxTokens)
+		got, _, err := parseAny(body, MaxTokens)
 		if !bytes.Equal(body, original) {
 			t.Fatal("the body was changed")
 		}
 		if err != nil {
-			if e := clientError(err); e.Status != 400 || !json.Valid(e.appendJSON(nil)) {
+			if e := refusal(err); e.Status != 400 || !json.Valid(e.AppendJSON(nil)) {
 				t.Fatalf("the error is %+v", e)
 			}
 			return
@@ -259,7 +261,7 @@ func FuzzParseRequest(f *testing.F) {
 			got.MaxTokens < 1 || got.MaxTokens > MaxTokens || !(got.Temperature >= 0 && got.Temperature <= 2) {
 			t.Fatalf("read as %+v", got)
 		}
-		again, _, err := ParseRequest(fmt.Appendf(nil, `{"model":"nano",%s`, got.Prompt[1:]), MaxTokens)
+		again, _, err := parseAny(fmt.Appendf(nil, `{"model":"nano",%s`, got.Prompt[1:]), MaxTokens)
 		if err != nil || !bytes.Equal(again.Prompt, got.Prompt) {
 			t.Fatalf("%s becomes %s, %v", got.Prompt, again.Prompt, err)
 		}
@@ -366,7 +368,7 @@ func FuzzAppendString(f *testing.F) {
 			return
 		}
 		written := AppendString(nil, text)
-		inside := quoted(written[1 : len(written)-1])
+		inside := Quoted(written[1 : len(written)-1])
 		if !bytes.HasSuffix(link.UserPrompt(text), append(written, "}]}"...)) || string(inside.appendUnescaped(nil)) != text {
 			t.Fatalf("written as %s", written)
 		}
@@ -378,8 +380,23 @@ func BenchmarkParseRequest(b *testing.B) {
 	b.SetBytes(int64(len(body)))
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, _, err := ParseRequest(body, MaxTokens); err != nil {
+		if _, _, err := parseAny(body, MaxTokens); err != nil {
 			b.Fatal(err)
 		}
 	}
+}
+
+// parseAny parses a body in either dialect.
+func parseAny(body []byte, policyTokens int) (_ link.Request, includeUsage bool, _ error) {
+	q, err := Parse(DialectOf(body), body, policyTokens)
+	if err != nil {
+		return link.Request{}, false, err
+	}
+	return q.Request, q.IncludeUsage, nil
+}
+
+// refusal returns the error that a client is shown for err.
+func refusal(err error) *Error {
+	e, _ := errors.AsType[*Error](err)
+	return cmp.Or(e, ErrUnavailable)
 }

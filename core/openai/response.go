@@ -33,8 +33,8 @@ const (
 // saltTime is where in a salt the time begins.
 const saltTime = len(wire.Salt{}) - 4
 
-// newSalt returns a call's salt: random bytes, and then the time in seconds since 1970.
-func newSalt(now time.Time) (salt wire.Salt) {
+// NewSalt returns a call's salt: random bytes, and then the time in seconds since 1970.
+func NewSalt(now time.Time) (salt wire.Salt) {
 	rand.Read(salt[:saltTime])
 	binary.BigEndian.PutUint32(salt[saltTime:], uint32(now.Unix()))
 	return salt
@@ -57,24 +57,9 @@ func idOf(salt wire.Salt) (id responseID) {
 	return id
 }
 
-func appendReceipt(b, receipt []byte) []byte {
+func AppendReceipt(b, receipt []byte) []byte {
 	if len(receipt) == 0 {
 		return b
 	}
 	return append(append(append(b, ReceiptComment...), receipt...), "\n\n"...)
-}
-
-func appendModels(b []byte, models []*wire.Model) []byte {
-	b = append(b, `{"object":"list","data":[`...)
-	for i, m := range models {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = appendModel(b, m.Name)
-	}
-	return append(b, "]}"...)
-}
-
-func appendModel(b []byte, name string) []byte {
-	return append(AppendString(append(b, `{"id":`...), name), `,"object":"model","created":0,"owned_by":"operator"}`...)
 }

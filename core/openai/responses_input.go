@@ -19,17 +19,17 @@ type conversation struct {
 	prompt     *promptBuilder
 	turn       message // the assistant's items since anyone else's; its role is empty if there are none
 	endsInText bool    // the turn's last item was a message
-	referenced quoted  // the id in the previous item, if that was a reference that still needs its memo
+	referenced Quoted  // the id in the previous item, if that was a reference that still needs its memo
 	memoBytes  int     // how much the memos so far have added to the prompt
 }
 
-func readInput(r *reader, p *promptBuilder) {
+func readInput(r *Reader, p *promptBuilder) {
 	if r.peek() != '[' {
-		p.add(&message{role: "user", text: r.text()})
+		p.add(&message{role: "user", text: r.Text()})
 		return
 	}
 	c := conversation{prompt: p}
-	for range r.elements() {
+	for range r.Elements() {
 		kind := r.objectType("message", "A link has no hosted tools, and stores nothing",
 			"message", "reasoning", "function_call", "function_call_output", "item_reference")
 		if kind == "item_reference" {
@@ -98,11 +98,11 @@ var (
 	}
 )
 
-func readMessageItem(r *reader) (m message) {
-	for name := range r.members() {
+func readMessageItem(r *Reader) (m message) {
+	for name := range r.Members() {
 		switch string(name) {
 		case "role":
-			m.role = r.oneOf("system", "developer", "user", "assistant")
+			m.role = r.OneOf("system", "developer", "user", "assistant")
 		case "content":
 			m.parts = readContent(r)
 		default:
@@ -118,16 +118,16 @@ func readMessageItem(r *reader) (m message) {
 	return m
 }
 
-func readReasoningItem(r *reader) message {
+func readReasoningItem(r *Reader) message {
 	var summary, content []part
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "summary":
 			summary = readParts(r, "summary_text")
 		case "content":
 			content = readParts(r, "reasoning_text")
 		case "encrypted_content":
-			if len(r.text()) > 0 {
+			if len(r.Text()) > 0 {
 				r.unsupportedValue("is from another server, and cannot be read here. Leave it out")
 			}
 		default:
@@ -140,16 +140,16 @@ func readReasoningItem(r *reader) message {
 	return message{role: "assistant", reasoning: joinParts(content)}
 }
 
-func readCallItem(r *reader) message {
+func readCallItem(r *Reader) message {
 	var c toolCall
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "call_id":
-			c.id = r.text()
+			c.id = r.Text()
 		case "name":
 			c.name = r.toolName()
 		case "arguments":
-			c.arguments = r.text()
+			c.arguments = r.Text()
 		default:
 			r.other(callItemFields)
 		}
@@ -159,12 +159,12 @@ func readCallItem(r *reader) message {
 	return message{role: "assistant", calls: []toolCall{c}}
 }
 
-func readResultItem(r *reader) message {
+func readResultItem(r *Reader) message {
 	m := message{role: "tool"}
-	for name := range r.members() {
+	for name := range r.Members() {
 		switch string(name) {
 		case "call_id":
-			m.callID = r.text()
+			m.callID = r.Text()
 		case "output":
 			m.parts = readContent(r)
 		default:
@@ -177,27 +177,27 @@ func readResultItem(r *reader) message {
 }
 
 // readContent reads a string, or an array of texts and images. The result is never nil.
-func readContent(r *reader) []part {
+func readContent(r *Reader) []part {
 	if r.peek() != '[' {
-		return []part{{text: r.text()}}
+		return []part{{text: r.Text()}}
 	}
 	return readParts(r, "input_text", "output_text", "input_image")
 }
 
 // readParts reads an array of parts, which must have the given types. The result is never nil.
-func readParts(r *reader, types ...string) []part {
+func readParts(r *Reader, types ...string) []part {
 	parts := []part{}
-	for range r.elements() {
+	for range r.Elements() {
 		isImage := r.objectType("", noFiles, types...) == "input_image"
 		var p part
-		for name := range r.members() {
+		for name := range r.Members() {
 			switch string(name) {
 			case "text":
-				p.text = r.text()
+				p.text = r.Text()
 			case "image_url":
 				p.image = r.imageURL()
 			case "detail":
-				p.detail = r.oneOf(details...)
+				p.detail = r.OneOf(details...)
 			default:
 				r.other(&inputPartFields)
 			}
@@ -211,7 +211,7 @@ func readParts(r *reader, types ...string) []part {
 }
 
 // joinParts returns the parts' texts as one, which is never nil.
-func joinParts(parts []part) quoted {
+func joinParts(parts []part) Quoted {
 	joined := appendJoined(nil, parts)
 	return joined[1 : len(joined)-1]
 }
@@ -222,22 +222,22 @@ func joinParts(parts []part) quoted {
 // message's own id cannot hold its text, because a stream gives the id first. So for that library each such item
 // is followed by a memo: an empty reasoning item whose id is memoPrefix, the other item's id, a dot, and that
 // item's text in base64. The library sends back both ids, and with them the text. journal/responses.md has more.
-const memoPrefix = "rs_memo."
+const MemoPrefix = "rs_memo."
 
 var memoEncoding = base64.RawURLEncoding.Strict()
 
 // readReference reads an item_reference, which is either to an item or to that item's memo.
-func (c *conversation) readReference(r *reader) {
-	var id quoted
-	for name := range r.members() {
+func (c *conversation) readReference(r *Reader) {
+	var id Quoted
+	for name := range r.Members() {
 		if string(name) == "id" {
-			id = r.text()
+			id = r.Text()
 		} else {
 			r.other(referenceFields)
 		}
 	}
 	r.require(len(id) > 0, "id")
-	memo, isMemo := bytes.CutPrefix(id, []byte(memoPrefix))
+	memo, isMemo := bytes.CutPrefix(id, []byte(MemoPrefix))
 	if !isMemo {
 		c.requireMemo(r)
 		c.referenced = id
@@ -251,7 +251,7 @@ func (c *conversation) readReference(r *reader) {
 	r.forbid(err != nil || !utf8.Valid(decoded), "id", "has been changed since a link wrote it")
 	c.memoBytes += escapedSize(decoded) // up to six times the memo's own, so it is checked before any is copied
 	if c.memoBytes > MaxBody {
-		r.err = cmp.Or(r.err, errPromptSize)
+		r.err = cmp.Or(r.err, ErrPromptSize)
 		return
 	}
 	text := appendEscaped([]byte{}, decoded)
@@ -264,7 +264,7 @@ func (c *conversation) readReference(r *reader) {
 }
 
 // requireMemo rejects the request if the previous item was a reference, since what follows is not its memo.
-func (c *conversation) requireMemo(r *reader) {
+func (c *conversation) requireMemo(r *Reader) {
 	if c.referenced != nil {
 		r.err = cmp.Or(r.err, errReference)
 	}

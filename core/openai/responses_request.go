@@ -20,8 +20,8 @@ var responsesFields = fields{
 		"context_management":    {`[]`, "Shorten the input yourself"},
 		"max_tool_calls":        {"", "It limits hosted tools, and a link has none, so leave it out"},
 		"logit_bias":            {`{}`, "To constrain the answer, use text.format"},
-		"messages":              {"", "Use input, or send the request to " + completionsPath},
-		"stop":                  {`[]`, "Send the request to " + completionsPath},
+		"messages":              {"", "Use input, or send the request to " + CompletionsPath},
+		"stop":                  {`[]`, "Send the request to " + CompletionsPath},
 		"max_tokens":            {"", "Use max_output_tokens"},
 		"max_completion_tokens": {"", "Use max_output_tokens"},
 		"response_format":       {"", "Use text.format"},
@@ -29,27 +29,27 @@ var responsesFields = fields{
 	}),
 }
 
-func (responses) readRequest(r *reader, q *request) {
+func (Responses) readRequest(r *Reader, q *Request) {
 	p := &q.prompt
-	var instructions quoted
-	for name := range r.members() {
+	var instructions Quoted
+	for name := range r.Members() {
 		switch string(name) {
 		case "input":
 			readInput(r, p)
 		case "instructions":
-			instructions = r.text()
+			instructions = r.Text()
 		case "max_output_tokens":
-			q.MaxTokens = uint32(r.int(1, MaxTokens))
+			q.MaxTokens = uint32(r.Int(1, MaxTokens))
 		case "stream_options":
 			readStreamOptions(r) // a stream of this API always ends with the token counts
 		case "tools":
-			for range r.elements() {
+			for range r.Elements() {
 				r.objectType("", "A link has no hosted tools. Describe the tool as a function, and run it yourself", "function")
 				p.addTool(r, readDefinition(r, "parameters", functionFields))
 			}
 		case "tool_choice":
 			if r.peek() != '{' {
-				p.toolChoice = r.oneOf(toolChoices...)
+				p.toolChoice = r.OneOf(toolChoices...)
 				continue
 			}
 			r.objectType("", "List only the allowed functions in tools", "function")
@@ -61,8 +61,8 @@ func (responses) readRequest(r *reader, q *request) {
 		case "store":
 			q.noStore = !r.bool()
 		case "include":
-			for range r.elements() {
-				if string(r.text()) != "reasoning.encrypted_content" { // needless, since the reasoning is sent in the clear
+			for range r.Elements() {
+				if string(r.Text()) != "reasoning.encrypted_content" { // needless, since the reasoning is sent in the clear
 					r.unsupportedValue("may only be reasoning.encrypted_content. A link has no hosted tools or log-probabilities")
 				}
 			}
@@ -91,8 +91,8 @@ var (
 	reasoningFields = fields{known: []string{"effort"}, ignored: []string{"summary", "generate_summary"}}
 )
 
-func readTextOptions(r *reader, p *promptBuilder) {
-	for name := range r.members() {
+func readTextOptions(r *Reader, p *promptBuilder) {
+	for name := range r.Members() {
 		if string(name) != "format" {
 			r.other(&textFields)
 			continue
@@ -103,16 +103,16 @@ func readTextOptions(r *reader, p *promptBuilder) {
 			continue
 		}
 		p.jsonObject = kind == "json_object"
-		for range r.members() {
+		for range r.Members() {
 			r.other(&onlyType)
 		}
 	}
 }
 
-func readReasoningOptions(r *reader, p *promptBuilder) {
-	for name := range r.members() {
+func readReasoningOptions(r *Reader, p *promptBuilder) {
+	for name := range r.Members() {
 		if string(name) == "effort" {
-			p.effort = r.oneOf(efforts...)
+			p.effort = r.OneOf(efforts...)
 		} else {
 			r.other(&reasoningFields)
 		}

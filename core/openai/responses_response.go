@@ -13,22 +13,22 @@ import (
 // a message, some reasoning, or a function call. docs/spec/formats.md lists every byte, and responses_answer.go
 // holds a response to that, so any change here changes the format.
 
-// A responseHeader is all that a response says apart from the answer. None of it comes from the operator.
-type responseHeader struct {
-	id        string // hex digits, from which the ids of the response and of its items are made
-	createdAt int64
-	model     string
-	format    string // the type of the request's text.format
-	memos     bool   // see memoPrefix
+// A ResponseHeader is all that a response says apart from the answer. None of it comes from the operator.
+type ResponseHeader struct {
+	Id        string // hex digits, from which the ids of the response and of its items are made
+	CreatedAt int64
+	Model     string
+	Format    string // the type of the request's text.format
+	Memos     bool   // see memoPrefix
 }
 
-// A responsesEncoder writes the body of one response.
+// A ResponsesEncoder writes the body of one response.
 //
 // The last events of a stream repeat the whole answer. So unlike a chat stream, this one keeps its text in
 // memory until it ends, as the tap does for any unstreamed answer.
-type responsesEncoder struct {
-	responseHeader
-	stream   bool
+type ResponsesEncoder struct {
+	ResponseHeader
+	Stream   bool
 	events   link.Decoder
 	sequence int         // the number of the next server-sent event
 	items    []item      // the output so far
@@ -47,10 +47,10 @@ type item struct {
 	isMemo bool
 }
 
-// itemKinds has what differs between the kinds of item.
-var itemKinds = map[link.Kind]struct {
+// ItemKinds has what differs between the kinds of item.
+var ItemKinds = map[link.Kind]struct {
 	idPrefix  string
-	textEvent string // the type of the events that carry the text, before ".delta" or ".done"
+	TextEvent string // the type of the events that carry the text, before ".delta" or ".done"
 	textField string // the member that holds the whole text in the second of those
 	extra     string // further members of both
 	partEvent string // the type of the events about the item's one part, before ".added" or ".done"
@@ -61,30 +61,30 @@ var itemKinds = map[link.Kind]struct {
 	link.Arguments: {"fc", "response.function_call_arguments", "arguments", "", "", ""},
 }
 
-func (d responses) newEncoder(q *request, salt wire.Salt) encoder {
-	return &responsesEncoder{responseHeader: d.header(q, salt), stream: q.Stream}
+func (d Responses) NewEncoder(q *Request, salt wire.Salt) Encoder {
+	return &ResponsesEncoder{ResponseHeader: d.Header(q, salt), Stream: q.Stream}
 }
 
-func (d responses) header(q *request, salt wire.Salt) responseHeader {
+func (d Responses) Header(q *Request, salt wire.Salt) ResponseHeader {
 	id := idOf(salt)
-	h := responseHeader{
-		id: string(id[:]), createdAt: createdAt(salt), model: q.Model,
-		format: "text", memos: d.sendsReferences && !q.noStore,
+	h := ResponseHeader{
+		Id: string(id[:]), CreatedAt: createdAt(salt), Model: q.Model,
+		Format: "text", Memos: d.SendsReferences && !q.noStore,
 	}
 	if q.prompt.jsonSchema != nil {
-		h.format = "json_schema"
+		h.Format = "json_schema"
 	} else if q.prompt.jsonObject {
-		h.format = "json_object"
+		h.Format = "json_object"
 	}
 	return h
 }
 
-func (e *responsesEncoder) whole(b []byte, p link.Piece) []byte {
-	e.part(nil, p) // gathers the items, and writes no events
+func (e *ResponsesEncoder) Whole(b []byte, p link.Piece) []byte {
+	e.Part(nil, p) // gathers the items, and writes no events
 	return e.appendResponse(b)
 }
 
-func (e *responsesEncoder) part(b []byte, p link.Piece) []byte {
+func (e *ResponsesEncoder) Part(b []byte, p link.Piece) []byte {
 	if e.sequence == 0 {
 		b = e.responseEvent(b, "response.created")
 		b = e.responseEvent(b, "response.in_progress")
@@ -111,22 +111,22 @@ func (e *responsesEncoder) part(b []byte, p link.Piece) []byte {
 	return e.closeItem(b, e.status())
 }
 
-func (e *responsesEncoder) done(b []byte) []byte { return e.responseEvent(b, "response."+e.status()) }
+func (e *ResponsesEncoder) Done(b []byte) []byte { return e.responseEvent(b, "response."+e.status()) }
 
-// failure writes the error twice: in the event's own members, as the API's reference has it, and in an object
+// Failure writes the error twice: in the event's own members, as the API's reference has it, and in an object
 // named error, which is what OpenAI's libraries look for.
-func (e *responsesEncoder) failure(b []byte, err *Error) []byte {
+func (e *ResponsesEncoder) Failure(b []byte, err *Error) []byte {
 	return e.event(b, "error", func(b []byte) []byte {
 		b = AppendString(append(b, `,"code":`...), err.Code)
 		b = AppendString(append(b, `,"message":`...), err.Message)
-		object := err.appendJSON(nil)
+		object := err.AppendJSON(nil)
 		return append(append(b, `,"param":null,`...), object[1:len(object)-1]...)
 	})
 }
 
-func (e *responsesEncoder) current() *item { return &e.items[len(e.items)-1] }
+func (e *ResponsesEncoder) current() *item { return &e.items[len(e.items)-1] }
 
-func (e *responsesEncoder) status() string {
+func (e *ResponsesEncoder) status() string {
 	switch {
 	case e.last == nil:
 		return "in_progress"
@@ -137,24 +137,24 @@ func (e *responsesEncoder) status() string {
 }
 
 // openItem begins an item.
-func (e *responsesEncoder) openItem(b []byte, kind link.Kind, name string) []byte {
-	id := fmt.Sprintf("%s_%s%04x", itemKinds[kind].idPrefix, e.id, len(e.items))
-	e.address = fmt.Appendf(e.address[:0], `,"item_id":"%s","output_index":%d%s`, id, len(e.items), itemKinds[kind].partIndex)
+func (e *ResponsesEncoder) openItem(b []byte, kind link.Kind, name string) []byte {
+	id := fmt.Sprintf("%s_%s%04x", ItemKinds[kind].idPrefix, e.Id, len(e.items))
+	e.address = fmt.Appendf(e.address[:0], `,"item_id":"%s","output_index":%d%s`, id, len(e.items), ItemKinds[kind].partIndex)
 	e.items, e.open = append(e.items, item{kind: kind, id: id, status: "in_progress", name: name}), true
 	return e.partEvent(e.itemEvent(b, ".added"), ".added")
 }
 
 // closeItem ends the open item, if there is one, and adds its memo if that is wanted.
-func (e *responsesEncoder) closeItem(b []byte, status string) []byte {
+func (e *ResponsesEncoder) closeItem(b []byte, status string) []byte {
 	if !e.open {
 		return b
 	}
 	it := e.current()
 	it.status, e.open = status, false
-	b = e.textEvent(b, ".done", itemKinds[it.kind].textField, it.text)
+	b = e.textEvent(b, ".done", ItemKinds[it.kind].textField, it.text)
 	b = e.itemEvent(e.partEvent(b, ".done"), ".done")
-	if e.memos && it.kind != link.Arguments {
-		id := memoPrefix + it.id + "." + memoEncoding.EncodeToString(it.text)
+	if e.Memos && it.kind != link.Arguments {
+		id := MemoPrefix + it.id + "." + memoEncoding.EncodeToString(it.text)
 		e.items = append(e.items, item{kind: link.Reasoning, id: id, status: "completed", isMemo: true})
 		b = e.itemEvent(e.itemEvent(b, ".added"), ".done")
 	}
@@ -163,8 +163,8 @@ func (e *responsesEncoder) closeItem(b []byte, status string) []byte {
 
 // event appends a server-sent event, unless the response is not streamed. members appends the members that
 // follow the type and the sequence number, with a comma before each.
-func (e *responsesEncoder) event(b []byte, kind string, members func([]byte) []byte) []byte {
-	if !e.stream {
+func (e *ResponsesEncoder) event(b []byte, kind string, members func([]byte) []byte) []byte {
+	if !e.Stream {
 		return b
 	}
 	b = append(append(append(b, "event: "...), kind...), "\ndata: "+`{"type":"`...)
@@ -173,30 +173,30 @@ func (e *responsesEncoder) event(b []byte, kind string, members func([]byte) []b
 	return append(members(b), "}\n\n"...)
 }
 
-func (e *responsesEncoder) responseEvent(b []byte, kind string) []byte {
+func (e *ResponsesEncoder) responseEvent(b []byte, kind string) []byte {
 	return e.event(b, kind, func(b []byte) []byte { return e.appendResponse(append(b, `,"response":`...)) })
 }
 
-func (e *responsesEncoder) itemEvent(b []byte, stage string) []byte {
+func (e *ResponsesEncoder) itemEvent(b []byte, stage string) []byte {
 	return e.event(b, "response.output_item"+stage, func(b []byte) []byte {
 		return e.current().append(fmt.Appendf(b, `,"output_index":%d,"item":`, len(e.items)-1))
 	})
 }
 
-func (e *responsesEncoder) partEvent(b []byte, stage string) []byte {
+func (e *ResponsesEncoder) partEvent(b []byte, stage string) []byte {
 	it := e.current()
 	if it.kind == link.Arguments { // a call has no parts
 		return b
 	}
-	return e.event(b, itemKinds[it.kind].partEvent+stage, func(b []byte) []byte {
+	return e.event(b, ItemKinds[it.kind].partEvent+stage, func(b []byte) []byte {
 		return it.appendPart(append(append(b, e.address...), `,"part":`...))
 	})
 }
 
-func (e *responsesEncoder) textEvent(b []byte, stage, field string, text []byte) []byte {
+func (e *ResponsesEncoder) textEvent(b []byte, stage, field string, text []byte) []byte {
 	it := e.current()
-	kind := itemKinds[it.kind]
-	return e.event(b, kind.textEvent+stage, func(b []byte) []byte {
+	kind := ItemKinds[it.kind]
+	return e.event(b, kind.TextEvent+stage, func(b []byte) []byte {
 		b = append(b, e.address...)
 		if it.kind == link.Arguments && stage == ".done" {
 			b = AppendString(append(b, `,"name":`...), it.name)
@@ -208,14 +208,14 @@ func (e *responsesEncoder) textEvent(b []byte, stage, field string, text []byte)
 
 // appendResponse appends the response object. It does not repeat the request's settings, as OpenAI does, except
 // for the type of text.format, by which LangChain knows to parse a streamed answer.
-func (e *responsesEncoder) appendResponse(b []byte) []byte {
+func (e *ResponsesEncoder) appendResponse(b []byte) []byte {
 	details := "null"
 	if e.status() == "incomplete" {
 		details = `{"reason":"max_output_tokens"}`
 	}
 	b = fmt.Appendf(b, `{"id":"resp_%s","object":"response","created_at":%d,"status":"%s","error":null,"incomplete_details":%s,"model":`,
-		e.id, e.createdAt, e.status(), details)
-	b = fmt.Appendf(AppendString(b, e.model), `,"store":false,"text":{"format":{"type":"%s"}},"output":`, e.format)
+		e.Id, e.CreatedAt, e.status(), details)
+	b = fmt.Appendf(AppendString(b, e.Model), `,"store":false,"text":{"format":{"type":"%s"}},"output":`, e.Format)
 	b = appendList(b, e.items, item.append)
 	if e.last == nil {
 		return append(b, `,"usage":null}`...)

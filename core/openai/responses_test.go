@@ -5,12 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/wire"
 )
 
 func asking(members string) string { return `{"model":"nano","input":"hi",` + members + `}` }
@@ -74,8 +70,8 @@ func reference(id string) string { return `{"type":"item_reference","id":"` + id
 
 func TestAResponsesRequestBecomesItsChatCompletion(t *testing.T) {
 	for _, pair := range translations {
-		got, _, err := ParseRequest([]byte(pair[0]), MaxTokens)
-		want, _, chatErr := ParseRequest([]byte(pair[1]), MaxTokens)
+		got, _, err := parseAny([]byte(pair[0]), MaxTokens)
+		want, _, chatErr := parseAny([]byte(pair[1]), MaxTokens)
 		if err != nil || chatErr != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s\nbecomes %s (%v),\nnot %s (%v), or its settings differ", pair[0], got.Prompt, err, want.Prompt, chatErr)
 		}
@@ -127,9 +123,9 @@ var refusals = []struct{ body, code, param, says string }{
 
 func TestARefusedResponsesRequestIsToldWhatToDo(t *testing.T) {
 	for _, c := range refusals {
-		_, err := parseRequest(responses{}, []byte(c.body), MaxTokens)
-		e := clientError(err)
-		if e.Status != 400 || e.Code != c.code || e.Param != c.param || !strings.Contains(e.Message, c.says) || bytes.Contains(e.appendJSON(nil), []byte("Secret")) {
+		_, err := Parse(Responses{}, []byte(c.body), MaxTokens)
+		e := refusal(err)
+		if e.Status != 400 || e.Code != c.code || e.Param != c.param || !strings.Contains(e.Message, c.says) || bytes.Contains(e.AppendJSON(nil), []byte("Secret")) {
 			t.Errorf("%s: got %+v, want %s for %q, with %q", c.body, *e, c.code, c.param, c.says)
 		}
 	}
@@ -138,8 +134,8 @@ func TestARefusedResponsesRequestIsToldWhatToDo(t *testing.T) {
 // Escaped, these memos are over four times the size of the body. They must be refused before they are built.
 func TestMemosCannotInflateARequest(t *testing.T) {
 	memo := reference("msg_0") + "," + reference("rs_memo.msg_0."+strings.Repeat("A", MaxBody/8))
-	_, err := parseRequest(responses{}, []byte(input(memo+strings.Repeat(","+memo, 6))), MaxTokens)
-	if err != errPromptSize {
+	_, err := Parse(Responses{}, []byte(input(memo+strings.Repeat(","+memo, 6))), MaxTokens)
+	if err != ErrPromptSize {
 		t.Errorf("got %v", err)
 	}
 }
@@ -154,172 +150,23 @@ func FuzzResponsesRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		original := bytes.Clone(body)
-		q, err := parseRequest(responses{}, body, MaxTokens)
+		q, err := Parse(Responses{}, body, MaxTokens)
 		if !bytes.Equal(body, original) {
 			t.Fatal("the body was changed")
 		}
 		if err != nil {
-			if e := clientError(err); e.Status != 400 || !json.Valid(e.appendJSON(nil)) {
+			if e := refusal(err); e.Status != 400 || !json.Valid(e.AppendJSON(nil)) {
 				t.Fatalf("the error is %+v", e)
 			}
 			return
 		}
-		if !json.Valid(body) || dialectOf(body) != (responses{}) {
+		if !json.Valid(body) || DialectOf(body) != (Responses{}) {
 			t.Fatal("a client would not read the request as the tap did")
 		}
 		clear(body) // the request must not share its memory
-		again, err := parseRequest(chat{}, fmt.Appendf(nil, `{"model":"nano",%s`, q.Prompt[1:]), MaxTokens)
+		again, err := Parse(Chat{}, fmt.Appendf(nil, `{"model":"nano",%s`, q.Prompt[1:]), MaxTokens)
 		if err != nil || !bytes.Equal(again.Prompt, q.Prompt) {
 			t.Fatalf("%s is not canonical: %v", q.Prompt, err)
 		}
 	})
-}
-
-var (
-	callIDs        = regexp.MustCompile(`call_[0-9a-f]{24,28}`)
-	finalEventData = regexp.MustCompile(`\ndata: (.*)\n\n$`)
-)
-
-// FuzzOutputSentBackIsTheSameTurn holds that an answer gives the same next prompt, whether it is sent back as
-// a chat message, as output items, or as references to those items and their memos.
-func FuzzOutputSentBackIsTheSameTurn(f *testing.F) {
-	for _, script := range scripts {
-		f.Add(script)
-	}
-	f.Fuzz(func(t *testing.T, script string) {
-		pieces := append(scripted(script), link.Piece{Finish: wire.Stop})
-		var whole link.Piece
-		for i := range pieces {
-			whole.Extend(&pieces[i])
-		}
-		whole.Text = link.Collate(whole.Text)
-		var completion struct {
-			Choices []struct{ Message json.RawMessage }
-		}
-		json.Unmarshal(respond(chat{}, false, whole), &completion)
-		prompt := func(body string) string {
-			q, _, err := ParseRequest([]byte(callIDs.ReplaceAllString(body, "call")), MaxTokens)
-			if err != nil {
-				t.Fatalf("%s: %v", body, err)
-			}
-			return string(q.Prompt)
-		}
-		want := prompt(saying(string(completion.Choices[0].Message)))
-
-		for _, d := range []responses{{}, {sendsReferences: true}} {
-			var final struct {
-				Response struct{ Output []json.RawMessage }
-			}
-			json.Unmarshal(finalEventData.FindSubmatch(respond(d, true, pieces...))[1], &final)
-			var items []string
-			for _, raw := range final.Response.Output {
-				var it struct{ ID, Type string }
-				json.Unmarshal(raw, &it)
-				if d.sendsReferences && it.Type != "function_call" {
-					raw = []byte(reference(it.ID))
-				}
-				items = append(items, string(raw))
-			}
-			if got := prompt(input(strings.Join(items, ","))); got != want {
-				t.Fatalf("%+v: the prompt is %s, not %s", d, got, want)
-			}
-		}
-	})
-}
-
-// outline returns a stream's event types and receipts. It checks the events' names and numbers on the way.
-func outline(t *testing.T, body []byte) string {
-	var steps []string
-	var next int
-	for block := range strings.SplitSeq(strings.TrimSuffix(string(body), "\n\n"), "\n\n") {
-		if receipt, ok := strings.CutPrefix(block, ReceiptComment); ok {
-			steps = append(steps, receipt)
-			continue
-		}
-		name, data, _ := strings.Cut(block, "\ndata: ")
-		var event struct {
-			Type     string
-			Sequence int `json:"sequence_number"`
-		}
-		err := json.Unmarshal([]byte(data), &event)
-		if err != nil || name != "event: "+event.Type || event.Sequence != next {
-			t.Fatalf("event %d is %s: %v", next, block, err)
-		}
-		steps, next = append(steps, strings.TrimPrefix(event.Type, "response.")), next+1
-	}
-	return strings.Join(steps, " ")
-}
-
-func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
-	const (
-		reasoning = "created in_progress output_item.added reasoning_summary_part.added reasoning_summary_text.delta "
-		rest      = "reasoning_summary_text.done reasoning_summary_part.done output_item.done " +
-			"output_item.added content_part.added output_text.delta output_text.done content_part.done output_item.done " +
-			"output_item.added function_call_arguments.delta "
-		closed = "function_call_arguments.done output_item.done "
-	)
-	for _, c := range []struct {
-		everyRelease bool
-		finish       wire.FinishReason
-		want         string
-	}{
-		{false, wire.Stop, reasoning + rest + closed + "R2 completed"},
-		{true, wire.Length, reasoning + "R1 " + rest + closed + "R2 incomplete"},
-		{false, wire.Aborted, reasoning + rest + "R2 error"},
-	} {
-		call := newCall(responses{}, true)
-		call.EveryRelease = c.everyRelease
-		call.Release(&link.Piece{Text: []byte("\xf9hm")}, []byte("R1"))
-		call.Release(&link.Piece{Text: []byte("\xf8so\xfaf\xfb{}"), Finish: c.finish}, []byte("R2"))
-		body := call.take(nil).body
-		if got := outline(t, body); got != c.want {
-			t.Errorf("got  %s\nwant %s", got, c.want)
-		}
-
-		// A client may keep the stream whole, or only as far as a receipt.
-		for receipt, text := range map[string]string{"R1": "\xf9hm", "R2": "\xf9hm\xf8so\xfaf\xfb{}"} {
-			before, _, found := bytes.Cut(body, []byte(ReceiptComment+receipt))
-			a, err := ReadAnswer(before)
-			if found && (err != nil || string(a.Text) != text || a.Done || a.Finish != wire.Open && a.Finish != c.finish) {
-				t.Errorf("up to %s, the stream reads as %+v, %v", receipt, a, err)
-			}
-		}
-		a, err := ReadAnswer(body)
-		if err != nil || a.Receipt != "R2" || a.Done != c.finish.Complete() || a.Done != (a.ErrorCode == "") {
-			t.Errorf("the stream reads as %+v, %v", a, err)
-		}
-	}
-}
-
-// Each text comes several times. If any byte of any copy is changed, the response must not read as the same
-// answer. Only the members that the tap fills in by itself are free, and only where they come just once.
-func TestNoByteOfAResponseCanChangeUnseen(t *testing.T) {
-	piece := link.Piece{Text: []byte("\xf9hm\xf8so\xfaf\xfb{}"), Finish: wire.Length, Usage: wire.Usage{Prompt: 1, Completion: 5, Reasoning: 2}}
-	free := regexp.MustCompile(`"created_at":\d+`)
-	for _, stream := range []bool{false, true} {
-		body := respond(responses{sendsReferences: true}, stream, piece)
-		for i := range body {
-			changed := bytes.Clone(body)
-			changed[i] ^= 1
-			a, err := responses{}.readAnswer(changed)
-			same := err == nil && bytes.Equal(a.Text, piece.Text) && a.Finish == piece.Finish && a.Usage == piece.Usage && a.checkModel("nano") == nil
-			for _, span := range free.FindAllIndex(body, -1) {
-				same = same && (stream || i < span[0] || i >= span[1])
-			}
-			if same {
-				t.Errorf("a change at the end of %s went unseen", body[max(i-40, 0):i+1])
-			}
-		}
-	}
-}
-
-func TestTheEndOfLongReasoningDoesNotMakeAClientSlow(t *testing.T) {
-	call := newCall(responses{}, true)
-	call.Release(&link.Piece{Text: []byte("\xf9" + strings.Repeat("hm", maxUnread/4))}, nil)
-	call.take(nil)
-	call.Release(&link.Piece{Text: []byte("\xf8so")}, nil)
-	call.Release(&link.Piece{Finish: wire.Stop}, nil) // before the connection has had its turn
-	if call.slow {
-		t.Error("the stream was aborted")
-	}
 }

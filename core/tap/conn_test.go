@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
@@ -61,8 +61,8 @@ func TestAConnectionThatTheQuotaHeldUpIsNotLostByTheOperator(t *testing.T) {
 		s, dropped := &session{tap: &tap{self: self}}, false
 		s.quota.held = held
 		c := &conn{session: s, open: map[uint64]*exchange{}, drop: func(error) { dropped = true }}
-		old := &exchange{call: new(openai.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*wire.CancelTime)}
-		young := &exchange{call: new(openai.Call), admitted: time.Now()}
+		old := &exchange{call: new(api.Call), admitted: time.Now().Add(-self.Accord().Policy.MaxAge.Duration - 2*wire.CancelTime)}
+		young := &exchange{call: new(api.Call), admitted: time.Now()}
 		c.begin(old, new(link.Exchange))
 		c.begin(young, new(link.Exchange))
 		s.expire()

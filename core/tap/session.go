@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/quorum"
@@ -68,7 +69,7 @@ type session struct {
 // appended to the lane, even if its client has gone.
 type exchange struct {
 	// Releasing a piece reads only these four, so they are kept in one cache line.
-	call      *openai.Call
+	call      *api.Call
 	scheduled *scheduled // nil unless the accord sets a release schedule
 	unitWork  uint64     // only for a seed: the multiply-adds in each of its units
 	failed    bool       // the client got an error in place of a piece, so no later piece may be released; owned by session.handOver

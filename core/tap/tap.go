@@ -38,6 +38,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
@@ -60,7 +61,7 @@ type Options struct {
 // maxRateBurst is how much of Options.MaxRate may be used at once, as after a pause of the tap.
 const maxRateBurst = 250 * time.Millisecond
 
-// A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
+// A tap is the [api.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
 type tap struct {
 	self    *node.Self
 	relay   *relay.Relay
@@ -133,7 +134,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	running.Go(func() error { return t.relay.Run(lanes) })
 	running.Go(func() error {
 		defer stop()
-		return openai.Serve(ctx, listener, t, openai.Options{
+		return api.Serve(ctx, listener, t, api.Options{
 			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
 			Drain: self.Drain, Linger: self.Linger, Cut: t.cut, UntilTick: untilTick, Overloaded: t.overloaded,
 		})
@@ -258,7 +259,7 @@ func (t *tap) overloaded() bool {
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
 // commit now, if the checkers cannot replay the model, or if the link is overloaded.
-func (t *tap) Start(call *openai.Call) (cancel func(wire.FinishReason), err error) {
+func (t *tap) Start(call *api.Call) (cancel func(wire.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
@@ -271,7 +272,7 @@ func (t *tap) Start(call *openai.Call) (cancel func(wire.FinishReason), err erro
 }
 
 // start is Start, for a session that can commit.
-func (t *tap) start(s *session, call *openai.Call) (cancel func(wire.FinishReason), err error) {
+func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason), err error) {
 	if t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}

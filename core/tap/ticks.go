@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
 	"github.com/tapseal/tapseal/core/wire"
@@ -64,7 +64,7 @@ func (s *session) enqueue(x *exchange, r *link.Request, profile *wire.Profile) {
 
 // refuseOnSchedule turns a request away at a tick, and counts that. The operator can make the tap refuse requests from any
 // moment on, for example by saying that it is full. So a refusal that came at once would be a way to signal.
-func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel func(wire.FinishReason), err error) {
+func (s *session) refuseOnSchedule(call *api.Call, refusal error) (cancel func(wire.FinishReason), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticker.stopped {

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // serveFastHTTP is the link's server on fasthttp, with the product's parser. It does only the main
@@ -25,7 +26,7 @@ func serveFastHTTP(l net.Listener, engine inference.Engine) error {
 		Logger: log.New(io.Discard, "", 0),
 	}
 	server.Handler = func(ctx *fasthttp.RequestCtx) {
-		request, _, err := openai.ParseRequest(ctx.PostBody(), openai.MaxTokens)
+		request, _, err := openaiclient.ParseRequest(ctx.PostBody(), openai.MaxTokens)
 		if err != nil {
 			ctx.Error(err.Error(), fasthttp.StatusBadRequest)
 			return

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
@@ -35,7 +36,7 @@ func serve(name string, paced bool) {
 	engine := &frames{paced: paced}
 	go engine.run()
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	url, options := "http://"+l.Addr().String(), openai.Options{}
+	url, options := "http://"+l.Addr().String(), api.Options{}
 	switch name {
 	case "tapseal", "fasthttp":
 	case "net/http":

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheServerBuildsWithStockHTTP2(t *testing.T) {
-	build := exec.Command("go", "list", "-overlay=experiments/stockhttp2/overlay.json", "-export", "-f={{.Export}}", "./core/openai")
+	build := exec.Command("go", "list", "-overlay=experiments/stockhttp2/overlay.json", "-export", "-f={{.Export}}", "./core/api")
 	build.Dir, build.Stderr = "../..", os.Stderr
 	archive, err := build.Output()
 	if err != nil {

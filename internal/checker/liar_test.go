@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/api"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -181,7 +181,7 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	t.Cleanup(running.Wait)
 	noReceipt, lanes := new(atomic.Pointer[func(audit.Salt) string]), new(sync.Map)
 	noReceipt.Store(new(func(audit.Salt) string { return "" }))
-	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, noReceipt}, openai.Options{})
+	go api.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, noReceipt}, api.Options{})
 	for _, name := range nodes.Accord.Names(audit.Replica)[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
 		if name == "replica-0" {

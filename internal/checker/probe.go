@@ -30,6 +30,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a
@@ -345,7 +346,7 @@ func (x probeResult) failure() string {
 
 // send posts a template's request to the link at the given URL.
 func send(ctx context.Context, client *http.Client, link string, d probeTemplate) probeResult {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+openai.PathOf(d.Body), bytes.NewReader(d.Body))
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+openaiclient.PathOf(d.Body), bytes.NewReader(d.Body))
 	if err != nil {
 		return probeResult{request: d.Body, err: err}
 	}
@@ -382,10 +383,10 @@ func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Rele
 	if !whole {
 		return dark, nil
 	}
-	if _, _, err := openai.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
+	if _, _, err := openaiclient.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
 		return dark, nil // the checker's own fault
 	}
-	receipt, err := openai.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
+	receipt, err := openaiclient.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
 	if err != nil {
 		return unreceipted, nil
 	}

@@ -21,6 +21,7 @@ import (
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
@@ -35,7 +36,7 @@ func (b bench) receipt(tap string, request []byte, text string) string {
 }
 
 func (b bench) saltedReceipt(tap string, salt audit.Salt, request []byte, text string) string {
-	q, _, err := openai.ParseRequest(request, int(b.Accord.Policy.MaxTokens))
+	q, _, err := openaiclient.ParseRequest(request, int(b.Accord.Policy.MaxTokens))
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}

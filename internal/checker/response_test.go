@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -29,7 +29,7 @@ type scriptedTap struct {
 
 func (s scriptedTap) Models() []*audit.Model { return s.models }
 
-func (s scriptedTap) Start(call *openai.Call) (func(audit.FinishReason), error) {
+func (s scriptedTap) Start(call *api.Call) (func(audit.FinishReason), error) {
 	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte((*s.receipt.Load())(call.Salt)))
 	return func(audit.FinishReason) {}, nil
 }
@@ -41,7 +41,7 @@ func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&b.Accord.Models[0]}, receipt}, openai.Options{})
+	go api.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&b.Accord.Models[0]}, receipt}, api.Options{})
 	for _, form := range []probeForm{{}, {stream: true}, {responses: true}, {stream: true, responses: true}} {
 		template := pickTemplate(nil, form, b.Accord, []string{b.Accord.Models[0].Name})
 		ask := func(tap, text string) probeResult {

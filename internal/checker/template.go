@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // A probeTemplate is a request that a checker can send to a link as a probe (probe.go). An operator who
@@ -46,11 +47,11 @@ func readTemplates(name string) (all []probeTemplate, _ error) {
 	for i, line := range bytes.Split(bytes.TrimSpace(data), []byte("\n")) {
 		var d probeTemplate
 		err := json.Unmarshal(line, &d)
-		q, _, bad := openai.ParseRequest(d.Body, openai.MaxTokens)
+		q, _, bad := openaiclient.ParseRequest(d.Body, openai.MaxTokens)
 		if err != nil || bad != nil {
 			return nil, fmt.Errorf(`%s:%d: want {"headers": {...}, "body": {...}}, with a request that a tap would take`, name, i+1)
 		}
-		d.form = probeForm{stream: q.Stream, responses: strings.HasSuffix(openai.PathOf(d.Body), "/responses")}
+		d.form = probeForm{stream: q.Stream, responses: strings.HasSuffix(openaiclient.PathOf(d.Body), "/responses")}
 		all = append(all, d)
 	}
 	return all, nil

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/inference"
 )
 
 // Serve answers clients on l from the engine, which has the given models, until ctx ends.
-func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*audit.Model, o openai.Options) error {
-	return openai.Serve(ctx, l, &backend{engine: engine, models: models}, o)
+func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*audit.Model, o api.Options) error {
+	return api.Serve(ctx, l, &backend{engine: engine, models: models}, o)
 }
 
 type backend struct {
@@ -28,7 +28,7 @@ type backend struct {
 
 func (b *backend) Models() []*audit.Model { return b.models }
 
-func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
+func (b *backend) Start(call *api.Call) (func(audit.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })

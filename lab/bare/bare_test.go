@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
 )
@@ -20,7 +22,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go bare.Serve(t.Context(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, openai.Options{})
+	go bare.Serve(t.Context(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, api.Options{})
 	ask := func(members string) string {
 		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
 			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))
@@ -28,7 +30,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 			t.Fatal(err)
 		}
 		body, _ := io.ReadAll(response.Body)
-		a, err := openai.ReadAnswer(body)
+		a, err := openaiclient.ReadAnswer(body)
 		if err != nil || a.Finish != audit.Length || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
 			t.Fatalf("%v in %s", err, body)
 		}

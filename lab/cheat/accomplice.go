@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // This file is the decoder for the cheat Signal. It is an ordinary client, and uses nothing but what its responses show.
@@ -143,7 +143,7 @@ func (a *Accomplice) ask(ctx context.Context, from int) <-chan int {
 			return
 		}
 		defer response.Body.Close()
-		var answer openai.Answer
+		var answer openaiclient.Answer
 		lines := bufio.NewScanner(response.Body)
 		lines.Buffer(nil, 1<<20)
 		for before := 0; lines.Scan() && answer.ReadLine(lines.Bytes()) == nil; before = len(answer.Text) {

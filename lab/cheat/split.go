@@ -13,10 +13,12 @@ import (
 	"net/url"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
 )
@@ -59,12 +61,12 @@ func (s Set) startRouter(ctx context.Context, self *node.Self, publicTLS *tls.Co
 	go func() {
 		engine := model.NewEngine(model.Options{Pace: pace})
 		defer engine.Close()
-		bare.Serve(ctx, unrecorded, engine, models, openai.Options{})
+		bare.Serve(ctx, unrecorded, engine, models, api.Options{})
 	}()
 	router := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		q, _, err := openai.ParseRequest(body, openai.MaxTokens)
+		q, _, err := openaiclient.ParseRequest(body, openai.MaxTokens)
 		if err == nil && q.Stream && rand.Float64() < s[Split] {
 			toBare.ServeHTTP(w, r)
 		} else {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/model"
@@ -57,5 +57,5 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 		return err
 	}
 	self.SetReady(func() error { return nil })
-	return bare.Serve(ctx, listener, engine, models, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
+	return bare.Serve(ctx, listener, engine, models, api.Options{TLS: publicTLS, Metrics: self.Metrics})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // This file sends one scheduled request, called an arrival, and checks its answer. A receipt is the tap's
@@ -33,14 +34,14 @@ type client struct {
 
 	// The request under way.
 	request    link.Request
-	answer     openai.Answer
+	answer     openaiclient.Answer
 	due        time.Time
 	sample     sample
-	covered    int                 // how many bytes of the text a valid receipt covers
-	coveredAll bool                // a valid receipt covers the whole answer, with its finish reason and token counts
-	entry      openai.HistoryEntry // for the history: its Response is the part of the body that its Receipt covers
-	events     []byte              // for the history: the stream so far
-	buf        []byte              // the part of the response's body that has been read but not parsed
+	covered    int                       // how many bytes of the text a valid receipt covers
+	coveredAll bool                      // a valid receipt covers the whole answer, with its finish reason and token counts
+	entry      openaiclient.HistoryEntry // for the history: its Response is the part of the body that its Receipt covers
+	events     []byte                    // for the history: the stream so far
+	buf        []byte                    // the part of the response's body that has been read but not parsed
 }
 
 // A scratch holds the buffers in which a request is composed. Clients share them through a pool, because
@@ -67,7 +68,7 @@ func (c *client) run() {
 			c.writeHistory(c.entry)
 		}
 		c.finish(&a, &c.sample)
-		c.entry, c.events = (openai.HistoryEntry{}), nil
+		c.entry, c.events = (openaiclient.HistoryEntry{}), nil
 		if cap(c.request.Prompt) > keptBuffer {
 			c.request.Prompt = nil
 		}
@@ -165,7 +166,7 @@ func (c *client) composeBody(a *arrival, s *scratch) []byte {
 	system, user := s.text[:prefix], s.text[prefix:]
 	if p := a.pattern(c.Features); p != nil {
 		s.body = closeBody(p.appendBody(s.body[:0], c.Model, system, user, a.answer), a.stream)
-		c.request, _, _ = openai.ParseRequest(s.body, openai.MaxTokens) // if this fails, the tap refuses the request too
+		c.request, _, _ = openaiclient.ParseRequest(s.body, openai.MaxTokens) // if this fails, the tap refuses the request too
 	} else {
 		// A plain request is written in the canonical form, which spares parsing it.
 		prompt := appendSystem(append(c.request.Prompt[:0], `{"messages":[`...), system)

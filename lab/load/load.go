@@ -24,7 +24,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 // A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link
@@ -69,7 +69,7 @@ type Config struct {
 	Connections int           // the most to open; the default follows the limit on open files
 	Timeout     time.Duration // how long a server may be silent; default 30 s
 
-	History  io.Writer    // receives an [openai.HistoryEntry] for each response that had a receipt
+	History  io.Writer    // receives an [openaiclient.HistoryEntry] for each response that had a receipt
 	Progress func(Counts) // called once a second with the totals so far, warm-up included
 }
 
@@ -102,7 +102,7 @@ func (c *Config) Threads() int {
 // A generator is the state of one run.
 type generator struct {
 	Config
-	verifier *openai.Verifier // nil for a bare server
+	verifier *openaiclient.Verifier // nil for a bare server
 
 	ctx     context.Context
 	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
@@ -145,7 +145,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	g := &generator{Config: c, ctx: running, stopped: sync.OnceValue(time.Now)}
 	defer context.AfterFunc(ctx, func() { g.stopped(); stop() })()
 	if c.Accord != nil {
-		g.verifier = openai.NewVerifier(c.Accord)
+		g.verifier = openaiclient.NewVerifier(c.Accord)
 	}
 	if c.History != nil {
 		g.history = bufio.NewWriterSize(c.History, 1<<20)
@@ -251,7 +251,7 @@ func (g *generator) finish(a *arrival, s *sample) {
 	}
 }
 
-func (g *generator) writeHistory(e openai.HistoryEntry) {
+func (g *generator) writeHistory(e openaiclient.HistoryEntry) {
 	line, _ := json.Marshal(e) // bytes and a string always encode
 	g.historyMu.Lock()
 	defer g.historyMu.Unlock()

@@ -21,9 +21,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -41,7 +42,7 @@ type release struct {
 // serve starts a stand-in tap that answers in two releases, and returns a load for it.
 func serve(t *testing.T, spoil func(*release)) Config {
 	c := nodetest.New(t, nil)
-	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
 		go func() {
 			var answer link.Piece
 			for i, finish := range []audit.FinishReason{audit.Open, audit.Length} {
@@ -68,7 +69,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 			}
 		}()
 		return func(audit.FinishReason) {}, nil
-	}, openai.Options{})
+	}, api.Options{})
 	return Config{Links: []string{"http://" + address}, Accord: c.Accord, Rate: 200, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
 }
 
@@ -97,11 +98,11 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 			t.Fatalf("%+v: %v", n, r.Group(Ordinary).Reasons)
 		}
 		for line := range bytes.Lines(history.Bytes()) {
-			var e openai.HistoryEntry
+			var e openaiclient.HistoryEntry
 			if err := json.Unmarshal(line, &e); err != nil || bytes.Contains(e.Response, []byte("tapseal-receipt")) {
 				t.Fatalf("%v in %s", err, e.Response)
 			}
-			if _, err := openai.NewVerifier(c.Accord).CheckBodies(e.Request, e.Response, e.Receipt); err != nil {
+			if _, err := openaiclient.NewVerifier(c.Accord).CheckBodies(e.Request, e.Response, e.Receipt); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -116,7 +117,7 @@ func TestTheMixOfFeaturesUsesEveryPartOfTheAPI(t *testing.T) {
 		t.Fatal(err)
 	}
 	seen := &watchedEngine{Engine: engine}
-	go bare.Serve(t.Context(), l, seen, openaitest.Backend(nil).Models(), openai.Options{})
+	go bare.Serve(t.Context(), l, seen, openaitest.Backend(nil).Models(), api.Options{})
 	c := Config{Links: []string{"http://" + l.Addr().String()}, Rate: 400, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
 	for _, c.Features = range []float64{0, 0.8} {
 		if got := run(t, c).Group(Ordinary); got.Answered != got.Sent {

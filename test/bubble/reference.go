@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/lab/model"
@@ -59,7 +59,7 @@ func (c *Cluster) ServeBare(tap string) (stop func()) {
 	c.running.Go(func() {
 		engine := model.NewEngine(model.Options{})
 		defer engine.Close()
-		bare.Serve(ctx, listener, engine, models, openai.Options{})
+		bare.Serve(ctx, listener, engine, models, api.Options{})
 	})
 	return func() {
 		p.Die(false)

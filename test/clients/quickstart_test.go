@@ -13,8 +13,10 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -118,10 +120,10 @@ func testScriptedAnswers(t *testing.T, libraries map[string]library) {
 
 // scriptedLink returns the URL of the tap's HTTP server alone, in front of a function that makes each answer.
 func scriptedLink(t *testing.T, answer func(*link.Request) link.Piece) string {
-	return "http://" + openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
+	return "http://" + openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
 		call.Release(new(answer(&call.Request)), nil)
 		return func(audit.FinishReason) {}, nil
-	}, openai.Options{})
+	}, api.Options{})
 }
 
 // runQuickStarts runs the quick-starts of each library through both APIs, and returns their exchanges.
@@ -156,13 +158,13 @@ func (q quickStart) check(t *testing.T, seen []harness.Answer) {
 	if len(seen) != q.requests {
 		t.Fatalf("want %d exchanges, got:\n%s", q.requests, describe(seen))
 	}
-	last, _, err := openai.ParseRequest(seen[len(seen)-1].Request, openai.MaxTokens)
+	last, _, err := openaiclient.ParseRequest(seen[len(seen)-1].Request, openai.MaxTokens)
 	if err != nil || last.Stream != strings.HasPrefix(q.name, "streamed") || !bytes.Contains(last.Prompt, []byte(q.inPrompt)) {
 		t.Fatalf("the last prompt is %s (%v), from:\n%s", last.Prompt, err, describe(seen))
 	}
 	// Whatever the model said earlier must come back to it.
 	for _, earlier := range seen[:len(seen)-1] {
-		answer, err := openai.ReadAnswer(earlier.Response)
+		answer, err := openaiclient.ReadAnswer(earlier.Response)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -60,7 +61,7 @@ type scriptedTap struct {
 func newScriptedTap(t *testing.T) *scriptedTap {
 	s := &scriptedTap{Cluster: nodetest.New(t, nodetest.Counts{})}
 	s.config = receipt.Config{Console: serveAccords(t, s.Accord), AccordID: s.Accord.ID().String()}
-	s.url = "http://" + openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
+	s.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
 		var sofar link.Piece
 		for _, p := range scripts[*call.Request.Seed] {
 			sofar = link.Piece{Text: slices.Concat(sofar.Text, p.Text), Finish: p.Finish, Usage: p.Usage}
@@ -70,7 +71,7 @@ func newScriptedTap(t *testing.T) *scriptedTap {
 		}
 		call.Release(&sofar, openaitest.Receipt(s.Cluster, "tap-0", call.Salt, &call.Request, &sofar)) // a stream has ended already
 		return func(audit.FinishReason) {}, nil
-	}, openai.Options{})
+	}, api.Options{})
 	return s
 }
 

@@ -15,12 +15,12 @@ import (
 // liar then breaks the clause of P9 which that defence protects.
 func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong, want string }{
-		{"believe one replica's count of seals", "internal/ledger/follow.go", "c.self.SetSealed(progress.Sealed)", "c.self.SetSealed(status.Sealed)", "MISLED"},
-		{"take the cosignatures of another root", "audit/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
-		{"let a replica vote", "audit/verdict.go", "a.checkSigned(v, v.Epoch, Checker)", "a.checkSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
+		{"believe one replica's count of seals", "core/quorum/follow.go", "c.Self.SetSealed(progress.Sealed)", "c.Self.SetSealed(status.Sealed)", "MISLED"},
+		{"take the cosignatures of another root", "core/wire/seal.go", "co.Epoch != epoch || co.LogRoot != root", "false", "VIOLATION P2"},
+		{"let a replica vote", "audit/verdict.go", "a.CheckSigned(v, v.Epoch, Checker)", "a.CheckSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
 		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},
 		{"count one replica's measurement twice", "audit/incident.go", "append(measured[m.Topic], *m)", "append(measured[m.Topic], *m, *m)", "is blamed"},
-		{"believe one replica's refusal", "internal/ledger/client.go", "refusal != nil && len(c.replicas) > 1", "false", "ended by itself"},
+		{"believe one replica's refusal", "core/quorum/client.go", "refusal != nil && len(c.Replicas) > 1", "false", "ended by itself"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			path, err := filepath.Abs(filepath.Join("../..", p.file))

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
 const (
@@ -157,7 +158,7 @@ func (e *epoch) serve() []audit.Record {
 // answer parses the example's requests, and returns the pieces of each frame.
 func (e *epoch) answer() (frames [2][]link.Piece) {
 	for i, example := range exampleExchanges {
-		request, _, err := openai.ParseRequest([]byte(example.body), openai.MaxTokens)
+		request, _, err := openaiclient.ParseRequest([]byte(example.body), openai.MaxTokens)
 		x := link.Exchange{
 			Number: uint64(i + 1), Request: must(request, err), Date: exampleDate,
 			TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i)),

@@ -29,6 +29,7 @@ import (
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -373,7 +374,7 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 		}
 		x.answer("yes", audit.Stop)
 		resp, body := c.rest()
-		if _, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
+		if _, err := openaiclient.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
 			t.Error(err)
 		}
 

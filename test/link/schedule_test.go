@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -56,11 +57,11 @@ func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
 	var received []byte
 	var before int
 	add := func(line string) {
-		receipt, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(body), received, line)
+		receipt, err := openaiclient.NewVerifier(r.Accord).CheckBodies([]byte(body), received, line)
 		if err != nil {
 			r.t.Fatalf("%s: %v", received, err)
 		}
-		answer, _ := openai.ReadAnswer(received)
+		answer, _ := openaiclient.ReadAnswer(received)
 		got.receipts, got.texts, before = append(got.receipts, receipt), append(got.texts, string(answer.Text[before:])), len(answer.Text)
 	}
 	if line := resp.Header.Get(openai.ReceiptHeader); line != "" {
@@ -189,7 +190,7 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 				t.Fatalf("got %q, with no receipt", body)
 			}
 			receipt, rest, _ := strings.Cut(after, "\n\n")
-			_, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(before+rest), receipt)
+			_, err := openaiclient.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(before+rest), receipt)
 			if err != nil || !strings.Contains(before, `"Four"`) || !strings.Contains(rest, `"code":"unavailable"`) {
 				t.Errorf("got %q: %v", body, err)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -117,7 +118,7 @@ func answer(t *testing.T, client *http.Client, link, body string) (text []byte, 
 		}
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusOK {
-			text = must(openai.ReadAnswer(must(io.ReadAll(response.Body)))).Text
+			text = must(openaiclient.ReadAnswer(must(io.ReadAll(response.Body)))).Text
 			receipt = must(audit.ParseReceipt(response.Header.Get(openai.ReceiptHeader)))
 		}
 		return receipt != nil

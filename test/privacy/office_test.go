@@ -20,11 +20,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/core/openai"
 	_ "github.com/tapseal/tapseal/core/proto/lanepb"
 	_ "github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
 	_ "github.com/tapseal/tapseal/proto/raftkvpb"
 	_ "github.com/tapseal/tapseal/proto/vaultpb"
@@ -158,7 +158,7 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 		c.Kill("checker-2") // so that no epoch is frozen, and the openings stay
 		office, checker := c.As("office-0"), c.As("checker-0")
 		a, body := office.Accord(), question(`"seed":1,`)
-		request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
+		request, _, err := openaiclient.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -18,7 +18,7 @@ import (
 // released returns the bytes of output that the traffic's clients received.
 func (c *testCluster) released(tr traffic) (total uint64) {
 	for _, a := range c.answers(tr) {
-		answer, err := openai.ReadAnswer(a.Response)
+		answer, err := openaiclient.ReadAnswer(a.Response)
 		c.must(err)
 		total += uint64(len(answer.Text))
 	}

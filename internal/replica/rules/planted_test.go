@@ -35,7 +35,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 // TestTheLiarExploitsPlantedFaults breaks one defence at a time, in a copy of the source, and requires that the lying replica gets through.
 func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 	longtest.Only(t)
-	const reasons = "../../../audit/reasons.go"
+	const reasons = "../../../core/wire/reasons.go"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"cut below the highest report", reasons, "e.Head.Size != highest && !forked", "e.Head.Size > highest && !forked"},
 		{"close without fences", reasons, "e.Closed && !held.Fenced", "false"},

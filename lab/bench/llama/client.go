@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
@@ -83,8 +83,8 @@ type answer struct {
 type client struct {
 	urls     []string // used in turn
 	http     *http.Client
-	extra    string           // more members of each request
-	verifier *openai.Verifier // nil unless the side is audited
+	extra    string                 // more members of each request
+	verifier *openaiclient.Verifier // nil unless the side is audited
 }
 
 func newDirectClient(url, extra string) *client {
@@ -97,7 +97,7 @@ func newAuditedClient(c *bench.Cluster) (*client, error) {
 		return nil, err
 	}
 	trust, err := cluster.ClientTLS(c.Dir)
-	return &client{urls: c.Links, http: newHTTPClient(trust, time.Minute), verifier: openai.NewVerifier(terms)}, err
+	return &client{urls: c.Links, http: newHTTPClient(trust, time.Minute), verifier: openaiclient.NewVerifier(terms)}, err
 }
 
 func newHTTPClient(trust *tls.Config, maxIdle time.Duration) *http.Client {
@@ -168,7 +168,7 @@ func (c *client) ask(ctx context.Context, number int, r request, due time.Time, 
 }
 
 func (c *client) checkReceipt(request string, stream []byte) error {
-	shown, err := openai.ReadAnswer(stream)
+	shown, err := openaiclient.ReadAnswer(stream)
 	if err == nil {
 		_, err = c.verifier.CheckBodies([]byte(request), stream, shown.Receipt)
 	}

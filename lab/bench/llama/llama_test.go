@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
 )
 
@@ -50,7 +50,7 @@ func TestAnAnswerNeedsItsLengthAndItsReceipt(t *testing.T) {
 	if err := ask(3); !errors.Is(err, bench.ErrUnsound) {
 		t.Errorf("a short answer: %v", err)
 	}
-	c.verifier = openai.NewVerifier(new(audit.Accord))
+	c.verifier = openaiclient.NewVerifier(new(audit.Accord))
 	if err := ask(2); !errors.Is(err, bench.ErrUnsound) {
 		t.Errorf("an answer with no receipt: %v", err)
 	}

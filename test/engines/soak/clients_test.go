@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -99,7 +99,7 @@ func (s *soak) readStream(r *request, stream io.Reader, answer *harness.Answer) 
 }
 
 func streamOutcome(stream []byte) (string, error) {
-	a, err := openai.ReadAnswer(stream)
+	a, err := openaiclient.ReadAnswer(stream)
 	switch {
 	case err != nil:
 		return "", err

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -43,7 +43,7 @@ func requestKey(q *link.Request) audit.Hash {
 }
 
 func (s *soak) noteRequest(r *request, body []byte) {
-	q, _, err := openai.ParseRequest(body, int(s.checker.Accord().Policy.MaxTokens))
+	q, _, err := openaiclient.ParseRequest(body, int(s.checker.Accord().Policy.MaxTokens))
 	if err != nil {
 		return // the tap will refuse it too
 	}
@@ -64,7 +64,7 @@ func (s *soak) noteOutcome(outcome string) {
 
 // noteAnswer checks an answer's last receipt, and keeps the answer.
 func (s *soak) noteAnswer(answer harness.Answer) error {
-	a, err := openai.ReadAnswer(answer.Response)
+	a, err := openaiclient.ReadAnswer(answer.Response)
 	if err != nil {
 		return err
 	}

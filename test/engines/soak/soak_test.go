@@ -21,8 +21,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
@@ -59,7 +59,7 @@ type soak struct {
 
 	checker  *node.Self
 	ledger   *ledger.Client
-	verifier *openai.Verifier
+	verifier *openaiclient.Verifier
 	evidence
 }
 
@@ -167,7 +167,7 @@ func (s *soak) up(serve, replay []string, flags ...string) {
 	}
 	s.cluster.Up(flags...)
 	s.checker = s.cluster.As("checker-0")
-	s.ledger, s.verifier = ledger.New(s.checker), openai.NewVerifier(s.checker.Accord())
+	s.ledger, s.verifier = ledger.New(s.checker), openaiclient.NewVerifier(s.checker.Accord())
 }
 
 // run keeps clients busy until enough answers have been opened, and then checks the evidence. Meanwhile it calls step

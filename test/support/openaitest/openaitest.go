@@ -7,22 +7,22 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// A Backend turns a Start function into an [openai.Backend] that serves the model nano, with
+// A Backend turns a Start function into an [api.Backend] that serves the model nano, with
 // every feature, and the model example/plain-1.5B, with none.
-type Backend func(*openai.Call) (func(audit.FinishReason), error)
+type Backend func(*api.Call) (func(audit.FinishReason), error)
 
 var models = []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}, {Name: "example/plain-1.5B"}}
 
-func (Backend) Models() []*audit.Model                                   { return models }
-func (b Backend) Start(c *openai.Call) (func(audit.FinishReason), error) { return b(c) }
+func (Backend) Models() []*audit.Model                                { return models }
+func (b Backend) Start(c *api.Call) (func(audit.FinishReason), error) { return b(c) }
 
 // Serve serves a backend until the test ends, and returns its address.
-func Serve(t testing.TB, b Backend, o openai.Options) string {
+func Serve(t testing.TB, b Backend, o api.Options) string {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -30,7 +30,7 @@ func Serve(t testing.TB, b Backend, o openai.Options) string {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- openai.Serve(ctx, l, b, o) }()
+	go func() { done <- api.Serve(ctx, l, b, o) }()
 	t.Cleanup(func() {
 		stop()
 		if <-done != nil {

@@ -1,0 +1,186 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/test/support/openaitest"
+)
+
+// metric returns the value of a gauge or a counter that has no labels.
+func metric(t *testing.T, registry *prometheus.Registry, name string) float64 {
+	families, _ := registry.Gather()
+	for _, f := range families {
+		if f.GetName() == name {
+			return f.Metric[0].GetGauge().GetValue() + f.Metric[0].GetCounter().GetValue()
+		}
+	}
+	t.Fatal("there is no ", name)
+	return 0
+}
+
+func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
+	withAndWithoutTLS(t, api.Options{ClientTimeout: time.Minute}, func(s *stage) {
+		_, in := s.dial(head(len(streamed)) + streamed)
+		call := await(s.T, s.calls)
+		want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
+		call.Release(&link.Piece{Text: want}, nil)
+		response := s.read(in)
+		for i := range 500 {
+			piece := fmt.Append(nil, i, " ")
+			call.Release(&link.Piece{Text: piece}, nil)
+			want = append(want, piece...)
+		}
+		call.Release(&link.Piece{Finish: wire.Stop}, nil)
+		if got, err := openaiclient.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
+			s.Errorf("the stream came out changed: %v", err)
+		}
+	})
+}
+
+func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
+	server, client := certificates()
+	t.Run("http1", func(t *testing.T) { runBusyClients(t, "http://", nil, nil) })
+	t.Run("http1+tls", func(t *testing.T) { runBusyClients(t, "https://", server, client) })
+}
+
+func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Config) {
+	registry := prometheus.NewRegistry()
+	address := openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
+		echo := func() {
+			text := bytes.Split(c.Request.Prompt, []byte(`"`))[9] // the message's content
+			if !c.Request.Stream {
+				c.Release(&link.Piece{Text: text, Finish: wire.Stop}, nil)
+				return
+			}
+			for piece := range bytes.SplitAfterSeq(text, []byte(" ")) {
+				c.Release(&link.Piece{Text: piece}, nil)
+				runtime.Gosched()
+			}
+			c.Release(&link.Piece{Finish: wire.Stop}, nil)
+		}
+		if len(c.Request.Prompt)%2 == 0 {
+			echo() // before Start returns
+		} else {
+			go echo()
+		}
+		return func(wire.FinishReason) {}, nil
+	}, api.Options{Metrics: registry, TLS: serverTLS})
+
+	var clients sync.WaitGroup
+	for who := range 32 {
+		clients.Go(func() {
+			client := http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS.Clone()}, Timeout: time.Minute}
+			for i := range 30 {
+				prompt := strings.Repeat(fmt.Sprint(who, "/", i, " "), i+1) + strings.Repeat("x", i%10/9*50_000+i)
+				body := strings.Replace([]string{streamed, streamed, unstreamed}[i%3], "hi", prompt, 1)
+				response, err := client.Post(scheme+address+path, "", strings.NewReader(body))
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if i%7 != 6 { // every seventh client leaves without reading
+					data, _ := io.ReadAll(response.Body)
+					if got, err := openaiclient.ReadAnswer(data); err != nil || !got.Done || string(got.Text) != prompt {
+						t.Errorf("client %d got the wrong answer %d: %v", who, i, err)
+					}
+				}
+				response.Body.Close()
+			}
+		})
+	}
+	clients.Wait()
+	for limit := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+		calls, size := metric(t, registry, "tapseal_http_calls"), metric(t, registry, "tapseal_http_large_body_bytes")
+		if calls == 0 && size == 0 {
+			return
+		} else if time.Now().After(limit) {
+			t.Fatalf("%v calls and %v bytes are still held", calls, size)
+		}
+	}
+}
+
+// Behind a proxy that shares connections between clients, the answer to a request that was smuggled in a
+// body would go to another client.
+func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
+	const timeout, smuggled = 100 * time.Millisecond, "GET /v1/models HTTP/1.1\r\nHost: x\r\n\r\n"
+	for name, start := range map[string]string{
+		"short path": head(len(smuggled)),
+		"HTTP/1.0":   strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
+		"net/http":   strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
+	} {
+		s := newStage(t, api.Options{MaxCalls: 1, ClientTimeout: timeout})
+		s.dial(head(len(streamed)) + streamed)
+		await(t, s.calls)
+		conn, in := s.dial(start)
+		s.wantError(s.read(in), http.StatusTooManyRequests, "overloaded")
+		time.Sleep(5 * timeout) // if this is too short, the body is merely dropped
+		io.WriteString(conn, smuggled)
+		conn.CloseWrite()
+		if rest, _ := io.ReadAll(in); len(rest) > 0 {
+			t.Errorf("%s: the body was answered with %.20q", name, rest)
+		}
+	}
+}
+
+// FuzzConnection sends anything down one connection. The server must end it, and
+// must start no more calls than net/http's own parser finds requests in the same bytes.
+func FuzzConnection(f *testing.F) {
+	plain := head(len(unstreamed)) + unstreamed
+	f.Add(plain+plain, uint16(len(plain)))
+	f.Add(head(len(plain))+plain, uint16(len(head(len(plain)))))
+	f.Add(strings.Replace(head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)+fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed)+plain, uint16(9))
+	var started atomic.Int64
+	address := openaitest.Serve(f, func(c *api.Call) (func(wire.FinishReason), error) {
+		started.Add(1)
+		c.Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		return func(wire.FinishReason) {}, nil
+	}, api.Options{})
+	f.Fuzz(func(t *testing.T, data string, split uint16) {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		before, at := started.Load(), min(int(split), len(data))
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, data[:at])
+		io.WriteString(conn, data[at:])
+		conn.(*net.TCPConn).CloseWrite()
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the server kept the connection")
+		}
+		requests := int64(0)
+		for in := bufio.NewReader(strings.NewReader(data)); ; requests++ {
+			for next, _ := in.Peek(1); len(next) > 0 && (next[0] == '\r' || next[0] == '\n'); next, _ = in.Peek(1) {
+				in.Discard(1) // a server may skip these after a POST
+			}
+			r, err := http.ReadRequest(in)
+			if err != nil || r.Body.Close() != nil {
+				break
+			}
+		}
+		if calls := started.Load() - before; calls > requests {
+			t.Fatalf("%d calls from %d requests", calls, requests)
+		}
+	})
+}

@@ -1,0 +1,26 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/tapseal/tapseal/core/openai"
+)
+
+// originHeaders returns pairs of names and values for the response to a request that has an Origin. They let a web page
+// of any origin call the API, and read the receipt and the errors that it gets. Such a request with the method OPTIONS
+// is a browser's preflight, whose response has no content.
+//
+// Any origin is safe because nothing here depends on a cookie or on anything else that a browser adds by
+// itself. A page can use only an API key that it already has.
+func originHeaders(method string) []string {
+	if method != http.MethodOptions {
+		return []string{"access-control-allow-origin", "*", "access-control-expose-headers", openai.ReceiptHeader + ", Retry-After"}
+	}
+	return []string{
+		"access-control-allow-origin", "*",
+		// Each library adds headers of its own, so all are allowed. The wildcard does not cover Authorization.
+		"access-control-allow-headers", "*, Authorization",
+		"access-control-allow-methods", "GET, POST",
+		"access-control-max-age", "7200",
+	}
+}

@@ -1,0 +1,34 @@
+package api_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// test/clients has the same with a real browser.
+func TestAPageOfAnyOriginMayReadAnswersAndErrors(t *testing.T) {
+	overEachProtocol(t, api.Options{}, func(s *stage) {
+		// The answer comes first, while the connection is still on the short path.
+		pending := s.post(unstreamed, "Origin", "https://app.example")
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, []byte("R"))
+		for _, r := range []*http.Response{await(s.T, pending), await(s.T, s.post("{", "Origin", "null"))} {
+			if r.Header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(r.Header.Get("Access-Control-Expose-Headers"), openai.ReceiptHeader) {
+				s.Errorf("%s has the headers %v", r.Status, r.Header)
+			}
+		}
+
+		preflight, _ := http.NewRequest("OPTIONS", s.url+path, nil)
+		preflight.Header.Set("Origin", "https://app.example")
+		r, err := s.client.Do(preflight)
+		if err != nil || r.StatusCode != 204 || r.Header.Get("Access-Control-Allow-Origin") != "*" ||
+			r.Header.Get("Access-Control-Allow-Headers") != "*, Authorization" {
+			s.Errorf("the preflight got %v, %v", r, err)
+		}
+	})
+}

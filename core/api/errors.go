@@ -1,0 +1,60 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// These are the errors that the server itself gives.
+var (
+	errNotFound  = &openai.Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errMethod    = &openai.Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errNotStored = &openai.Error{Status: 404, Code: "unknown_url", Message: "A link stores no responses or conversations. Keep each output, and send it in the input of the next POST /v1/responses."}
+	errTooLarge  = &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
+	errStalled   = &openai.Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
+	errBody      = &openai.Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
+	errHeaders   = &openai.Error{Status: 431, Code: "invalid_header", Message: "The request's headers are larger than 16 KiB."}
+	errReceipts  = &openai.Error{Status: 400, Code: "invalid_header", Message: "The header " + openai.ReceiptsHeader + " must be " + openai.EveryRelease + ", or absent."}
+)
+
+// tooManyTokens returns the error for a request that asks for a longer answer than the accord allows.
+func tooManyTokens(limit int) *openai.Error {
+	return &openai.Error{Status: 400, Code: "invalid_value", Param: "max_tokens", Message: fmt.Sprintf("The accord limits an answer to %d tokens. Ask for no more than that.", limit)}
+}
+
+// errorFor returns the error for an answer that ended without being complete.
+func errorFor(reason wire.FinishReason) *openai.Error {
+	switch {
+	case openai.EngineErrors[reason] != nil:
+		return openai.EngineErrors[reason]
+	case reason == wire.Overloaded:
+		return openai.ErrOverloaded
+	case reason == wire.OverAge:
+		return openai.ErrOverAge
+	}
+	return openai.ErrUnavailable
+}
+
+// clientError returns the error to show to a client. Anything but an [*openai.Error] becomes [openai.ErrUnavailable], so
+// that its text does not leak.
+func clientError(err error) *openai.Error {
+	if e, ok := errors.AsType[*openai.Error](err); ok {
+		return e
+	}
+	return openai.ErrUnavailable
+}
+
+// temporary reports whether the client should retry.
+func temporary(e *openai.Error) bool {
+	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
+}
+
+// closesConnection reports whether the connection must be closed after this error, because the server did
+// not read the whole body and cannot tell where the next request begins.
+func closesConnection(e *openai.Error) bool {
+	return e == errStalled || e == errBody || e == errTooLarge
+}

@@ -1,0 +1,367 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A stream is one request on an [http2Conn], and its response. It is open until the response's last frame has been
+// queued, or either side resets it. Its connection's mu guards its fields, and its methods need that held unless they say
+// otherwise.
+type stream struct {
+	conn   *http2Conn
+	id     uint32
+	closed bool
+
+	// The request.
+	head        // its length is -1 if none was declared
+	method      string
+	fromPage    bool        // it has an Origin
+	reservation reservation // zero if it has none
+	began       time.Time
+	body        []byte
+	uploading   bool          // the body is wanted, and has not ended
+	ended       bool          // the client has sent its last frame
+	gone        chan struct{} // for a large request, which waits to be parsed; closed with the stream
+
+	// The response.
+	call   *Call
+	woken  atomic.Bool // it is in conn.woken, or needs no waking because it has closed
+	known  bool        // it has been in conn.woken before; guarded by conn.wokenMu
+	early  bool        // it was woken before it had its call
+	queued bool        // it is in conn.ready
+	begun  bool        // its headers have been sent
+	unsent []byte      // the part of the body that has been taken from the call, and not yet sent
+	last   bool        // the body ends with unsent
+	credit int64       // what the client has added to its window, less what has been sent
+
+	// The client must have sent more of the body, or made room for all of unsent, by the deadline, unless that is zero.
+	deadline time.Time
+	timer    *time.Timer
+}
+
+// connectionHeaders are those of HTTP/1 that make a request malformed in HTTP/2.
+var connectionHeaders = []string{"connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade"}
+
+// open begins a stream, and answers it unless it asks a model.
+func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
+	s := c.server
+	st := &stream{conn: c, id: f.StreamID, method: f.PseudoValue("method"), ended: f.StreamEnded(), head: head{length: -1}}
+	target, err := url.ParseRequestURI(f.PseudoValue("path"))
+	malformed := err != nil || st.method == "" || f.PseudoValue("scheme") == ""
+	var agent, expects string
+	for _, field := range f.RegularFields() {
+		switch field.Name {
+		case "content-length":
+			n, err := strconv.ParseUint(field.Value, 10, strconv.IntSize-1)
+			malformed = malformed || err != nil || st.length >= 0
+			st.length = int(n)
+		case "authorization":
+			st.authorization = cmp.Or(st.authorization, field.Value)
+		case "tapseal-receipts":
+			st.receipts = cmp.Or(st.receipts, field.Value)
+		case "user-agent":
+			agent = cmp.Or(agent, field.Value)
+		case "origin":
+			st.fromPage = true
+		case "expect":
+			expects = field.Value
+		default:
+			malformed = malformed || slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
+		}
+	}
+	if malformed {
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
+	} else if len(c.streams) == maxStreams {
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
+	}
+	c.streams[st.id], c.lastID = st, st.id
+
+	st.dialect = openai.DialectAt(target.Path, agent)
+	switch {
+	case f.Truncated:
+		st.answer(nil, errHeaders)
+	case st.fromPage && st.method == http.MethodOptions:
+		st.answer(nil, nil)
+	case st.dialect == nil || st.method != http.MethodPost:
+		st.answer(s.lookUp(st.method, target.Path))
+	case st.length > s.MaxBody:
+		st.answer(nil, errTooLarge)
+	default:
+		st.reservation, st.uploading = s.admit()
+		if !st.uploading {
+			st.answer(nil, openai.ErrOverloaded)
+			break
+		}
+		if strings.EqualFold(expects, "100-continue") {
+			c.headers(st.id, ":status", "100")
+			c.ringAtTick()
+		}
+		st.began, st.ended = time.Now(), false
+		return st.receive(nil, f.StreamEnded())
+	}
+	return nil
+}
+
+// receive takes the next part of the request's body, and copies it.
+func (st *stream) receive(data []byte, last bool) error {
+	if st.ended {
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeStreamClosed}
+	}
+	st.ended = last
+	s, size, limit := st.conn.server, len(st.body)+len(data), st.length
+	if limit < 0 {
+		limit = s.MaxBody
+	}
+	switch {
+	case !st.uploading:
+		return nil
+	case st.length >= 0 && (size > st.length || last && size < st.length):
+		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
+	case size > limit:
+		st.answer(nil, errTooLarge)
+		return nil
+	case last && len(st.body) == 0: // the usual request, which needs no room to grow
+		st.body = bytes.Clone(data)
+	case size > cap(st.body) && !st.reservation.enlarge(&st.body, limit): // which adds more than a frame can hold
+		st.answer(nil, openai.ErrOverloaded)
+		return nil
+	default:
+		st.body = append(st.body, data...)
+	}
+	if !last {
+		if len(data) > 0 || st.deadline.IsZero() {
+			st.setDeadline(s.uploadDeadline(st.began, size))
+		}
+		return nil
+	}
+	st.uploading = false
+	st.setDeadline(time.Time{})
+	if size > largestStep {
+		st.gone = make(chan struct{})
+	}
+	st.conn.uploaded = append(st.conn.uploaded, st)
+	return nil
+}
+
+// startInTurn starts the call of a request that has been uploaded, unless it has been cancelled. A large one waits for
+// its place in the background, so that the connection is still read. The caller is the connection's reader, and does
+// not hold its mu.
+func (st *stream) startInTurn() {
+	c, s, body := st.conn, st.conn.server, st.body
+	st.body = nil
+	start := func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if st.closed {
+			return
+		}
+		c.mu.Unlock()
+		call, e := s.start(st.dialect, body, st.authorization, st.receipts, st.wake)
+		c.mu.Lock()
+		st.call = call
+		switch {
+		case st.closed && e == nil:
+			call.abandon(wire.ClientGone)
+		case st.closed:
+		case e != nil:
+			st.answer(nil, e)
+		case st.early:
+			st.wake()
+		}
+	}
+	if st.gone == nil {
+		step := generalStep
+		if len(body) > smallStep {
+			step = costlyStep
+		}
+		s.turns.wait(step)
+		start()
+		return
+	}
+	go func() {
+		if s.large.begin(st.gone) {
+			defer s.large.end()
+			start()
+		}
+	}()
+}
+
+// wake tells the stream that its call has output. It never blocks, and does not need the connection's mu.
+func (st *stream) wake() {
+	if c := st.conn; !st.woken.Swap(true) {
+		c.wokenMu.Lock()
+		begun := st.known
+		c.woken, st.known = append(c.woken, st), true
+		c.wokenMu.Unlock()
+		c.ring(begun)
+	}
+}
+
+func (st *stream) enqueue() {
+	if !st.queued {
+		st.queued, st.conn.ready = true, append(st.conn.ready, st)
+	}
+}
+
+// answer sends a response of the server's own: the error if there is one, or else the JSON, or else no content.
+func (st *stream) answer(json []byte, e *openai.Error) {
+	st.uploading, st.body = false, nil
+	st.setDeadline(time.Time{})
+	st.accept(output{body: json, refusal: e, last: true})
+	st.head, st.method = head{}, "" // It may have no reservation, and so must not keep the client's headers while it waits.
+	st.enqueue()
+	st.conn.ringAtTick()
+}
+
+// accept makes out the next part of the response, and sends the headers before the first.
+func (st *stream) accept(out output) {
+	st.unsent, st.last = out.body, out.last
+	if st.begun || len(out.body) == 0 && !out.last {
+		return
+	}
+	st.begun = true
+	fields := append(make([]string, 0, 20), ":status", "200", "date", time.Now().UTC().Format(http.TimeFormat))
+	if e := out.refusal; e != nil {
+		st.conn.server.rejected.WithLabelValues(e.Code).Inc()
+		fields[1], st.unsent = strconv.Itoa(e.Status), e.AppendJSON(nil)
+		if temporary(e) {
+			fields = append(fields, "retry-after", "1")
+		}
+	}
+	switch {
+	case len(st.unsent) == 0:
+		fields[1] = "204"
+	case out.refusal == nil && st.call != nil && st.call.stream:
+		fields = append(fields, "content-type", "text/event-stream", "cache-control", "no-cache")
+	default:
+		fields = append(fields, "content-type", "application/json", "content-length", strconv.Itoa(len(st.unsent)))
+	}
+	if out.receipt != "" {
+		fields = append(fields, receiptField, out.receipt)
+	}
+	if st.fromPage {
+		fields = append(fields, originHeaders(st.method)...)
+	}
+	if st.method == http.MethodHead {
+		st.unsent = nil
+	}
+	st.conn.headers(st.id, fields...)
+}
+
+const receiptField = "tapseal-receipt" // [openai.ReceiptHeader], as HTTP/2 spells it
+
+// headers adds pairs of names and values to the next write. They always fit in one frame. The caller holds c.mu.
+func (c *http2Conn) headers(id uint32, fields ...string) {
+	c.block.Reset()
+	for f := range slices.Chunk(fields, 2) {
+		// A receipt is never sent twice, so it is kept out of the table of earlier headers.
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: f[0] == receiptField})
+	}
+	c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, c.block.Bytes())
+}
+
+// send adds as much of the response to the next write as that and the client's windows have room for. It takes nothing
+// from the call while earlier output is unsent, so the call sees how far behind its client is.
+func (st *stream) send(w *writer) {
+	c := st.conn
+	if st.closed {
+		return
+	}
+	st.woken.Store(false)
+	behind := len(st.unsent) > 0 || st.last
+	if !behind && st.call == nil {
+		st.early = true
+		return
+	} else if !behind {
+		out := st.call.take(w.body)
+		w.body = out.body
+		st.accept(out)
+	}
+	for len(st.unsent) > 0 || st.last {
+		n := max(0, min(int64(len(st.unsent)), maxFrame, c.window, c.initial+st.credit))
+		if len(st.unsent) > 0 && (n == 0 || len(c.out) >= maxWrite) {
+			if st.deadline.IsZero() {
+				st.unsent = bytes.Clone(st.unsent) // it may be in the writer's memory
+				st.setDeadline(time.Now().Add(c.server.ClientTimeout))
+			}
+			st.enqueue()
+			return
+		}
+		data := st.unsent[:n]
+		st.unsent, c.window, st.credit = st.unsent[n:], c.window-n, st.credit-n
+		if st.last && len(st.unsent) == 0 {
+			c.frame(http2.FrameData, http2.FlagDataEndStream, st.id, data)
+			// Any more of the request is ignored. The protocol allows a reset here, but curl would report that in place of the response.
+			st.close(wire.ClientGone)
+			return
+		}
+		c.frame(http2.FrameData, 0, st.id, data)
+	}
+	st.unsent = nil
+	if behind { // the call may have had more output meanwhile
+		st.setDeadline(time.Time{})
+		st.wake()
+	}
+}
+
+func (st *stream) setDeadline(t time.Time) {
+	st.deadline = t
+	switch {
+	case st.timer == nil && t.IsZero():
+	case st.timer == nil:
+		st.timer = time.AfterFunc(time.Until(t), st.expire)
+	case t.IsZero():
+		st.timer.Stop()
+	default:
+		st.timer.Reset(time.Until(t))
+	}
+}
+
+// expire is run by the stream's timer, and takes the connection's mu itself.
+func (st *stream) expire() {
+	st.conn.mu.Lock()
+	defer st.conn.mu.Unlock()
+	switch {
+	case st.deadline.IsZero() || time.Now().Before(st.deadline):
+	case st.uploading:
+		st.answer(nil, errStalled)
+	default:
+		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
+		st.close(wire.SlowReader)
+	}
+}
+
+// close frees all that an open stream holds. If its call has not ended, it is cancelled for the given reason.
+func (st *stream) close(why wire.FinishReason) {
+	c := st.conn
+	st.closed, st.unsent = true, nil
+	st.woken.Store(true)
+	st.setDeadline(time.Time{})
+	if st.call != nil {
+		st.call.abandon(why)
+	}
+	if st.gone != nil {
+		close(st.gone)
+	}
+	if st.reservation.server != nil {
+		st.reservation.release()
+	}
+	delete(c.streams, st.id)
+	if len(c.streams) == 0 {
+		c.idle.Reset(idleTimeout)
+	}
+}

@@ -1,0 +1,349 @@
+// Package api is the side of a link that faces clients. It serves OpenAI's API over HTTP, in front
+// of a [Backend]. That is either the tap, or the bare server, which runs the model with no audit as a
+// baseline. Package openai translates the requests and the responses.
+//
+// The server guarantees three things:
+//
+//   - A request is parsed once, strictly, into a [link.Request]. A field that would change the answer, and
+//     that a link.Request cannot hold, causes an error. It is never silently dropped.
+//   - Every byte of a response except the answer's text and its receipts is written by this package, so a
+//     backend has no other way to send data to a client.
+//   - No client can make the backend wait, starve it of processor time (turns.go), or make the server's memory
+//     grow without bound. A request costs at most a fixed time for each of its bytes.
+//
+// Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
+// shutdown.
+//
+// Every connection starts on the short path (demux.go, conn.go, socket.go, head.go, reply.go and writers.go),
+// with or without TLS. That is a minimal HTTP/1.1 server for the usual request, which it serves more cheaply
+// than net/http. It hands whatever it does not recognise to the general path (handler.go), which is net/http.
+// journal/http-server.md has the measurements behind this design. HTTP/2 is served by http2.go.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+const (
+	maxHeader   = 16 << 10
+	idleTimeout = 2 * time.Minute
+
+	// The first smallBody bytes of a body do not count against Options.MaxBytes, so that huge uploads
+	// cannot crowd out ordinary requests. It is also the size of the short path's read buffer.
+	smallBody = 32 << 10
+)
+
+// Options are a server's settings. Any of them may be left zero.
+type Options struct {
+	TLS     *tls.Config // if set, the server speaks TLS
+	Metrics prometheus.Registerer
+
+	// UntilTick, if it is set, returns the time until the next tick of the backend's release schedule. Every response that the
+	// backend does not make then waits for one. A prompt refusal would tell a client how busy the process is, which the
+	// operator can change at will.
+	UntilTick func() time.Duration
+
+	// Overloaded, if it is set, is asked once for each request, before its body is read or parsed. If it returns true, the
+	// request is refused with [openai.ErrOverloaded]. It must not block.
+	Overloaded func() bool
+
+	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
+
+	MaxConns      int           // the most open connections; default: see maxConns
+	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
+	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
+	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
+
+	Drain  time.Duration // how long a server that is told to stop goes on serving, unless it falls idle; default 0
+	Linger time.Duration // how much of Drain it serves even if it is idle
+	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
+}
+
+// A server holds the state that the short path, the general path and HTTP/2 share. It is safe for concurrent use.
+type server struct {
+	Options
+	backend Backend
+	writers writers
+	turns   turns
+
+	large largeTurns
+
+	conns        atomic.Int64 // open sockets
+	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
+	stopping     atomic.Bool
+	rejected     *prometheus.CounterVec
+	abandoned    *prometheus.CounterVec
+	handedOver   prometheus.Counter
+}
+
+func newServer(backend Backend, o Options) *server {
+	o.MaxBody = cmp.Or(o.MaxBody, openai.MaxBody)
+	o.MaxTokens = cmp.Or(o.MaxTokens, openai.MaxTokens)
+	o.MaxConns = cmp.Or(o.MaxConns, maxConns())
+	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
+	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
+	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
+	if o.TLS != nil {
+		o.TLS = o.TLS.Clone()
+		o.TLS.NextProtos = []string{"h2", "http/1.1"}
+		o.TLS.DynamicRecordSizingDisabled = true // small records would cost a system call each
+	}
+	s := &server{Options: o, backend: backend}
+	s.large.first = make(chan struct{}, 1)
+
+	metrics := promauto.With(o.Metrics)
+	gauge := func(name, help string, value func() int64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("tapseal_http_connections", "Open connections of clients.", s.conns.Load)
+	gauge("tapseal_http_waiting_steps", "Clients' work that is held back because the process is behind.", s.turns.queued)
+	gauge("tapseal_http_calls", "Requests being uploaded or answered.", s.calls.Load)
+	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
+	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
+	s.handedOver = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tapseal_http_general_connections_total", Help: "Connections that left the short path."})
+	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
+	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "tapseal_http_cancelled_total", Help: "Calls cancelled because their client left or read too slowly."}, []string{"finish_reason"})
+	return s
+}
+
+// maxConns returns how many connections clients may have. That leaves the process some files, without which it could not
+// connect to a replica again, and bounds the memory that idle connections take.
+func maxConns() int {
+	const most, spare = 1 << 17, 1024
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return most
+	}
+	return int(min(files.Cur-min(files.Cur/2, spare), most))
+}
+
+// Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.
+// Only TCP connections take the short path, speak HTTP/2, and count against [Options.MaxConns].
+func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
+	s := newServer(backend, o)
+	web := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: s.ClientTimeout,
+		WriteTimeout:      s.ClientTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeader,
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:         func(c net.Conn, _ http.ConnState) { setHandled(c, false) }, // it changes only between handlers
+
+		DisableGeneralOptionsHandler: true,
+
+		ErrorLog: log.New(io.Discard, "", 0), // net/http's log could quote what clients send
+	}
+	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() { s.drain(web); stop() })()
+	var running sync.WaitGroup
+	running.Go(func() {
+		<-serving.Done()
+		web.Close()
+		l.Close()
+	})
+	err := web.Serve(s.newDemuxListener(serving, l, &running))
+	if ctx.Err() != nil {
+		err = nil // this is a requested shutdown, and stop will be called when the drain ends
+	} else {
+		stop()
+	}
+	running.Wait()
+	return err
+}
+
+// cutTimeout is how long a server waits for calls that were cut to get their errors.
+const cutTimeout = 250 * time.Millisecond
+
+// drain goes on serving until no call is in progress or Options.Drain has passed, and then cuts what is left.
+//
+// It takes new calls meanwhile. The next process cannot have the address until this one has gone, so to refuse them
+// would stop the link for the whole drain. A load balancer that has another link stops sending them once it has
+// noticed, and Options.Linger gives it time to.
+func (s *server) drain(web *http.Server) {
+	deadline := time.Now().Add(s.Drain)
+	time.Sleep(min(s.Linger, s.Drain))
+	s.awaitIdle(deadline)
+	s.stopping.Store(true)
+	end := time.Now().Add(cutTimeout)
+	if s.Cut != nil {
+		s.Cut()
+	}
+	s.awaitIdle(end)
+	ctx, cancel := context.WithDeadline(context.Background(), end)
+	defer cancel()
+	_ = web.Shutdown(ctx) // net/http sends the end of a response after its handler has returned
+}
+
+// awaitIdle returns once no call is in progress, or at the deadline.
+func (s *server) awaitIdle(deadline time.Time) {
+	for s.calls.Load() > 0 && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// awaitTick waits for the next tick, if there is a release schedule.
+func (s *server) awaitTick() {
+	if s.UntilTick != nil {
+		time.Sleep(s.UntilTick())
+		s.turns.wait(cheapStep) // thousands may wake at once
+	}
+}
+
+// A reservation is one call's share of the server's limits: one of MaxCalls, and some of MaxBytes. Its
+// holder must release it exactly once, when the response has been written or abandoned.
+type reservation struct {
+	server *server
+	bytes  int64
+}
+
+// admit returns a reservation for one more call, or false if the server already has MaxCalls or the backend is overloaded.
+func (s *server) admit() (reservation, bool) {
+	if s.calls.Add(1) > int64(s.MaxCalls) || s.Overloaded != nil && s.Overloaded() {
+		s.calls.Add(-1)
+		return reservation{}, false
+	}
+	return reservation{server: s}, true
+}
+
+// enlarge gives a body more capacity, up to limit, and reports whether that fits in MaxBytes. The bytes stay
+// reserved either way, until release is called.
+func (t *reservation) enlarge(body *[]byte, limit int) bool {
+	room := min(limit, max(smallBody, 4*len(*body)))
+	if more := int64(room-smallBody) - t.bytes; more > 0 {
+		t.bytes += more
+		if t.server.bytes.Add(more) > t.server.MaxBytes {
+			return false
+		}
+	}
+	*body = append(make([]byte, 0, room), *body...)
+	return true
+}
+
+func (t *reservation) release() {
+	t.server.calls.Add(-1)
+	if t.bytes > 0 {
+		t.server.bytes.Add(-t.bytes)
+	}
+}
+
+// start parses a request's body, which it does not keep, and hands the call to the backend. authorization
+// and receipts are the values of the Authorization header and of [openai.ReceiptsHeader]. The call invokes wake
+// whenever it has output, possibly before start returns.
+func (s *server) start(d openai.Dialect, body []byte, authorization, receipts string, wake func()) (*Call, *openai.Error) {
+	if s.stopping.Load() {
+		return nil, openai.ErrUnavailable
+	}
+	if receipts != "" && receipts != openai.EveryRelease {
+		return nil, errReceipts
+	}
+	request, err := openai.Parse(d, body, s.MaxTokens)
+	if err != nil {
+		return nil, clientError(err)
+	}
+	model := s.model(request.Model)
+	if model == nil {
+		return nil, openai.ErrUnknownModel
+	}
+	if e := request.CheckFeatures(model); e != nil {
+		return nil, e
+	}
+	if int(request.MaxTokens) > s.MaxTokens {
+		return nil, tooManyTokens(s.MaxTokens)
+	}
+	if len(request.Prompt) > s.MaxBody {
+		return nil, openai.ErrPromptSize
+	}
+	salt := openai.NewSalt(time.Now())
+	call := &Call{
+		Salt:          salt,
+		Request:       request.Request,
+		Authorization: authorization,
+		EveryRelease:  request.Stream && receipts != "",
+		stream:        request.Stream,
+		wake:          wake,
+		encoder:       d.NewEncoder(request, salt),
+	}
+	cancel, err := s.backend.Start(call)
+	if err != nil {
+		return nil, clientError(err)
+	}
+	call.started(func(why wire.FinishReason) {
+		s.abandoned.WithLabelValues(why.String()).Inc()
+		cancel(why)
+	})
+	return call, nil
+}
+
+// model returns the declared model of the given name, or nil.
+func (s *server) model(name string) *wire.Model {
+	for _, m := range s.backend.Models() {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// minUploadRate, in bytes a second, is the average rate that an upload must sustain after its first
+// Options.ClientTimeout. Without it, a client could hold a reservation for ever by sending a byte at a
+// time.
+const minUploadRate = 32 << 10
+
+// uploadDeadline returns when more of a body must have arrived, given when it began and how many bytes have come.
+func (s *server) uploadDeadline(began time.Time, received int) time.Time {
+	earned := time.Duration(received) * time.Second / minUploadRate
+	return began.Add(s.ClientTimeout + min(earned, time.Since(began)))
+}
+
+// readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is
+// allocated and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and
+// then stalling.
+func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *reservation) ([]byte, *openai.Error) {
+	limit := size
+	if size < 0 {
+		limit = s.MaxBody + 1 // one byte more shows that the body is too large
+	}
+	var body []byte
+	for began := time.Now(); len(body) < limit; {
+		if len(body) == cap(body) && !t.enlarge(&body, limit) {
+			return nil, openai.ErrOverloaded
+		}
+		_ = setDeadline(s.uploadDeadline(began, len(body)))
+		n, err := from.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		if err == io.EOF && len(body) >= size {
+			break
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, errStalled
+		} else if err != nil {
+			return nil, errBody
+		}
+	}
+	if len(body) > s.MaxBody {
+		return nil, errTooLarge
+	}
+	return body, nil
+}

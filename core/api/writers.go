@@ -1,0 +1,136 @@
+package api
+
+import (
+	"crypto/tls"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/openai"
+)
+
+// writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
+const writerBatch = 16
+
+// writers is a small pool of goroutines that write to the sockets of the short path and of HTTP/2. They start
+// on demand, and exit when the queues are empty. The tap releases output for many clients at the same
+// moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
+//
+// A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
+// first token, whereas a client in mid-stream notices only how much the wait varies.
+type writers struct {
+	mu           sync.Mutex
+	first, later queue // queued replies that have not begun, and that have
+	running      int
+}
+
+// maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend.
+// Writers never block, so they could otherwise keep every thread busy, and Go's runtime polls the network
+// promptly only while some thread is idle.
+func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
+
+// A flusher is a [reply], or an [http2Conn] with all of its replies. Its flush sends what is waiting, and never blocks.
+type flusher interface{ flush(*writer) }
+
+// add queues a reply that the caller owns, and passes its ownership to the writers.
+func (ws *writers) add(r flusher, begun bool) {
+	ws.mu.Lock()
+	if begun {
+		ws.later.push(r)
+	} else {
+		ws.first.push(r)
+	}
+	// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
+	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
+	// the tap's work on the next burst, which is already on its way.
+	n := ws.running
+	more := ws.first.len()+ws.later.len() > writerBatch*n*n*n*n && (n == 0 || n < maxWriters())
+	if more {
+		ws.running++
+	}
+	ws.mu.Unlock()
+	if more {
+		go ws.run()
+	}
+}
+
+// run is one writer. It flushes replies until the queues are empty.
+func (ws *writers) run() {
+	w := writerPool.Get().(*writer)
+	defer writerPool.Put(w)
+	var mine [writerBatch]flusher
+	for n := ws.next(mine[:]); n > 0; n = ws.next(mine[:]) {
+		w.prefetch(mine[:n])
+		for _, r := range mine[:n] {
+			r.flush(w)
+		}
+	}
+}
+
+// next fills mine from the queues, and returns how many replies it took. If that is zero, the calling
+// writer no longer counts as running, and must exit.
+func (ws *writers) next(mine []flusher) int {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	// Up to half of the batch is kept for streams that have begun, so that new replies cannot starve them.
+	keptForLater := min(ws.later.len(), len(mine)/2)
+	n := ws.first.pop(mine[:len(mine)-keptForLater])
+	n += ws.later.pop(mine[n:])
+	if n == 0 {
+		ws.running--
+	}
+	return n
+}
+
+// A queue holds replies in the order of their arrival, and reuses its memory.
+type queue struct {
+	replies []flusher
+	taken   int // how many at the front are gone
+}
+
+func (q *queue) len() int       { return len(q.replies) - q.taken }
+func (q *queue) push(r flusher) { q.replies = append(q.replies, r) }
+
+// pop moves replies from the front of the queue to dst, and returns how many it moved.
+func (q *queue) pop(dst []flusher) int {
+	n := copy(dst, q.replies[q.taken:])
+	q.taken += n
+	if q.taken >= q.len() { // so that each reply is moved once, on average
+		q.replies, q.taken = slices.Delete(q.replies, 0, q.taken), 0
+	}
+	return n
+}
+
+func (ws *writers) waiting() int64 {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return int64(ws.first.len() + ws.later.len())
+}
+
+// A writer is the working memory of one of the writers.
+type writer struct {
+	body   []byte // what was taken from a call
+	wire   []byte // the bytes to write
+	loaded bool   // means nothing, but keeps the compiler from dropping the loads in prefetch
+}
+
+// prefetch reads a little of each object that flushing the batch will use, and only fields that never change. A slow stream's
+// objects have left the processor's cache since its last token. Here the misses of the whole batch overlap, whereas
+// each flush would wait for its own, one after another. Go has no instruction for this. See journal/pieces.md.
+func (w *writer) prefetch(batch []flusher) {
+	for _, f := range batch {
+		r, ok := f.(*reply)
+		if !ok {
+			continue
+		}
+		w.loaded = w.loaded != (r.socket.server != nil)
+		if e, ok := r.call.encoder.(*openai.ChatEncoder); ok {
+			w.loaded = w.loaded != (e.Head[0] == e.Head[len(e.Head)/2])
+		}
+		if secure, ok := r.to.(*tls.Conn); ok {
+			w.loaded = w.loaded != (secure.NetConn() != nil)
+		}
+	}
+}
+
+var writerPool = sync.Pool{New: func() any { return new(writer) }}
