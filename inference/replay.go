@@ -32,7 +32,7 @@ type Replayer interface {
 	// differs from the others' is taken not to have replayed.
 	//
 	// An error never counts against the operator, except for [ErrImpossible]. So a replayer that is in any
-	// doubt, say because its engine fails or refuses the request, must return an error and not other output.
+	// doubt, say because its engine fails or is overloaded, must return an error and not other output.
 	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace audit.Hash, err error)
 }
 

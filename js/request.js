@@ -18,10 +18,12 @@ export function readRequest(body, policyTokens) {
   const prompt = stringify(promptOf(q));
   const [model, promptBytes] = [utf8(q.model), utf8(prompt)];
   const number = (value, otherwise) => (value === undefined ? otherwise : Number(value.text));
+  const repetitionPenalty = Math.fround(number(q.repetition_penalty, 1));
   const encoded = join([
     [model.length], model,
     u32(number(q.max_tokens ?? q.max_completion_tokens, Math.min(4096, policyTokens))),
     f32(number(q.temperature, 1)), f32(number(q.top_p, 1)), f32(number(q.frequency_penalty, 0)), f32(number(q.presence_penalty, 0)),
+    u32(Math.max(number(q.top_k, 0), 0)), f32(number(q.min_p, 0)), f32(repetitionPenalty === 1 ? 0 : repetitionPenalty),
     q.seed === undefined ? [0] : join([[1], u64(BigInt(q.seed.text))]),
     [q.ignore_eos ? 1 : 0, q.stream ? 1 : 0],
     u32(promptBytes.length), promptBytes,
@@ -42,7 +44,9 @@ function promptOf(q) {
     tool_choice: q.tool_choice?.function ? { type: "function", function: { name: q.tool_choice.function.name } } : (q.tool_choice ?? "auto"),
     parallel_tool_calls: q.parallel_tool_calls ?? true,
   };
+  const kwargs = q.chat_template_kwargs && sourceOf(q.chat_template_kwargs);
   return {
+    chat_template_kwargs: kwargs?.text === "{}" ? undefined : kwargs,
     ...tools,
     response_format: responseFormat(q.response_format),
     stop: unlessEmpty([q.stop ?? []].flat()),

@@ -11,7 +11,7 @@ import (
 
 // These are the errors that the server itself gives.
 var (
-	errNotFound  = &openai.Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errNotFound  = &openai.Error{Status: 404, Code: "unknown_url", Message: "This server offers only what its audit can replay: POST /v1/chat/completions, POST /v1/responses and GET /v1/models. Other APIs, such as embeddings, completions, messages, audio and images, are not audited, and so are not served for any model."}
 	errMethod    = &openai.Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
 	errNotStored = &openai.Error{Status: 404, Code: "unknown_url", Message: "A link stores no responses or conversations. Keep each output, and send it in the input of the next POST /v1/responses."}
 	errTooLarge  = &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}

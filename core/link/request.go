@@ -42,11 +42,14 @@ type Request struct {
 	Model     string
 	MaxTokens uint32
 
-	Temperature      float32 // from 0 to 2
-	TopP             float32 // from 0 to 1; 1 keeps every token
-	FrequencyPenalty float32 // from -2 to 2
-	PresencePenalty  float32 // from -2 to 2
-	Seed             *uint64 // nil unless the client gave a seed
+	Temperature       float32 // from 0 to 2
+	TopP              float32 // from 0 to 1; 1 keeps every token
+	FrequencyPenalty  float32 // from -2 to 2
+	PresencePenalty   float32 // from -2 to 2
+	TopK              uint32  // 0 keeps every token
+	MinP              float32 // from 0 to 1
+	RepetitionPenalty float32 // up to 10; 0 for none, which clients write as 1
+	Seed              *uint64 // nil unless the client gave a seed
 
 	IgnoreEOS bool // generate up to MaxTokens even if the model ends its answer
 	Stream    bool
@@ -54,7 +57,7 @@ type Request struct {
 	// Prompt is the rest of the request, as a JSON object without white space. Its members are those of a
 	// chat completion request, in this order:
 	//
-	//	tools, tool_choice, parallel_tool_calls, response_format, stop, reasoning_effort, messages
+	//	chat_template_kwargs, tools, tool_choice, parallel_tool_calls, response_format, stop, reasoning_effort, messages
 	//
 	// Only messages is always there. Inside a tool's parameters or a JSON schema, the members keep the
 	// client's order, because an engine's chat template copies that into what the model reads.
@@ -80,6 +83,9 @@ func (r *Request) codeSettings(c *canon.Coder) {
 	codeFloat(c, &r.TopP, 0, 1)
 	codeFloat(c, &r.FrequencyPenalty, -2, 2)
 	codeFloat(c, &r.PresencePenalty, -2, 2)
+	c.U32(&r.TopK)
+	codeFloat(c, &r.MinP, 0, 1)
+	codeFloat(c, &r.RepetitionPenalty, 0, 10)
 	canon.Optional(c, &r.Seed, func(seed *uint64, c *canon.Coder) { c.U64(seed) })
 	c.Bool(&r.IgnoreEOS)
 	c.Bool(&r.Stream)

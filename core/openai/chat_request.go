@@ -9,47 +9,46 @@ var chatFields = fields{
 	known: []string{
 		"model", "messages", "max_tokens", "max_completion_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty",
 		"seed", "stream", "stream_options", "ignore_eos", "tools", "tool_choice", "parallel_tool_calls", "response_format", "stop",
-		"reasoning_effort",
+		"reasoning_effort", "top_k", "min_p", "repetition_penalty", "chat_template_kwargs",
 	},
 	ignored: []string{"user", "metadata", "store", "service_tier", "safety_identifier", "prompt_cache_key", "prompt_cache_retention"},
 	limits: withSamplingLimits(map[string]limit{
-		"logit_bias":           {`{}`, "To constrain the answer, use response_format"},
-		"modalities":           {`["text"]`, onlyText},
-		"audio":                {"", onlyText},
-		"verbosity":            {`"medium"`, "Ask for a longer or shorter answer in a message"},
-		"prediction":           {"", "It only affects speed, so leave it out"},
-		"web_search_options":   {"", "Define a function in tools, and do the search yourself"},
-		"functions":            {`[]`, "Use tools"},
-		"function_call":        {"", "Use tool_choice"},
-		"reasoning":            {"", "Use reasoning_effort"},
-		"chat_template_kwargs": {`{}`, "The accord fixes the chat template. To control reasoning, use reasoning_effort"},
-		"guided_json":          {"", "Use response_format"},
-		"grammar":              {"", "Use response_format"},
-		"input":                {"", "Use messages, or send the request to " + ResponsesPath},
-		"max_output_tokens":    {"", "Use max_tokens"},
+		"logit_bias":         {`{}`, "To constrain the answer, use response_format"},
+		"modalities":         {`["text"]`, onlyText},
+		"audio":              {"", onlyText},
+		"verbosity":          {`"medium"`, "Ask for a longer or shorter answer in a message"},
+		"prediction":         {"", "It only affects speed, so leave it out"},
+		"web_search_options": {"", "Define a function in tools, and do the search yourself"},
+		"functions":          {`[]`, "Use tools"},
+		"function_call":      {"", "Use tool_choice"},
+		"reasoning":          {"", "Use reasoning_effort"},
+		"structured_outputs": {"", "Use response_format"},
+		"guided_json":        {"", "Use response_format"},
+		"grammar":            {"", "Use response_format"},
+		"input":              {"", "Use messages, or send the request to " + ResponsesPath},
+		"max_output_tokens":  {"", "Use max_tokens"},
 	}),
 }
 
 // withSamplingLimits adds the limits that the top level of a request has in every dialect.
 func withSamplingLimits(limits map[string]limit) map[string]limit {
 	maps.Copy(limits, map[string]limit{
-		"n":                  {`1`, "Send one request for each answer"},
-		"logprobs":           {`false`, noLogProbabilities},
-		"top_logprobs":       {`0`, noLogProbabilities},
-		"top_k":              {"", onlyStandardSampling},
-		"min_p":              {`0`, onlyStandardSampling},
-		"repetition_penalty": {`1`, onlyStandardSampling},
-		"repeat_penalty":     {`1`, onlyStandardSampling},
+		"n":                   {`1`, "Send one request for each answer"},
+		"logprobs":            {`false`, noLogProbabilities},
+		"top_logprobs":        {`0`, noLogProbabilities},
+		"repeat_penalty":      {`1`, "Use repetition_penalty"},
+		"min_tokens":          {`0`, "For an answer of a fixed length, use ignore_eos"},
+		"stop_token_ids":      {`[]`, "Use stop"},
+		"skip_special_tokens": {`true`, "The audit does not cover special tokens, so leave it out"},
 	})
 	return limits
 }
 
 // Advice that several limits share.
 const (
-	noLogProbabilities   = "The audit does not cover log-probabilities, so leave it out"
-	onlyText             = "Answers are text only, so leave it out"
-	noFiles              = "A link takes no files or audio, so send their text"
-	onlyStandardSampling = "Use temperature, top_p, frequency_penalty or presence_penalty"
+	noLogProbabilities = "The audit does not cover log-probabilities, so leave it out"
+	onlyText           = "Answers are text only, so leave it out"
+	noFiles            = "A link takes no files or audio, so send their text"
 )
 
 func (Chat) readRequest(r *Reader, q *Request) {

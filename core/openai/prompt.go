@@ -33,6 +33,8 @@ type promptBuilder struct {
 	stop        []Quoted
 	effort      string // one of efforts
 
+	templateKwargs []byte // from [reader.schema]
+
 	// messages is promptStart and the messages so far. Most prompts have nothing else, and then it needs no
 	// copying.
 	messages                   []byte
@@ -163,6 +165,9 @@ func (p *promptBuilder) build() ([]byte, error) {
 
 // appendOptions appends the members that come before the messages, with a comma after each.
 func (p *promptBuilder) appendOptions(b []byte) []byte {
+	if len(p.templateKwargs) > len("{}") {
+		b = append(append(append(b, `"chat_template_kwargs":`...), p.templateKwargs...), ',')
+	}
 	if len(p.tools) > 0 {
 		b = appendList(append(b, `"tools":`...), p.tools, appendTool)
 		b = append(b, `,"tool_choice":`...)

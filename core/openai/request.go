@@ -5,6 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -56,6 +59,16 @@ func (q *Request) readSetting(r *Reader, name []byte, others *fields) {
 		q.FrequencyPenalty = r.float(-2, 2)
 	case "presence_penalty":
 		q.PresencePenalty = r.float(-2, 2)
+	case "top_k":
+		q.TopK = uint32(max(r.Int(-1, math.MaxInt32), 0))
+	case "min_p":
+		q.MinP = r.float(0, 1)
+	case "repetition_penalty": // engines divide logits by it, so a tiny one would overflow them
+		if penalty := r.float(0.1, 10); penalty != 1 {
+			q.RepetitionPenalty = penalty
+		}
+	case "chat_template_kwargs":
+		q.prompt.templateKwargs = r.schema()
 	case "seed":
 		q.Seed = new(uint64(r.Int(math.MinInt64, math.MaxInt64)))
 	case "stream":
@@ -87,12 +100,26 @@ func (q *Request) CheckFeatures(m *wire.Model) *Error {
 		{q.TopP != 1, wire.TopP, "top_p", "top_p"},
 		{q.FrequencyPenalty != 0, wire.Penalties, "frequency_penalty", "frequency_penalty"},
 		{q.PresencePenalty != 0, wire.Penalties, "presence_penalty", "presence_penalty"},
+		{q.TopK != 0, wire.TopK, "top_k", "top_k"},
+		{q.MinP != 0, wire.MinP, "min_p", "min_p"},
+		{q.RepetitionPenalty != 0, wire.RepetitionPenalty, "repetition_penalty", "repetition_penalty"},
 		{q.IgnoreEOS, wire.IgnoreEOS, "ignore_eos", "ignore_eos"},
 	} {
 		if use.used && !slices.Contains(m.Accepts, use.feature) {
 			return &Error{Status: 400, Code: "unsupported_by_model", Param: use.param, Message: fmt.Sprintf(
 				"The model %s does not accept %s: its profile in the accord lacks the feature %s. Leave that out, or choose another model.",
 				m.Name, use.what, use.feature)}
+		}
+	}
+	if p.templateKwargs == nil {
+		return nil
+	}
+	var kwargs map[wire.Feature]jsontext.Value
+	json.Unmarshal(p.templateKwargs, &kwargs) // the reader has checked it
+	for name := range kwargs {
+		if !slices.Contains(m.Accepts, wire.TemplateKwarg+name) {
+			return &Error{Status: 400, Code: "unsupported_by_model", Param: "chat_template_kwargs", Message: fmt.Sprintf(
+				"The model %s takes only the chat_template_kwargs that its profile in the accord names. Leave the others out. It accepts: %s.", m.Name, m.Accepts)}
 		}
 	}
 	return nil

@@ -44,6 +44,7 @@ var accepted = []string{
 	with(`"temperature":null,"stop":null,"anything":null,"max_tokens":null`),
 	with(`"max_tokens":4096,"max_completion_tokens":4096,"temperature":1e0,"stream":false`),
 	with(`"tools":[],"tool_choice":"none","parallel_tool_calls":false,"presence_penalty":-1e-60`),
+	with(`"top_k":-1,"min_p":0,"repetition_penalty":1.00000001,"chat_template_kwargs":{ },"min_tokens":0,"skip_special_tokens":true`),
 	saying(`{"content":[{"text":"\u0068i","type":"text"}],"r\u006fle":"user","name":"","tool_calls":[],"refusal":null}`) + "\r\n",
 }
 
@@ -59,9 +60,9 @@ func TestEquivalentRequestsHaveOneForm(t *testing.T) {
 
 func TestEverySettingReachesTheRequest(t *testing.T) {
 	got, usage, err := parseAny([]byte(`{"model":"org\/small","temperature":-0,"seed":-1,"stream":true,"ignore_eos":true,"top_p":0.5,
-		"frequency_penalty":-2,"presence_penalty":0.25,"stream_options":{"include_usage":true},"max_completion_tokens":7,`+hi), MaxTokens)
+		"frequency_penalty":-2,"presence_penalty":0.25,"top_k":40,"min_p":0.5,"repetition_penalty":1.5,"stream_options":{"include_usage":true},"max_completion_tokens":7,`+hi), MaxTokens)
 	want := link.Request{
-		Model: "org/small", MaxTokens: 7, TopP: 0.5, FrequencyPenalty: -2, PresencePenalty: 0.25,
+		Model: "org/small", MaxTokens: 7, TopP: 0.5, FrequencyPenalty: -2, PresencePenalty: 0.25, TopK: 40, MinP: 0.5, RepetitionPenalty: 1.5,
 		Seed: new(uint64(math.MaxUint64)), Stream: true, IgnoreEOS: true, Prompt: link.UserPrompt("hi"),
 	}
 	if err != nil || !usage || !reflect.DeepEqual(got, want) || math.Signbit(float64(got.Temperature)) {
@@ -131,7 +132,10 @@ var rejected = []struct{ body, code, param, says string }{
 
 	// Limits.
 	{with(`"n":2`), "unsupported_parameter", "n", "except with the value 1. Send one request for each answer."},
-	{with(`"top_k":40`), "unsupported_parameter", "top_k", "is not supported. Use temperature"},
+	{with(`"stop_token_ids":[4]`), "unsupported_parameter", "stop_token_ids", "is not supported, except with the value []. Use stop"},
+	{with(`"top_k":-2`), "invalid_value", "top_k", ""},
+	{with(`"repetition_penalty":0`), "invalid_value", "repetition_penalty", "from 0.1 to 10"},
+	{with(`"chat_template_kwargs":true`), "invalid_value", "chat_template_kwargs", "must be an object"},
 	{with(`"functions":[{"name":"Secret"}]`), "unsupported_parameter", "functions", "Use tools."},
 	{with(`"tools":[{"type":"web_search"}]`), "unsupported_value", "tools[0].type", "must be function"},
 	{saying(`{"role":"user","content":[{"type":"input_audio"}]}`), "unsupported_value", "messages[0].content[0].type", "no files or audio"},
@@ -211,6 +215,11 @@ func TestAModelIsAskedOnlyForWhatItsProfileAccepts(t *testing.T) {
 		with(`"frequency_penalty":1`):                                                           wire.Penalties,
 		with(`"presence_penalty":1`):                                                            wire.Penalties,
 		with(`"ignore_eos":true`):                                                               wire.IgnoreEOS,
+		with(`"top_k":1`):                                                                       wire.TopK,
+		with(`"min_p":0.1`):                                                                     wire.MinP,
+		with(`"repetition_penalty":1.1`):                                                        wire.RepetitionPenalty,
+		with(`"chat_template_kwargs":{"enable_thinking":false}`):                                wire.EnableThinking,
+		with(`"chat_template_kwargs":{"enable_thinking":null}`):                                 wire.EnableThinking,
 	} {
 		q, err := Parse(Chat{}, []byte(body), MaxTokens)
 		if err != nil {
@@ -221,6 +230,23 @@ func TestAModelIsAskedOnlyForWhatItsProfileAccepts(t *testing.T) {
 			if e := q.CheckFeatures(&wire.Model{Profile: wire.Profile{Accepts: others}}); (e != nil) != (lacks == needs) {
 				t.Errorf("%s, for a model without %s: %v", body, lacks, e)
 			}
+		}
+	}
+}
+
+func TestAChatTemplateGetsOnlyTheVariablesThatTheProfileNames(t *testing.T) {
+	m := &wire.Model{Profile: wire.Profile{Accepts: []wire.Feature{wire.EnableThinking, wire.TemplateKwarg + "budget"}}}
+	for kwargs, allowed := range map[string]bool{
+		`{"budget":512,"enable_thinking":true}`: true,
+		`{"enable_thinking":true,"secret":1}`:   false,
+		`{"":1}`:                                false,
+	} {
+		q, err := Parse(Chat{}, []byte(with(`"chat_template_kwargs":`+kwargs)), MaxTokens)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if e := q.CheckFeatures(m); (e == nil) != allowed || e != nil && strings.Contains(e.Message, "secret") {
+			t.Errorf("%s: %v", kwargs, e)
 		}
 	}
 }

@@ -9,6 +9,7 @@ var responsesFields = fields{
 	known: []string{
 		"model", "input", "instructions", "max_output_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "seed",
 		"stream", "stream_options", "ignore_eos", "tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "include",
+		"top_k", "min_p", "repetition_penalty", "chat_template_kwargs",
 	},
 	ignored: chatFields.ignored,
 	limits: withSamplingLimits(map[string]limit{

@@ -97,7 +97,7 @@ var refusals = []struct{ body, code, param, says string }{
 	{asking(`"text":{"format":{"type":"Secret"}}`), "invalid_value", "text.format.type", ""},
 	{asking(`"text":{"format":{"type":"text","schema":{}}}`), "unknown_parameter", "text.format.schema", ""},
 	{asking(`"text":{"format":{"type":"json_schema","name":"n"}}`), "missing_required_parameter", "text.format.schema", ""},
-	{asking(`"top_k":40`), "unsupported_parameter", "top_k", "is not supported. Use temperature"},
+	{asking(`"repeat_penalty":2`), "unsupported_parameter", "repeat_penalty", "Use repetition_penalty"},
 	{asking(`"n":2`), "unsupported_parameter", "n", "one request for each answer"},
 	{asking(`"tools":[{"type":"function","name":"f"}` + strings.Repeat(`,{"type":"function","name":"f"}`, maxTools) + `]`), "invalid_value", "tools[1024]", "1024 tools"},
 	{`{"model":"nano","messages":[]}`, "unsupported_parameter", "messages", "Use input"},

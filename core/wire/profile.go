@@ -61,18 +61,27 @@ const MaxMetadataPerToken = 4
 type Feature string
 
 const (
-	Tools           Feature = "tools"            // tool definitions, calls and results
-	ResponseFormat  Feature = "response_format"  // answers in JSON, with or without a schema
-	Images          Feature = "images"           // inline images in messages
-	ReasoningEffort Feature = "reasoning_effort" // a request that says how much to reason
-	StopStrings     Feature = "stop"
-	TopP            Feature = "top_p"
-	Penalties       Feature = "penalties" // frequency_penalty and presence_penalty
-	IgnoreEOS       Feature = "ignore_eos"
+	Tools             Feature = "tools"            // tool definitions, calls and results
+	ResponseFormat    Feature = "response_format"  // answers in JSON, with or without a schema
+	Images            Feature = "images"           // inline images in messages
+	ReasoningEffort   Feature = "reasoning_effort" // a request that says how much to reason
+	StopStrings       Feature = "stop"
+	TopP              Feature = "top_p"
+	Penalties         Feature = "penalties" // frequency_penalty and presence_penalty
+	IgnoreEOS         Feature = "ignore_eos"
+	TopK              Feature = "top_k"
+	MinP              Feature = "min_p"
+	RepetitionPenalty Feature = "repetition_penalty"
+
+	// TemplateKwarg, followed by any name, is the feature that lets a client give the chat template that variable.
+	TemplateKwarg  Feature = "chat_template_kwargs."
+	EnableThinking         = TemplateKwarg + "enable_thinking"
 )
 
-// Features lists every feature.
-var Features = []Feature{Tools, ResponseFormat, Images, ReasoningEffort, StopStrings, TopP, Penalties, IgnoreEOS}
+// Features lists every feature, except for other variables of the chat template.
+var Features = []Feature{Tools, ResponseFormat, Images, ReasoningEffort, StopStrings, TopP, Penalties, IgnoreEOS, TopK, MinP, RepetitionPenalty, EnableThinking}
+
+var validTemplateKwarg = regexp.MustCompile(`^chat_template_kwargs\.\w{1,64}$`)
 
 // A KnownAnswer is a test vector for an engine: a request that the parties made up, and the hash of what
 // the declared engine answers. Package link computes that hash.
@@ -148,7 +157,8 @@ func (m *Model) Check() error {
 		want(validText.MatchString(text), "%q must be up to 255 characters of printable ASCII", text)
 	}
 	for i, f := range m.Accepts {
-		want(slices.Contains(Features, f) && !slices.Contains(m.Accepts[:i], f), "accepts has %q, but may have each of %q once", f, Features)
+		known := slices.Contains(Features, f) || validTemplateKwarg.MatchString(string(f))
+		want(known && !slices.Contains(m.Accepts[:i], f), "accepts has %q, but may have each of %q once, and any other %sNAME", f, Features, TemplateKwarg)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
 	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")

@@ -36,8 +36,12 @@ type dialect struct {
 	// the server's flags or the model's files could otherwise switch on. It is a format for fmt, whose one %d is how many of the
 	// likeliest tokens to report.
 	pinned string
+	// repetitionPenalty is the engine's name for that setting.
+	repetitionPenalty string
+	// noTopK is the value that switches top_k off.
+	noTopK int64
 	// rejectsWith500 says that the engine uses that status for errors that an input can cause, such as an exception in
-	// the chat template, or an answer that is not UTF-8.
+	// the chat template, a grammar that leads nowhere, or an answer that is not UTF-8.
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
@@ -49,19 +53,20 @@ type dialect struct {
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, guarded: true, ignoresJSONObject: true,
+		owner: "llamacpp", aboutPath: "/props", repetitionPenalty: "repeat_penalty",
+		rejectsWith500: true, ignoresNamedTool: true, guarded: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
-		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
-			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
+		pinned: `"n_probs":%d,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","min_p","top_k","top_p"],` +
+			`"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
 			`"n_cache_reuse":0,"n_indent":0,"t_max_predict_ms":0,"reasoning_format":"deepseek"`,
 	},
 	VLLM: {
-		owner: "vllm", aboutPath: "/version",
-		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+		owner: "vllm", aboutPath: "/version", repetitionPenalty: "repetition_penalty", noTopK: -1, rejectsWith500: true,
+		pinned: `"logprobs":true,"top_logprobs":%d,"return_tokens_as_token_ids":true,"min_tokens":0`,
 	},
 	SGLang: {
-		owner: "sglang", aboutPath: "/server_info",
-		pinned: `"logprobs":true,"top_logprobs":%d,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+		owner: "sglang", aboutPath: "/server_info", repetitionPenalty: "repetition_penalty", noTopK: -1,
+		pinned: `"logprobs":true,"top_logprobs":%d,"min_tokens":0`,
 	},
 }
 
@@ -83,8 +88,8 @@ const minTemperature = 0.01
 func foldSeed(seed uint64) uint32 { return uint32(seed^seed>>31^seed>>62) & (1<<31 - 1) }
 
 // request returns the body of the chat completion that answers an exchange. likeliest is how many of the
-// likeliest tokens' log-probabilities it asks for at each step.
-func (d *dialect) request(x *link.Exchange, modelID string, likeliest int) ([]byte, error) {
+// likeliest tokens' log-probabilities it asks for at each step. If maxTokens is 0, the answer may fill the context.
+func (d *dialect) request(x *link.Exchange, modelID string, likeliest int, maxTokens uint32) ([]byte, error) {
 	prompt, err := d.prompt(x)
 	if err != nil {
 		return nil, err
@@ -95,16 +100,23 @@ func (d *dialect) request(x *link.Exchange, modelID string, likeliest int) ([]by
 	}
 	body := append(make([]byte, 0, 1024+len(prompt)), `{"model":`...)
 	body, _ = jsontext.AppendQuote(body, modelID) // it came from JSON, so it is UTF-8
-	body = fmt.Appendf(body, `,"stream":true,"stream_options":{"include_usage":true},"n":1,"max_tokens":%d,"seed":%d,`+
-		`"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"ignore_eos":%t,%s,`,
-		x.MaxTokens, foldSeed(x.SamplingSeed()), temperature, topP, x.FrequencyPenalty, x.PresencePenalty, x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest))
+	if maxTokens > 0 {
+		body = fmt.Appendf(body, `,"max_tokens":%d`, maxTokens)
+	}
+	body = fmt.Appendf(body, `,"stream":true,"stream_options":{"include_usage":true},"n":1,"seed":%d,"ignore_eos":%t,%s,`,
+		foldSeed(x.SamplingSeed()), x.IgnoreEOS, fmt.Sprintf(d.pinned, likeliest))
+	body = fmt.Appendf(body, `"temperature":%g,"top_p":%g,"top_k":%d,"min_p":%g,"frequency_penalty":%g,"presence_penalty":%g,%q:%g,`,
+		temperature, topP, cmp.Or(int64(x.TopK), d.noTopK), x.MinP, x.FrequencyPenalty, x.PresencePenalty, d.repetitionPenalty, cmp.Or(x.RepetitionPenalty, 1))
 
 	// Chat templates know today's date by these names. Some call strftime_now instead, which reads the server's
 	// clock. Hiding that function makes such a template fail at once, where it would have failed to replay tomorrow.
 	day := x.Date.Time()
-	body = fmt.Appendf(body, `"chat_template_kwargs":{"date_string":%q,"datetime":%q,"current_date":%q,"strftime_now":"hidden"},`,
+	body = fmt.Appendf(body, `"chat_template_kwargs":{"date_string":%q,"datetime":%q,"current_date":%q,"strftime_now":"hidden"`,
 		day.Format("02 Jan 2006"), day.Format("Jan 02 2006"), day.Format("2006-01-02"))
-	return append(body, prompt[1:]...), nil
+	if clients, ok := bytes.CutPrefix(prompt, []byte(`{"chat_template_kwargs":{"`)); ok { // the client's variables join ours
+		return append(append(body, `,"`...), clients...), nil
+	}
+	return append(append(body, "},"...), prompt[1:]...), nil
 }
 
 // prompt returns the exchange's prompt as the engine needs it. It is a JSON object with at least one member.
@@ -175,14 +187,13 @@ func requireNamedTool(prompt []byte) ([]byte, error) {
 	if i < 0 {
 		return nil, errBadPrompt
 	}
-	delete(members, "tools")
-	delete(members, "tool_choice")
-	rewritten := fmt.Appendf(nil, `{"tools":[%s],"tool_choice":"required"`, []byte(tools[i]))
-	for _, key := range slices.Sorted(maps.Keys(members)) {
-		rewritten, _ = jsontext.AppendQuote(append(rewritten, ','), key)
-		rewritten = append(append(rewritten, ':'), members[key]...)
+	members["tools"], members["tool_choice"] = fmt.Appendf(nil, "[%s]", []byte(tools[i])), []byte(`"required"`)
+	rewritten := []byte("{")
+	for _, key := range slices.Sorted(maps.Keys(members)) { // which keeps chat_template_kwargs first
+		rewritten, _ = jsontext.AppendQuote(rewritten, key)
+		rewritten = append(append(append(rewritten, ':'), members[key]...), ',')
 	}
-	return append(rewritten, '}'), nil
+	return append(rewritten[:len(rewritten)-1], '}'), nil
 }
 
 // lenient is how we decode JSON here. An engine can send text that is not UTF-8, which then becomes U+FFFD.
@@ -204,7 +215,13 @@ var (
 	errUnauthorized = &refusal{reason: audit.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
 
 	// Only llama.cpp has a type for this error. The others must be known by their wording.
-	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length`)
+	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length|max_tokens must be at least 1, got`)
+
+	// SGLang and older releases of vLLM say so if the prompt fits, but max_tokens does not fit beside it.
+	noRoomForMaxTokens = regexp.MustCompile(`max_completion_tokens' is too large|requested \d+ (output )?tokens|tokens for the completion`)
+
+	// vLLM gives this to every running request when its model's process has died.
+	engineDead = regexp.MustCompile(`^EngineCore encountered an issue`)
 )
 
 // classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
@@ -219,12 +236,15 @@ func (d *dialect) classify(status int, body []byte) error {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:
 		return errUnauthorized
 	case status == http.StatusTooManyRequests:
-		return &refusal{audit.Overloaded, "the engine is overloaded", detail}
+		return &refusal{reason: audit.Overloaded, what: "the engine is overloaded", detail: detail}
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
-		return &refusal{audit.ContextTooLong, "the prompt does not fit in the engine's context", detail}
+		return &refusal{reason: audit.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
 	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity,
-		status == http.StatusInternalServerError && d.rejectsWith500:
-		return &refusal{audit.Rejected, fmt.Sprintf("the engine rejects the request with status %d", status), detail}
+		status == http.StatusInternalServerError && d.rejectsWith500 && !engineDead.MatchString(detail):
+		return &refusal{
+			reason: audit.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
+			local: status == http.StatusRequestEntityTooLarge, // a proxy's limit
+		}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,7 +138,9 @@ var responses = []struct {
 	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", audit.Rejected},
 	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Rejected},
 
-	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Aborted},
+	{"a grammar that leads nowhere", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", audit.Rejected},
+
+	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", audit.Aborted},
 	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", audit.Rejected},
 	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", audit.Aborted},
 	{"no end", LlamaCpp, 200, hello, "Hello", audit.Aborted},
@@ -152,6 +155,9 @@ var responses = []struct {
 	{"a bad schema", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", audit.Rejected},
 	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", audit.ContextTooLong},
 	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", audit.ContextTooLong},
+	{"a proxy's limit", VLLM, 413, "", "", audit.Rejected},
+	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", audit.ContextTooLong},
+	{"an error after joined tokens", VLLM, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":500}}` + "\n\n", "Hello", audit.Rejected},
 	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", audit.ContextTooLong},
 }
 
@@ -182,10 +188,51 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 				t.Errorf("the replay is %+v, %v", replayed, err)
 			} else if !r.finish.Complete() && (err == nil || strings.Contains(err.Error(), "SECRET")) {
 				t.Errorf("the replay must fail, and without quoting the engine: %v", err)
-			} else if errors.Is(err, inference.ErrImpossible) {
-				t.Errorf("what one server makes of a request must accuse nobody: %v", err)
+			}
+			// Only what every server of the profile would make of the input may count against an operator that answered it.
+			inputsFault := r.finish == audit.Rejected || r.finish == audit.ContextTooLong
+			thisServers := slices.Contains([]string{"a late refusal", "a proxy's limit", "an error after joined tokens"}, r.name)
+			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
+				t.Errorf("the replay's error is of the wrong kind: %v", err)
 			}
 		})
+	}
+}
+
+// An honest answer that ended in a rejection replays, since the replay stops before it. One more token is impossible.
+func TestOutputBeyondARejectionIsImpossible(t *testing.T) {
+	m, x := declared(VLLM), exchange(true)
+	declaredEngine := scripted(t, Options{}, respond(200, hello+`data: {"error":{"code":500}}`+"\n\n"))
+	otherEngine := scripted(t, Options{}, respond(200, hello+event(`"content":" secret"`, 2)+ending("stop", 2)))
+	for s, want := range map[*Server]error{declaredEngine: nil, otherEngine: inference.ErrImpossible} {
+		answer := serve(t, m, x, nil, s)
+		job := inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
+		if _, _, err := job.Run(t.Context(), new(audit.Accord), declaredEngine.Replayer(m)); !errors.Is(err, want) {
+			t.Errorf("%q gives %v, want %v", answer.Text, err, want)
+		}
+	}
+}
+
+// Older releases of vLLM refuse any max_tokens that does not fit beside the prompt, and newer ones any that is above the context.
+func TestAPromptThatFitsIsAnsweredWhateverItsMaxTokens(t *testing.T) {
+	const promptTokens = 60 // of a context of 100
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		var q struct {
+			MaxTokens int `json:"max_tokens"`
+		}
+		json.NewDecoder(r.Body).Decode(&q)
+		if promptTokens+q.MaxTokens > 100 {
+			respond(400, `{"error":{"message":"This model's maximum context length is 100 tokens. However, you requested 41 output tokens."}}`)(w, r)
+			return
+		}
+		io.WriteString(w, hello+ending("length", cmp.Or(q.MaxTokens, 100-promptTokens)))
+	})
+	for maxTokens, want := range map[uint32]uint32{39: 39, 40: 40, 41: 40, 100: 40, 4096: 40} {
+		x := exchange(true)
+		x.MaxTokens = maxTokens
+		if got := serve(t, declared(VLLM), x, nil, s); got.Finish != audit.Length || got.Usage.Completion != want {
+			t.Errorf("with max_tokens %d, got %v after %d tokens", maxTokens, got.Finish, got.Usage.Completion)
+		}
 	}
 }
 
@@ -290,12 +337,13 @@ func FuzzRequest(f *testing.F) {
 	f.Add(uint64(math.MaxUint32), link.UserPrompt("a"))
 	f.Add(uint64(math.MaxUint64), []byte(`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"messages":[]}`))
 	f.Add(uint64(0), []byte(`{"tools":[{"parameters":{"type":"json_object"}}],"response_format":{"type":"json_object"},"messages":[]}`))
+	f.Add(uint64(1), []byte(`{"chat_template_kwargs":{"a":1},"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"messages":[]}`))
 	f.Add(uint64(1<<31), []byte(`{"tools":[{"parameters":{"tool_choice":{}}}],"messages":[]}`))
 	f.Fuzz(func(t *testing.T, seed uint64, prompt []byte) {
 		x := exchange(true)
 		x.Seed, x.Prompt = &seed, prompt
 		for name, d := range dialects {
-			body, err := d.request(x, "id", 1)
+			body, err := d.request(x, "id", 1, 16)
 			if err == nil && json.Valid(prompt) && (!json.Valid(body) || !bytes.Contains(body, fmt.Appendf(nil, `"seed":%d,`, foldSeed(seed)))) {
 				t.Errorf("%s gets %s", name, body)
 			}
@@ -322,7 +370,7 @@ func FuzzStream(f *testing.F) {
 			last = p.Finish
 			return true
 		})
-		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
+		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
 		if (err == nil) != last.Complete() {
 			t.Fatalf("it ended as %v, with %v", last, err)
 		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(cmp.Or(refusalIn(err), audit.Unavailable), a.hasOutput)}) != nil {

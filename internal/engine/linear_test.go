@@ -29,7 +29,7 @@ func writeRequest(prompt []byte) {
 	x := exchange(true)
 	x.Prompt = prompt
 	if x, err := withNonce(x, &audit.Profile{TokenWork: 1}); err == nil {
-		_, _ = dialects[LlamaCpp].request(x, "m", 1)
+		_, _ = dialects[LlamaCpp].request(x, "m", 1, 16)
 	} else {
 		_ = guard(prompt)
 	}
@@ -42,7 +42,7 @@ func readAnswer(stream []byte) {
 		x := exchange(streamed)
 		x.MaxTokens = 32768
 		a := newAnswer(x, declared(LlamaCpp), audit.Hash{1}, func(*link.Piece) bool { return true })
-		_ = readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
+		_ = readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
 	}
 }
 

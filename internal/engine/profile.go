@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -37,6 +38,7 @@ var featurePrompts = map[audit.Feature]string{
 	audit.ResponseFormat: `{"response_format":{"type":"json_schema","json_schema":{"name":"entry","schema":{"type":"object","properties":{"word":{"type":"string"}},"required":["word"]}}},` +
 		`"messages":[{"role":"user","content":"Tell me about stone."}]}`,
 	audit.ReasoningEffort: `{"reasoning_effort":"low","messages":[{"role":"user","content":"What is a number?"}]}`,
+	wire.EnableThinking:   `{"chat_template_kwargs":{"enable_thinking":false},"messages":[{"role":"user","content":"What is a word?"}]}`,
 	audit.Images: `{"messages":[{"role":"user","content":[{"type":"text","text":"What is this?"},{"type":"image_url","image_url":{"url":` +
 		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
 }

@@ -28,7 +28,7 @@ func TestSchemasThatHangLlamaCppDoNotReachIt(t *testing.T) {
 		} {
 			x := exchange(true)
 			x.Prompt = []byte(`{` + member + `,` + string(x.Prompt[1:]))
-			_, err := dialects[LlamaCpp].request(x, "m", 1)
+			_, err := dialects[LlamaCpp].request(x, "m", 1, 16)
 			if hangs && !IsRejection(err) || !hangs && err != nil {
 				t.Errorf("%s: got %v", member, err)
 			}

@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -57,6 +58,7 @@ type Server struct {
 	timeout       time.Duration
 	client        *http.Client
 	preparing     chan struct{} // a semaphore of one place; see prepare
+	joinsTokens   atomic.Bool
 }
 
 // NewServer returns a client of the server at a URL such as http://127.0.0.1:8080. It does not connect yet.
@@ -93,15 +95,27 @@ func (s *Server) String() string { return s.url }
 // Authorization returns the HTTP header that carries the server's key, or "" if it has none.
 func (s *Server) Authorization() string { return s.authorization }
 
+// JoinsTokens reports whether the server has ever sent several tokens in one event. vLLM does that when it is busy, unless it is
+// told not to. Its parser of tool calls can then give other text, and an error can swallow the tokens before it.
+func (s *Server) JoinsTokens() bool { return s.joinsTokens.Load() }
+
 // A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
 // unless it is a [brokenRule].
 type refusal struct {
 	reason audit.FinishReason
 	what   string // in our own words
 	detail string // in the server's words, which can quote the prompt, so Error leaves them out
+	local  bool   // another server with the same profile might have gone further
 }
 
 func (r *refusal) Error() string { return r.what }
+
+// Is makes a rejection of the input an [inference.ErrImpossible]. A replay stops once it has all that was committed. So if it is
+// rejected before that, the operator has committed output that the declared engine does not give. A checker believes this
+// as it does any other difference: only if it happens twice, and the engine gives the known answers before and after.
+func (r *refusal) Is(target error) bool {
+	return target == inference.ErrImpossible && (r.reason == audit.Rejected || r.reason == audit.ContextTooLong) && !r.local
+}
 
 // A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
 // profile, so no honest gateway can have answered the request, and the error is a [inference.ErrImpossible].
@@ -235,10 +249,22 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 	if earns(x, &t.model.Profile) {
 		likeliest, a.state.withRunnerUp = 2, true
 	}
-	body, err := t.prepare(ctx, d, x, likeliest)
-	if err != nil {
-		return err
+	// An engine that refuses a max_tokens which does not fit is given none. It then stops at the end of its context, which is sooner.
+	for maxTokens := min(x.MaxTokens, t.model.Context); ; maxTokens = 0 {
+		body, err := t.prepare(ctx, d, x, likeliest, maxTokens)
+		if err != nil {
+			return err
+		}
+		err = t.complete(ctx, d, body, authorization, a)
+		r, refused := errors.AsType[*refusal](err)
+		if !refused || r.reason != audit.ContextTooLong || !noRoomForMaxTokens.MatchString(r.detail) || maxTokens == 0 {
+			return err
+		}
 	}
+}
+
+// complete sends one request to the server, and feeds its response to an answer.
+func (t *target) complete(ctx context.Context, d *dialect, body []byte, authorization string, a *answer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // closing the connection is what stops the server
 	watchdog := time.AfterFunc(t.timeout, func() { cancel(errTimeout) })
@@ -253,12 +279,21 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
 		return d.classify(response.StatusCode, message)
 	}
-	return readStream(response.Body, d, a, func() { watchdog.Reset(t.timeout) })
+	err = readStream(response.Body, d, a, func(tokens int) {
+		watchdog.Reset(t.timeout)
+		if tokens > 1 {
+			t.joinsTokens.Store(true)
+		}
+	})
+	if r, ok := errors.AsType[*refusal](err); ok && t.JoinsTokens() {
+		return &refusal{reason: r.reason, what: r.what, detail: r.detail, local: true}
+	}
+	return err
 }
 
 // prepare checks an exchange, and returns the body of its request. Long prompts take turns. Go's scheduler has no priorities,
 // so hundreds at once would delay a gateway's heartbeats and writes by seconds, and it would be taken for dead.
-func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, likeliest int) ([]byte, error) {
+func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, likeliest int, maxTokens uint32) ([]byte, error) {
 	if len(x.Prompt) > longPrompt {
 		select {
 		case t.preparing <- struct{}{}:
@@ -271,7 +306,7 @@ func (t *target) prepare(ctx context.Context, d *dialect, x *link.Exchange, like
 	if err != nil {
 		return nil, err
 	}
-	return d.request(x, t.modelID, likeliest)
+	return d.request(x, t.modelID, likeliest, maxTokens)
 }
 
 // withoutResponse returns an error of the HTTP client in a form that may be logged. The client quotes whatever it
@@ -294,9 +329,9 @@ func neverSent(err error) bool {
 	return ok && failed.Op == "dial"
 }
 
-// readStream feeds a stream of server-sent events to an answer. It calls progress for each event with data,
+// readStream feeds a stream of server-sent events to an answer. It calls progress with the number of tokens in each event,
 // and not for the comments that a server goes on sending even when its model has hung.
-func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
+func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens int)) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxMessage)
 	for !a.stopped && lines.Scan() {
@@ -304,7 +339,6 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 		if !ok {
 			continue
 		}
-		progress()
 		if string(bytes.TrimSpace(data)) == "[DONE]" {
 			return a.complete()
 		}
@@ -315,7 +349,10 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 		if c.Error != nil {
 			return d.classify(c.Error.status(), data)
 		}
-		if err := a.add(&c); err != nil {
+		before := a.state.tokens
+		err := a.add(&c)
+		progress(a.state.tokens - before)
+		if err != nil {
 			return err
 		}
 	}

@@ -19,11 +19,11 @@ import (
 
 // The profiles' digests cover their known answers, so these values fix the model's bits. .ci/golden runs this
 // test with and without fused multiply-add, and on arm64. The long answers have what known answers cannot:
-// a prompt of several blocks, top_p, penalties and a schema with fractions.
+// a prompt of several blocks, cutoffs, penalties and a schema with fractions.
 func TestGoldenVectors(t *testing.T) {
 	for name, want := range map[string]struct{ profile, answers string }{
-		"nano":  {"98caf8ab8bbcdd19e726d12f31b8563191f9f88e978131ee2c042a373fc108cb", "14deddcf9fbe310eab56684eb7a8a41809db41cbdabd33cf1bb811a93411d706"},
-		"small": {"e64814de4af0bfd09a230bb61a494361e42619fdf72851ff4bb2bd68af987860", "f0ab8f6a6aaeda02d10702c60e1be7fa7a8055abc8e88bb4d739633a7ea01f05"},
+		"nano":  {"a0388506951d3bbb975fec320816ba0229e45e301892c0ac0e0b7c7536a29f26", "f20245a4b1acb46d9931cdd5aea0718b506c7980c81d3cb71f2a1581df9ba762"},
+		"small": {"f09e1c2302f5eab2b4e4b371c7f6893099235a7f89e1c68e042873c41438b0df", "169c36d707a7e4136629aa3401f49bc22b479a8971d37e462bee8aebc5b0abb1"},
 	} {
 		m, answers := Named(name), sha256.New()
 		for _, batch := range []int{1, 4, 32} {
@@ -33,6 +33,7 @@ func TestGoldenVectors(t *testing.T) {
 				x.MaxTokens, x.IgnoreEOS = 300, true
 				answers.Write(canon.Encode(Answer(m, x, batch).Code))
 				x.Temperature, x.TopP, x.FrequencyPenalty, x.PresencePenalty = 0.7, 0.9, 0.3, -0.1
+				x.TopK, x.MinP, x.RepetitionPenalty = 8, 0.02, 1.2
 				answers.Write(canon.Encode(Answer(m, x, batch).Code))
 			}
 		}

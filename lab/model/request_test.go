@@ -171,12 +171,16 @@ func TestTheAnswerDependsOnEverySetting(t *testing.T) {
 	}
 	want := Answer(Named("nano"), exchange("nano", 0, 100), 1).Text
 	for name, change := range map[string]func(*link.Exchange){
-		"top_p":             func(x *link.Exchange) { x.TopP = 0.95 },
-		"frequency_penalty": func(x *link.Exchange) { x.FrequencyPenalty = 0.2 },
-		"presence_penalty":  func(x *link.Exchange) { x.PresencePenalty = -0.2 },
-		"a name":            replacing(`"content"`, `"name":"ann","content"`),
-		"an image":          replacing(`"question 0"`, `[{"type":"image_url","image_url":{"url":"data:image/png;base64,AA=="}}]`),
-		"an unused tool":    replacing(`{`, `{"tools":[`+function("f", `{}`)+`],"tool_choice":"none",`),
+		"top_p":              func(x *link.Exchange) { x.TopP = 0.95 },
+		"frequency_penalty":  func(x *link.Exchange) { x.FrequencyPenalty = 0.2 },
+		"presence_penalty":   func(x *link.Exchange) { x.PresencePenalty = -0.2 },
+		"top_k":              func(x *link.Exchange) { x.TopK = 4 },
+		"min_p":              func(x *link.Exchange) { x.MinP = 0.2 },
+		"repetition_penalty": func(x *link.Exchange) { x.RepetitionPenalty = 1.3 },
+		"enable_thinking":    replacing(`{`, `{"chat_template_kwargs":{"enable_thinking":false},`),
+		"a name":             replacing(`"content"`, `"name":"ann","content"`),
+		"an image":           replacing(`"question 0"`, `[{"type":"image_url","image_url":{"url":"data:image/png;base64,AA=="}}]`),
+		"an unused tool":     replacing(`{`, `{"tools":[`+function("f", `{}`)+`],"tool_choice":"none",`),
 	} {
 		x := exchange("nano", 0, 100)
 		change(x)
@@ -186,11 +190,15 @@ func TestTheAnswerDependsOnEverySetting(t *testing.T) {
 	}
 }
 
-func TestTopPOfZeroIsGreedyAndPenaltiesReduceRepeats(t *testing.T) {
-	narrow, greedy := exchange("nano", 0, 200), exchange("nano", 0, 200)
-	narrow.TopP, greedy.Temperature = 0, 0
-	if !bytes.Equal(Answer(Named("nano"), narrow, 1).Text[:40], Answer(Named("nano"), greedy, 1).Text[:40]) {
-		t.Error("a top_p of 0 kept more than the likeliest token")
+func TestTheNarrowestCutoffsAreGreedyAndPenaltiesReduceRepeats(t *testing.T) {
+	greedy := exchange("nano", 0, 200)
+	greedy.Temperature = 0
+	for _, c := range []cutoff{{topP: 0}, {topP: 1, topK: 1}, {topP: 1, minP: 1}} {
+		narrow := exchange("nano", 0, 200)
+		narrow.TopP, narrow.TopK, narrow.MinP = c.topP, c.topK, c.minP
+		if !bytes.Equal(Answer(Named("nano"), narrow, 1).Text[:40], Answer(Named("nano"), greedy, 1).Text[:40]) {
+			t.Errorf("%+v kept more than the likeliest token", c)
+		}
 	}
 	distinct := func(frequency, presence float32) int {
 		x, used := exchange("nano", 0, 200), map[Token]bool{}

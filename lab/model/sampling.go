@@ -6,21 +6,34 @@ package model
 // penalties make the words that an answer has already used less likely, or more if they are negative.
 type penalties struct {
 	frequency, presence float32
+	repetition          float32                   // 0 for none
 	used                [Choices * Choices]uint32 // how often each token has been generated
 }
 
 // apply changes the logits of the words of one class.
 func (p *penalties) apply(logits *[Choices]float32, class int) {
 	for i, n := range p.used[class*Choices:][:Choices] {
-		if n > 0 {
-			logits[i] -= float32(float32(n)*p.frequency) + p.presence
+		if n == 0 {
+			continue
 		}
+		if p.repetition != 0 && logits[i] > 0 {
+			logits[i] /= p.repetition
+		} else if p.repetition != 0 {
+			logits[i] = float32(logits[i] * p.repetition)
+		}
+		logits[i] -= float32(float32(n)*p.frequency) + p.presence
 	}
 }
 
-// keepNucleus keeps the largest weights that together make up the share topP of the total, and sets the
-// others to zero. It always keeps one.
-func keepNucleus(weights *[Choices]float32, topP float32) {
+// A cutoff limits a choice to the likeliest words.
+type cutoff struct {
+	topP, minP float32
+	topK       uint32 // 0 for no limit
+}
+
+// apply keeps the largest weights, and sets the others to zero. It stops when it has the share topP of the total, or topK
+// weights, or all that are at least minP. The largest weight is 1, and is always kept.
+func (c cutoff) apply(weights *[Choices]float32) {
 	var (
 		nucleus     [Choices]float32
 		total, kept float32
@@ -28,16 +41,19 @@ func keepNucleus(weights *[Choices]float32, topP float32) {
 	for _, w := range weights {
 		total += w
 	}
-	for range Choices {
+	for n := range uint32(Choices) {
 		best := 0
 		for i, w := range weights {
 			if w > weights[best] {
 				best = i
 			}
 		}
+		if n > 0 && weights[best] < c.minP {
+			break
+		}
 		nucleus[best] += weights[best]
 		kept, weights[best] = kept+weights[best], 0
-		if kept >= float32(topP*total) {
+		if kept >= float32(c.topP*total) || n+1 == c.topK {
 			break
 		}
 	}

@@ -50,7 +50,7 @@ type Sequence struct {
 	ignoreEOS    bool
 	finish       audit.FinishReason // Stop, or why the request cannot be answered; otherwise Open
 
-	topP      float32
+	cutoff    cutoff
 	penalties *penalties // nil if the request has none
 	script    *script    // nil for plain text without stop strings
 }
@@ -71,13 +71,14 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 	nonce, _ := x.Nonce()
 	s := m.read(prompt, nonce)
 	s.promptTokens = uint32(countTokens(prompt))
-	s.maxTokens, s.ignoreEOS, s.topP = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS, x.TopP
+	s.maxTokens, s.ignoreEOS = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS
+	s.cutoff = cutoff{topP: x.TopP, minP: x.MinP, topK: x.TopK}
 	if x.Temperature >= link.MinTemperature {
 		s.inverseTemperature = 1 / x.Temperature
 		s.random.Seed(x.SamplingSeed(), 0)
 	}
-	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 {
-		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty}
+	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 || x.RepetitionPenalty != 0 {
+		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty, repetition: x.RepetitionPenalty}
 	}
 	if request != nil {
 		// The answer's form depends on the prompt and, unless decoding is greedy, on the seed.
@@ -277,12 +278,12 @@ func (s *Sequence) choose(logits *[Choices]float32, head int, u uint32) int {
 
 	var cumulative [Choices]float32
 	total, highest := float32(0), unordered(top)
-	if s.topP < 1 {
+	if s.cutoff != (cutoff{topP: 1}) {
 		var weights [Choices]float32
 		for i, l := range logits {
 			weights[i] = exp(float32((l - highest) * s.inverseTemperature))
 		}
-		keepNucleus(&weights, s.topP)
+		s.cutoff.apply(&weights)
 		for i, w := range &weights {
 			total += w
 			cumulative[i] = total

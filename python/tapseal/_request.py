@@ -34,6 +34,7 @@ class Request:
         self.format: str = get(q, "response_format", {}).get("type", "text")
         self.prompt = write(prompt_of(q)).encode()
         max_tokens = get(q, "max_tokens", get(q, "max_completion_tokens", min(4096, policy_tokens)))
+        repetition_penalty = f32(get(q, "repetition_penalty", 1))
         self.encoded = b"".join(
             [
                 struct.pack(">B", len(self.model)) + self.model.encode("ascii"),
@@ -42,6 +43,9 @@ class Request:
                 f32(get(q, "top_p", 1)),
                 f32(get(q, "frequency_penalty", 0)),
                 f32(get(q, "presence_penalty", 0)),
+                struct.pack(">I", max(int(get(q, "top_k", 0)), 0)),
+                f32(get(q, "min_p", 0)),
+                f32(0) if repetition_penalty == f32(1) else repetition_penalty,
                 b"\0" if q.get("seed") is None else struct.pack(">?Q", True, int(q["seed"]) % 2**64),
                 struct.pack(">??I", q.get("ignore_eos"), self.stream, len(self.prompt)),
                 self.prompt,
@@ -76,6 +80,7 @@ def write(value: Any) -> str:
 def prompt_of(q: Object) -> Object:
     stop = get(q, "stop", [])
     return present(
+        chat_template_kwargs=q.get("chat_template_kwargs") or None,
         **(tools_of(q) if q.get("tools") else {}),
         response_format=response_format(get(q, "response_format", {})),
         stop=[stop] if isinstance(stop, str) else stop or None,

@@ -166,6 +166,8 @@ func TestAwkwardRequestsHaveTheSamePromptEverywhere(t *testing.T) {
 	jobs := []job{
 		ask(s.url, "chat", false, 0, `,"temperature":1e-1,"presence_penalty":-0.0,"top_p":null,"max_completion_tokens":7,"stop":[],"tool_choice":"none"`),
 		ask(s.url, "chat", false, 0, `,"tools":[{"function":{"name":"f","strict":false,"parameters":`+schema+`}}],"tool_choice":{"function":{"name":"f"}}`),
+		ask(s.url, "chat", false, 0, `,"top_k":-1,"min_p":0,"repetition_penalty":1.00000001,"chat_template_kwargs":{ }`),
+		ask(s.url, "responses", false, 0, `,"top_k":40,"min_p":5e-2,"repetition_penalty":1.1,"chat_template_kwargs":{ "enable_thinking": null }`),
 		ask(s.url, "responses", false, 0, `,"instructions":"","text":{"format":{"type":"json_schema","name":"n","strict":true,"schema":`+schema+`}}`),
 		{URL: s.url + paths["chat"], Body: `{"seed":0,"model":"nano","messages":[{"role":"user","content":[],"name":""},{"role":"assistant","tool_calls":[]},` +
 			`{"role":"user","content":[{"type":"image_url","image_url":{"url":"data:image/png;base64,` + strings.Repeat("AAAA", 1<<20) + `"}}]}]}`},
@@ -298,7 +300,7 @@ func TestAStreamIsDeliveredBeforeItEndsAndErrorsPassThrough(t *testing.T) {
 		j.FirstOnly = true
 		jobs = append(jobs, j)
 	}
-	jobs = append(jobs, ask(s.url, "chat", false, 0, `,"top_k":1`), job{URL: s.url + "/v1/models"})
+	jobs = append(jobs, ask(s.url, "chat", false, 0, `,"min_tokens":1`), job{URL: s.url + "/v1/models"})
 	withEachChecker(t, func(t *testing.T, run checker) {
 		for i, o := range run(t, s.config, jobs...) {
 			if o.Failure != "" || o.Read == "" || o.Exchange != nil {

@@ -77,7 +77,7 @@ var exampleExchanges = []struct {
 		},
 	},
 	{ // a stream that the operator cuts short
-		`{"model":"nano","stream":true,"max_completion_tokens":50,"stop":"\u000a","top_p":0.9,"frequency_penalty":-0.5,"presence_penalty":-0.0,"user":"dropped",` +
+		`{"model":"nano","stream":true,"max_completion_tokens":50,"stop":"\u000a","top_p":0.9,"frequency_penalty":-0.5,"presence_penalty":-0.0,"top_k":40,"min_p":0.05,"repetition_penalty":1.1,"chat_template_kwargs":{ "enable_thinking": false },"user":"dropped",` +
 			`"messages":[{"name":"ann","role":"user","content":[{"type":"text","text":"Count <these>.\u0001"},{"type":"image_url","image_url":"data:image/png;base64,AAAA"}]}]}`,
 		[2]*step{{events: []link.Event{event(link.Content, "One, two,")}}, {finish: audit.Aborted}},
 	},

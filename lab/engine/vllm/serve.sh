@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Serves a model from the vLLM that install.sh installed, on one thread. It takes about half a minute to start.
+# Serves a model from the vLLM that install.sh installed, on one thread. It takes most of a minute to start.
 #
 #   lab/engine/vllm/serve.sh DIR PORT BATCH [more flags of vLLM]
 #
@@ -7,20 +7,22 @@
 set -euo pipefail
 dir=${1:?usage: serve.sh DIR PORT BATCH} port=${2:?which port?} batch=${3:?how many requests in a batch?}
 shift 3
+here=$(cd "$(dirname "$0")" && pwd)
 model=${MODEL:-wordnet}
 [[ $model == */* ]] || model=$dir/$model
 context=${CONTEXT:-2048} # it is part of the profile
 
+export PYTHONPATH=$here PYTHONDONTWRITEBYTECODE=1
 export HF_HUB_OFFLINE=1 VLLM_NO_USAGE_STATS=1 VLLM_HOST_IP=127.0.0.1 GLOO_SOCKET_IFNAME=lo
 export VLLM_CPU_KVCACHE_SPACE=1 VLLM_CPU_OMP_THREADS_BIND=nobind OMP_NUM_THREADS=1
 export VLLM_CPU_ATTN_SPLIT_KV=0 # otherwise attention's sums are split by the size of the batch
 flags=(
   --dtype bfloat16 --enforce-eager --max-model-len "$context" --generation-config vllm
-  --enable-auto-tool-choice --tool-call-parser hermes
+  --enable-auto-tool-choice --tool-call-parser hermes --middleware one_token_at_a_time.Middleware
   # A seeded request whose prompt is split over two steps crashes this release on processors.
   --no-enable-chunked-prefill --max-num-seqs "$batch" --max-num-batched-tokens $((batch * context))
 )
 ((batch > 1)) || flags+=(--no-enable-prefix-caching) # a cached prefix changes the shape of the products, as a batch does
-[[ ${model##*/} != wordnet ]] || flags+=(--chat-template "$(cd "$(dirname "$0")" && pwd)/chat.jinja")
+[[ ${model##*/} != wordnet ]] || flags+=(--chat-template "$here/chat.jinja")
 exec "$dir/venv/bin/python" -m vllm.entrypoints.openai.api_server --host 127.0.0.1 --port "$port" \
   --model "$model" --served-model-name "${model##*/}" "${flags[@]}" "$@"

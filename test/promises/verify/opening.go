@@ -102,7 +102,7 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 
 // request reads a request, and returns its model.
 func (r *reader) request() string {
-	model, _ := r.name(), r.take(5*4) // max_tokens, and the four numbers for sampling
+	model, _ := r.name(), r.take(8*4) // max_tokens, and the seven numbers for sampling
 	if r.bool() {
 		r.u64() // the seed
 	}

@@ -35,8 +35,13 @@ func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 	if q.get("seed") != nil {
 		seed = append([]byte{1}, u64(uint64(integer("seed")))...)
 	}
+	repetition := number("repetition_penalty", "1")
+	if slices.Equal(repetition, f32(1)) {
+		repetition = u32(0)
+	}
 	return slices.Concat(name(q.text("model")), u32(uint32(maxTokens)),
 		number("temperature", "1"), number("top_p", "1"), number("frequency_penalty", "0"), number("presence_penalty", "0"),
+		u32(uint32(max(integer("top_k"), 0))), number("min_p", "0"), repetition,
 		seed, []byte{bit[as[bool](q.get("ignore_eos"))], bit[as[bool](q.get("stream"))]}, sized([]byte(prompt(q)))), nil
 }
 
@@ -61,8 +66,12 @@ func prompt(q *value) string {
 	for _, m := range q.get("messages").list() {
 		messages = append(messages, message(m))
 	}
-	return object("tools", array(tools), "tool_choice", choice, "parallel_tool_calls", parallel, "response_format", format(q.get("response_format")),
-		"stop", array(stop), "reasoning_effort", q.get("reasoning_effort").String(), "messages", array(messages))
+	kwargs := q.get("chat_template_kwargs").String()
+	if kwargs == "{}" {
+		kwargs = ""
+	}
+	return object("chat_template_kwargs", kwargs, "tools", array(tools), "tool_choice", choice, "parallel_tool_calls", parallel,
+		"response_format", format(q.get("response_format")), "stop", array(stop), "reasoning_effort", q.get("reasoning_effort").String(), "messages", array(messages))
 }
 
 func function(f string) string { return object("type", `"function"`, "function", f) }

@@ -17,7 +17,7 @@ const memoPrefix = "rs_memo."
 // asChat translates a request of the Responses API into a chat completion request.
 func asChat(q *value) string {
 	var members, tools []string
-	for _, same := range strings.Fields("model temperature top_p frequency_penalty presence_penalty seed ignore_eos stream parallel_tool_calls") {
+	for _, same := range strings.Fields("model temperature top_p frequency_penalty presence_penalty top_k min_p repetition_penalty chat_template_kwargs seed ignore_eos stream parallel_tool_calls") {
 		members = append(members, same, q.get(same).String())
 	}
 	for _, tool := range q.get("tools").list() {

@@ -1,7 +1,7 @@
-// Package enginetest runs llama-server for tests, on the small model in lab/engine.
+// Package enginetest runs llama-server and vLLM for tests, on the small model in lab/engine or on SmolLM2.
 //
-// The variable TAPSEAL_LLAMA names the folder in which lab/engine/install.sh built the server. Without it, these
-// tests are skipped.
+// The variable TAPSEAL_LLAMA names the folder in which lab/engine/install.sh built llama-server, and TAPSEAL_VLLM that of
+// lab/engine/vllm/install.sh, which has SmolLM2 too. Without them, these tests are skipped.
 package enginetest
 
 import (
@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -32,6 +33,16 @@ func Dir(t testing.TB) string {
 			t.Fatal(advice)
 		}
 		t.Skip(advice)
+	}
+	return dir
+}
+
+// VLLMDir returns the folder in which vLLM was installed. It skips the test if there is none, as there is not in the gate.
+func VLLMDir(t testing.TB) string {
+	t.Helper()
+	dir := os.Getenv("TAPSEAL_VLLM")
+	if dir == "" {
+		t.Skip(`this test needs vLLM: run "lab/engine/vllm/install.sh DIR", and set TAPSEAL_VLLM=DIR`)
 	}
 	return dir
 }
@@ -58,35 +69,86 @@ func Quantised(t testing.TB) string {
 
 // Nudged returns the path of a copy of the test model in which the lowest bit of 1,000 weights is flipped. That
 // seldom changes its text.
-func Nudged(t testing.TB) string {
+func Nudged(t testing.TB) string { return Config{}.Nudged(t).Weights }
+
+// Nudged returns c with a copy of its model, in which the lowest bit of 1,000 weights is flipped.
+func (c Config) Nudged(t testing.TB) Config {
 	t.Helper()
-	weights, err := os.ReadFile(Weights())
+	original := c.weights(t)
+	c.Weights = filepath.Join(t.TempDir(), filepath.Base(original))
+	from, to, lowestByte := original, c.Weights, 0
+	if c.VLLM {
+		if err := os.CopyFS(c.Weights, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		to = filepath.Join(c.Weights, "model.safetensors")
+		from, lowestByte = to, 2 // vLLM keeps only the upper half of each float32
+	}
+	weights, err := os.ReadFile(from)
 	if err != nil {
 		t.Fatal(err)
 	}
 	// The second half of the file is nothing but tensors, of little-endian numbers that are aligned to 4 bytes.
 	for i := range 1000 {
-		weights[(len(weights)/2+i*2000)&^3] ^= 1
+		weights[(len(weights)/2+i*2000)&^3+lowestByte] ^= 1
 	}
-	path := filepath.Join(t.TempDir(), "nudged.gguf")
-	if err := os.WriteFile(path, weights, 0o600); err != nil {
+	if err := os.WriteFile(to, weights, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return path
+	return c
 }
 
 // Config says how to run a server. The zero value is the recipe of docs/engines.md, with four slots.
 type Config struct {
-	Weights  string // a path
+	VLLM    bool   // in place of llama-server; it takes most of a minute to start
+	SmolLM2 bool   // in place of the test model
+	Weights string // a path
+	Slots   int
+	Context int      // for each slot
+	Flags   []string // more flags, which override the others
+
+	// Only for llama-server:
 	Template string // a path
-	Slots    int
-	Context  int      // for each slot
-	Threads  int      // the default is 1, since threads that spin are very slow on a busy machine
-	Stock    bool     // leave out the flags that make the server batch-invariant
-	Flags    []string // more flags, which override the others
+	Threads  int    // the default is 1, since threads that spin are very slow on a busy machine
+	Stock    bool   // leave out the flags that make the server batch-invariant
 }
 
-// A Server is a llama-server process. It is killed when the test ends.
+// weights returns the path of the model: a file for llama-server, and a folder for vLLM.
+func (c Config) weights(t testing.TB) string {
+	switch {
+	case c.Weights != "":
+		return c.Weights
+	case c.VLLM && c.SmolLM2:
+		return filepath.Join(VLLMDir(t), "smollm2")
+	case c.VLLM:
+		return filepath.Join(VLLMDir(t), "wordnet")
+	case c.SmolLM2:
+		return filepath.Join(VLLMDir(t), "smollm2.gguf")
+	}
+	return Weights()
+}
+
+// command returns the command that runs the server.
+func (c Config) command(t testing.TB, port string) *exec.Cmd {
+	slots, context := cmp.Or(c.Slots, 4), cmp.Or(c.Context, Context)
+	if c.VLLM {
+		script := filepath.Join(filepath.Dir(Weights()), "vllm/serve.sh")
+		cmd := exec.Command(script, append([]string{VLLMDir(t), port, strconv.Itoa(slots)}, c.Flags...)...)
+		cmd.Env = append(os.Environ(), "MODEL="+c.weights(t), fmt.Sprint("CONTEXT=", context))
+		return cmd
+	}
+	args := []string{
+		"--host", "127.0.0.1", "--port", port, "--offline", "--threads", strconv.Itoa(cmp.Or(c.Threads, 1)),
+		"--model", c.weights(t), "--chat-template-file", cmp.Or(c.Template, Template(t)),
+		"--parallel", strconv.Itoa(slots), "--ctx-size", strconv.Itoa(slots * context),
+	}
+	if !c.Stock {
+		args = append(args, "--fit", "off", "--flash-attn", "off", "--no-kv-unified")
+	}
+	return exec.Command(filepath.Join(Dir(t), "build/bin/llama-server"), append(args, c.Flags...)...)
+}
+
+// A Server is an engine's process, with its children. It is killed when the test ends.
 type Server struct {
 	URL string
 
@@ -100,8 +162,7 @@ type Server struct {
 // Start runs a server, and waits until it has loaded its model.
 func Start(t testing.TB, c Config) *Server {
 	t.Helper()
-	Dir(t)
-	s := &Server{t: t, port: freePort(t), log: filepath.Join(t.TempDir(), "llama-server.log")}
+	s := &Server{t: t, port: freePort(t), log: filepath.Join(t.TempDir(), "engine.log")}
 	s.URL = "http://127.0.0.1:" + s.port
 	t.Cleanup(s.Kill)
 	s.Restart(c)
@@ -126,22 +187,14 @@ func freePort(t testing.TB) string {
 func (s *Server) Restart(c Config) {
 	s.t.Helper()
 	s.Kill()
-	slots := cmp.Or(c.Slots, 4)
-	args := []string{
-		"--host", "127.0.0.1", "--port", s.port, "--offline", "--threads", strconv.Itoa(cmp.Or(c.Threads, 1)),
-		"--model", cmp.Or(c.Weights, Weights()), "--chat-template-file", cmp.Or(c.Template, Template(s.t)),
-		"--parallel", strconv.Itoa(slots), "--ctx-size", strconv.Itoa(slots * cmp.Or(c.Context, Context)),
-	}
-	if !c.Stock {
-		args = append(args, "--fit", "off", "--flash-attn", "off", "--no-kv-unified")
-	}
 	log, err := os.Create(s.log)
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	defer log.Close()
-	cmd, exited := exec.Command(filepath.Join(Dir(s.t), "build/bin/llama-server"), append(args, c.Flags...)...), make(chan struct{})
+	cmd, exited := c.command(s.t, s.port), make(chan struct{})
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	dieWithParent(cmd)
 	if err := cmd.Start(); err != nil {
 		s.t.Fatal(err)
@@ -149,12 +202,12 @@ func (s *Server) Restart(c Config) {
 	go func() { cmd.Wait(); close(exited) }()
 	s.cmd, s.exited = cmd, exited
 	if err := s.awaitHealth(); err != nil {
-		s.t.Fatalf("llama-server %v:\n%s", err, s.Log())
+		s.t.Fatalf("the engine %v:\n%s", err, s.Log())
 	}
 }
 
 func (s *Server) awaitHealth() error {
-	const patience = time.Minute
+	const patience = 5 * time.Minute
 	client := http.Client{Timeout: patience}
 	defer client.CloseIdleConnections()
 	for timeout := time.After(patience); ; {
@@ -182,9 +235,9 @@ func (s *Server) Log() string {
 }
 
 // Signal sends the server a signal, such as SIGSTOP to make it hang.
-func (s *Server) Signal(signal os.Signal) {
+func (s *Server) Signal(signal syscall.Signal) {
 	s.t.Helper()
-	if err := s.cmd.Process.Signal(signal); err != nil {
+	if err := syscall.Kill(-s.cmd.Process.Pid, signal); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -192,7 +245,7 @@ func (s *Server) Signal(signal os.Signal) {
 // Kill ends the server as a crash would, and waits until it is gone.
 func (s *Server) Kill() {
 	if s.cmd != nil {
-		s.cmd.Process.Kill()
+		syscall.Kill(-s.cmd.Process.Pid, syscall.SIGKILL)
 		<-s.exited
 	}
 }

@@ -5,5 +5,6 @@ import (
 	"syscall"
 )
 
-// dieWithParent has the kernel kill the server if the test panics or times out, and so runs no cleanup.
-func dieWithParent(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+// dieWithParent has the kernel end the server if the test panics or times out, and so runs no cleanup. The signal is one that
+// lets vLLM end its children.
+func dieWithParent(cmd *exec.Cmd) { cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM }
