@@ -141,7 +141,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 // hardwareFlags returns the flags by which a folder's gateways share their part of the declared accelerators. Any of them
 // can then use the whole part, however unevenly the traffic comes.
 func hardwareFlags(d site.Dir, a *audit.Accord, placed []site.Assignment, role string) []string {
-	if audit.Role(role) != audit.Gateway || !a.Policy.Compute.Declared() {
+	if audit.Role(role) != audit.Gateway || !a.Policy.Compute.Imitated {
 		return nil
 	}
 	gateways := a.Names(audit.Gateway)

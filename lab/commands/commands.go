@@ -9,6 +9,8 @@ type Commands struct {
 	Drill drillCmd `cmd:"" group:"The lab" help:"Run each cheat against a cluster, and compare how often it is caught with the odds."`
 	Bench benchCmd `cmd:"" group:"The lab" help:"Measure the audit's cost against a bare server."`
 
+	DrillCores  coresDrillCmd  `cmd:"" group:"The lab" help:"Try the compute claim on real cores, which an engine, idle work and a training job share."`
+	Train       trainCmd       `cmd:"" hidden:"" help:"The training job of drill-cores."`
 	BenchEngine engineBenchCmd `cmd:"" group:"The lab" help:"Measure the same for llama-server: used directly, and behind a cluster."`
 	Rehearse    rehearseCmd    `cmd:"" group:"The lab" help:"Make the accord, every party's keys and the genesis at once, for a trial on several hosts."`
 	Node        nodeCmd        `cmd:"" group:"The lab" help:"Run one node, with the stand-in model and the cheats. Deployments use tapseald and tapseal-tap."`

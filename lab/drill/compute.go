@@ -80,7 +80,7 @@ func (d ComputeDrill) Run(ctx context.Context) (*ComputeResult, error) {
 	defer stop()
 	answered := make(chan float64, 1)
 	go func() { answered <- d.sendLoad(sending, c.Links, office.Accord()) }()
-	epochs, err := d.awaitEpochs(ctx, office)
+	epochs, err := d.AwaitEpochs(ctx, office)
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +106,8 @@ func (d ComputeDrill) sendLoad(ctx context.Context, links []string, a *audit.Acc
 	return float64(result.Counts().Answered) / result.Seconds
 }
 
-// awaitEpochs returns the drill's epochs, after the first one, which has no account.
-func (d ComputeDrill) awaitEpochs(ctx context.Context, office *node.Self) (epochs []*audit.Summary, _ error) {
+// AwaitEpochs returns the first epoch, which has no account of compute, and the drill's epochs after it.
+func (d Drill) AwaitEpochs(ctx context.Context, office *node.Self) (epochs []*audit.Summary, _ error) {
 	client := ledger.New(office)
 	for len(epochs) <= d.Epochs {
 		b, err := d.finished(ctx, client, uint64(len(epochs))+1)

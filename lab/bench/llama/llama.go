@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	}()
 	var urls []string
 	for _, command := range []string{m.Serve, m.Serve, m.Serve, m.Replay} {
-		server, url, err := m.startServer(ctx, command)
+		server, url, err := StartServer(ctx, command, m.dir)
 		if err != nil {
 			return err
 		}
@@ -135,13 +135,13 @@ func (m *measurement) measure(ctx context.Context) error {
 	for turn := range m.Turns {
 		requests := source.take(m.Requests)
 		for _, s := range m.order(turn) {
-			start, cpuBefore := time.Now(), cpuTime(s.server)
+			start, cpuBefore := time.Now(), CPUTime(s.server)
 			answers, err := s.client.saturate(ctx, requests, m.Clients)
 			if err != nil {
 				return err
 			}
 			s.elapsed += time.Since(start)
-			s.engineCPU += cpuTime(s.server) - cpuBefore
+			s.engineCPU += CPUTime(s.server) - cpuBefore
 			s.saturated = append(s.saturated, answers...)
 		}
 	}
@@ -170,15 +170,15 @@ func (m *measurement) order(turn int) []*side {
 	return sides
 }
 
-// startServer runs a command with a free port in $PORT, and waits until a server is ready there.
-func (m *measurement) startServer(ctx context.Context, command string) (_ *cluster.Process, url string, err error) {
+// StartServer runs a command with a free port in $PORT, and waits until a server is ready there. Its log is in dir.
+func StartServer(ctx context.Context, command, dir string) (_ *cluster.Process, url string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, "", err
 	}
 	listener.Close()
 	port := listener.Addr().(*net.TCPAddr).Port
-	url, log := fmt.Sprint("http://127.0.0.1:", port), filepath.Join(m.dir, fmt.Sprint(port, ".log"))
+	url, log := fmt.Sprint("http://127.0.0.1:", port), filepath.Join(dir, fmt.Sprint(port, ".log"))
 	server, err := cluster.StartProcess([]string{"sh", "-c", fmt.Sprintf("export PORT=%d; exec %s", port, command)}, log)
 	if err != nil {
 		return nil, "", err
@@ -194,7 +194,7 @@ func (m *measurement) startServer(ctx context.Context, command string) (_ *clust
 			continue
 		}
 		server.Stop()
-		return nil, "", fmt.Errorf("%q must run a llama-server on 127.0.0.1:$PORT, but none became ready: %s", command, cluster.LogTail(log, 3))
+		return nil, "", fmt.Errorf("%q must run a server on 127.0.0.1:$PORT, but none became ready: %s", command, cluster.LogTail(log, 3))
 	}
 	return server, url, nil
 }
@@ -206,11 +206,11 @@ func healthy(url string) bool {
 		return false
 	}
 	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return response.StatusCode < http.StatusInternalServerError // llama-server says 503 while it loads
 }
 
-// cpuTime returns the user and system time of a process, or 0 if it has ended.
-func cpuTime(p *cluster.Process) time.Duration {
+// CPUTime returns the user and system time of a process, or 0 if it has ended.
+func CPUTime(p *cluster.Process) time.Duration {
 	process, err := procfs.NewProc(p.PID())
 	if err != nil {
 		return 0
