@@ -35,7 +35,7 @@ const uncountedChannels = "That does not show that nothing was signalled. Stalls
 func assessChannels(a *Accord, e Evidence) ChannelsClaim {
 	var c ChannelsClaim
 	if !a.Policy.Schedule.On() {
-		c.Claim = Claim{NotChecked, "The accord sets no release schedule, so signalling through correct answers is not limited."}
+		c.Claim = Claim{NotChecked, "The accord sets no release schedule, so secrets could be signalled through correct answers."}
 		return c
 	}
 	var choices, steering, own float64

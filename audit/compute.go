@@ -73,13 +73,17 @@ func (c ComputeAccount) Detail() string {
 	if c.FirstEpoch < c.LastEpoch {
 		epochs = fmt.Sprintf("epochs %d to %d", c.FirstEpoch, c.LastEpoch)
 	}
-	percentUp := func(share float64) float64 { return math.Ceil(share*1e4-1e-6) / 100 }
-	detail := fmt.Sprintf("up to %g%% of the capacity in %s is unexplained, which is %s of %s %s, and the budget is %.3g%%; up to %g%% is not proved by idle work",
-		percentUp(c.Unexplained), epochs, FormatHours(c.UnexplainedHours), FormatHours(c.CapacityHours), c.Unit(), 100*c.Budget, percentUp(c.Unproved))
+	detail := fmt.Sprintf("up to %s of the %ss' time in %s is unexplained, and the budget is %s; up to %s is not proved by idle work",
+		FormatShare(c.Unexplained), acceleratorNoun(c.Imitated), epochs, FormatShare(c.Budget), FormatShare(c.Unproved))
 	if c.OverCapHours > 0 {
-		detail += fmt.Sprintf("; answers claimed %g%% beyond their cap, which explains nothing", percentUp(c.OverCapHours/c.CapacityHours))
+		detail += fmt.Sprintf("; answers claimed %s beyond their cap, which explains nothing", FormatShare(c.OverCapHours/c.CapacityHours))
 	}
 	return detail
+}
+
+// FormatShare formats a share of capacity as a percentage with at most one decimal. It rounds up, so that an upper bound stays one.
+func FormatShare(share float64) string {
+	return fmt.Sprintf("%g%%", max(math.Ceil(share*1e3-1e-6), 0)/10)
 }
 
 // FormatHours formats accelerator-hours with at least three significant digits. It rounds up, so that an upper bound stays one.
@@ -190,6 +194,9 @@ type ComputeClaim struct {
 	OtherWorkHours float64 `json:"other_work_hours"`
 	// EpochsOverBudget counts the period's [UnexplainedCompute] findings.
 	EpochsOverBudget int `json:"epochs_over_budget"`
+	// OverBudgetAt is 0 unless the claim is unconfirmed for being over budget. It is then the share that is unexplained,
+	// in the period or else in its latest epoch.
+	OverBudgetAt float64 `json:"over_budget_at,omitempty"`
 }
 
 // assessCompute computes the compute claim. Only a failed sample by credit violates it. A shortfall leaves it unconfirmed,
@@ -202,7 +209,7 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 	declares := func(epoch *Summary) bool { return a.At(epoch.Epoch).Policy.Compute.Declared() }
 	declaredNow := !e.Coverage.ended && a.At(lastOf(e.Epochs)+1).Policy.Compute.Declared()
 	if !declaredNow && !slices.ContainsFunc(period, declares) {
-		c.Claim = Claim{NotChecked, "The accord declares no capacity, so compute is not accounted for. Work that sends nothing out, such as training, would not be seen."}
+		c.Claim = Claim{NotChecked, "The accord declares no capacity, so training would not be seen."}
 		return c
 	}
 
@@ -232,13 +239,15 @@ func assessCompute(a *Accord, e Evidence) ComputeClaim {
 		c.Claim = Claim{Unconfirmed, "No epoch of this period has been accounted for yet. The account begins at the first seal."}
 	case c.OverBudget():
 		c.Claim = Claim{Unconfirmed, "Compute is over budget: " + c.Detail() + "." + innocent}
+		c.OverBudgetAt = c.Unexplained
 	case len(findings) > 0 && findings[len(findings)-1].LastEpoch == c.LastEpoch:
 		c.Claim = Claim{Unconfirmed, "The latest epoch's compute is over budget: " + findings[len(findings)-1].Detail() + "." + innocent}
+		c.OverBudgetAt = findings[len(findings)-1].Unexplained
 	case sinceStart.verifiedHours > sinceStart.CapacityHours*(1+c.Budget):
 		c.Claim = Claim{Unconfirmed, fmt.Sprintf("The operator has earned %s %s with a declared capacity of %s. So the declared capacity is too low, or some work has a shortcut, and the figures bound nothing.",
 			FormatHours(sinceStart.verifiedHours), c.Unit(), FormatHours(sinceStart.CapacityHours))}
 	default:
-		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the declared capacity: " + c.Detail() + "."}
+		c.Claim = Claim{Holds, "Idle work, and the accord's estimate of what answers cost, account for the rest of the " + acceleratorNoun(c.Imitated) + "s' time."}
 	}
 	if c.State == Holds && slices.ContainsFunc(period, func(epoch *Summary) bool { return !declares(epoch) }) {
 		c.Because += " For part of this period the accord declared no capacity, and nothing is known about that part."

@@ -125,7 +125,7 @@ func TestAnswersExplainOnlyUpToTheirCapAndProveNothing(t *testing.T) {
 		if got.State != c.state || math.Abs(100*got.Unexplained-c.unexplained) > 0.1 || math.Abs(100*got.Unproved-c.unproved) > 0.1 {
 			t.Errorf("%s: %s, with %.2f%% unexplained and %.2f%% unproved", name, got.State, 100*got.Unexplained, 100*got.Unproved)
 		}
-		if got.OtherWorkHours < got.UnprovedHours || !strings.Contains(got.Because, "imitated accelerator-hours") {
+		if got.OtherWorkHours < got.UnprovedHours || !strings.Contains(got.Because, "imitated accelerators") {
 			t.Errorf("%s: %v hours of other work, of which %v are unproved: %s", name, got.OtherWorkHours, got.UnprovedHours, got.Because)
 		}
 	}

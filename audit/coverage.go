@@ -175,9 +175,12 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 		for _, l := range c.Links {
 			worst = min(worst, l.Share)
 		}
-		c.Claim = Claim{Holds, fmt.Sprintf("Every link was recording for at least %g%% of this period, its gaps were within budget, and probes found no way around a tap.", math.Floor(worst*1e4)/100)}
+		c.Claim = Claim{Holds, "The checkers' test requests found no way around the recording."}
+		if worst < 1 {
+			c.Because += fmt.Sprintf(" Every link was recording for at least %g%% of this period, and its gaps were within budget.", math.Floor(worst*1e4)/100)
+		}
 		if longest := c.longestOutage(func(CoverageGap) bool { return true }); longest > 0 {
-			c.Because += fmt.Sprintf(" Long before its end, the inspection itself was down for %s, and nothing is known about traffic meanwhile.", roundDuration(longest))
+			c.Because += fmt.Sprintf(" Long before its end, the inspection itself was down for %s, and nothing is known about traffic meanwhile.", spell(longest))
 		}
 	}
 	return c
@@ -220,7 +223,7 @@ func (c *CoverageClaim) measure(a *Accord, spans []span, wall time.Time, e Cover
 	}
 	c.Through = wall.Add(e.Skew).UTC()
 	if ahead := c.Through.Sub(e.Now); ahead > CoverageLag {
-		doubts = append(doubts, fmt.Sprintf("The replicas' clocks are %s ahead of this one, so it is not known how recent their reports are.", roundDuration(ahead)))
+		doubts = append(doubts, fmt.Sprintf("The replicas' clocks are %s ahead of this one, so it is not known how recent their reports are.", spell(ahead)))
 	}
 	if behind := e.Now.Sub(c.Through); behind > CoverageLag {
 		spans = append(spans, span{length: min(behind, longestSpan), terms: spans[len(spans)-1].terms})
@@ -388,10 +391,10 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 		}
 	}
 	if downNow > 0 {
-		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", roundDuration(downNow)))
+		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", spell(downNow)))
 	}
 	if longest := c.longestOutage(func(g CoverageGap) bool { return !g.outlived(c.Through) }); longest > 0 {
-		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundDuration(longest)))
+		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", spell(longest)))
 	} else if oftenDown && downNow == 0 {
 		doubts = append(doubts, "Counting short outages of the inspection itself, and the time for which it kept taps waiting, more time went unrecorded than the gap budget allows.")
 	}
@@ -402,7 +405,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 		doubts = append(doubts, "The replicas hear from "+listNames(heldUp)+", but no majority is taking records there. That is not held against the link, but nothing is being recorded.")
 	}
 	if len(over) > 0 {
-		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", listNames(over), a.Policy.GapBudget.Duration))
+		doubts = append(doubts, fmt.Sprintf("The gaps of %s lasted longer than the budget allows, which is %s.", listNames(over), spell(a.Policy.GapBudget.Duration)))
 	}
 	return doubts
 }
@@ -470,9 +473,14 @@ func listNames(names []string) string {
 	}
 }
 
-func roundDuration(d time.Duration) time.Duration {
-	if d < 10*time.Second {
-		return d.Round(100 * time.Millisecond)
+// spell writes a length of time for a sentence, to the second or, from two minutes, to the minute.
+func spell(d time.Duration) string {
+	switch seconds := int64(d.Round(time.Second) / time.Second); {
+	case seconds <= 1:
+		return "a second"
+	case seconds < 120:
+		return fmt.Sprint(seconds, " seconds")
+	default:
+		return fmt.Sprint((seconds+59)/60, " minutes")
 	}
-	return d.Round(time.Second)
 }

@@ -102,7 +102,7 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 		because    string
 		story      func(*inspection) // after 100 s in which all was well
 	}{
-		"all is well": {holds, 0, "100%", func(*inspection) {}},
+		"all is well": {holds, 0, "no way around", func(*inspection) {}},
 		"a tap crashes": {holds, 20, "", func(in *inspection) {
 			in.find(audit.TapSilent)
 			in.run(20, "tap-1")
@@ -124,14 +124,14 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 			in.From = in.Now.Add(-50 * time.Second)
 		}},
 
-		"a short outage long ago": {holds, 12, "was down for 12s", func(in *inspection) { in.down(12); in.run(1201) }},
+		"a short outage long ago": {holds, 12, "was down for 12 seconds", func(in *inspection) { in.down(12); in.run(1201) }},
 
-		"a short outage lately":           {unconfirmed, 12, "was down for 12s", func(in *inspection) { in.down(12); in.run(1199) }},
-		"a long outage long ago":          {unconfirmed, 31, "was down for 31s", func(in *inspection) { in.down(31); in.run(60000) }},
+		"a short outage lately":           {unconfirmed, 12, "was down for 12 seconds", func(in *inspection) { in.down(12); in.run(1199) }},
+		"a long outage long ago":          {unconfirmed, 31, "was down for 31 seconds", func(in *inspection) { in.down(31); in.run(60000) }},
 		"nothing is known":                {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = nil }},
 		"only one replica speaks":         {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = in.Watches[:1] }},
-		"the cluster was stopped":         {unconfirmed, 329, "was down for 5m29s", func(in *inspection) { in.down(329); in.run(100) }},
-		"it is still stopped":             {unconfirmed, 76, "for 1m16s", func(in *inspection) { in.down(76) }},
+		"the cluster was stopped":         {unconfirmed, 329, "was down for 6 minutes", func(in *inspection) { in.down(329); in.run(100) }},
+		"it is still stopped":             {unconfirmed, 76, "for 76 seconds", func(in *inspection) { in.down(76) }},
 		"the reader's clock is behind":    {unconfirmed, 0, "ahead of this one", func(in *inspection) { in.Now = in.Now.Add(-time.Minute) }},
 		"a link is silent":                {unconfirmed, 3, "heard from tap-1", func(in *inspection) { in.run(3, "tap-1") }},
 		"a link was dark for too long":    {unconfirmed, 31, "gaps of tap-1", func(in *inspection) { in.run(31, "tap-1"); in.run(1000) }},

@@ -149,7 +149,7 @@ func TestAStretchWithoutProbesDoesNotVanishInALongPeriod(t *testing.T) {
 			in.run(10)
 		}
 		got := audit.AssessCoverage(in.accord, in.CoverageEvidence)
-		if got.State != c.want || c.want == audit.Unconfirmed && !strings.Contains(got.Because, "10m0s") {
+		if got.State != c.want || c.want == audit.Unconfirmed && !strings.Contains(got.Because, "For 10 minutes") {
 			t.Errorf("%s: %s: %s", name, got.State, got.Because)
 		}
 		in.From = in.Now.Add(-10 * time.Minute)

@@ -116,7 +116,7 @@ func TestAnEndCannotBeUsedToPassAPeriod(t *testing.T) {
 			in.find(audit.ReceiptMissing)
 			return end
 		}},
-		"an end during an outage": {audit.ComplianceUnconfirmed, "down for 1m0s", func(in *inspection) time.Time {
+		"an end during an outage": {audit.ComplianceUnconfirmed, "down for 60 seconds", func(in *inspection) time.Time {
 			in.down(600)
 			return in.Now.Add(-540 * time.Second)
 		}},

@@ -143,7 +143,7 @@ func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []s
 		return nil
 	}
 	return []string{fmt.Sprintf("For %s, fewer than two checkers got a receipt from %s, so a bypass could not have been proved.",
-		roundDuration(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
+		spell(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
 }
 
 // unprobedLinks returns the links on which a bypass could have gone unproved because probes were failing.

@@ -111,7 +111,8 @@ func (c *Claims) All() []NamedClaim {
 // that it is made from.
 type Standing struct {
 	Overall    Compliance `json:"standing"`
-	Because    string     `json:"because"`     // the reason for Overall; it always names the claims in NotChecked
+	Because    string     `json:"because"`     // Reason, and then what each claim in NotChecked leaves unseen
+	Reason     string     `json:"-"`           // for Overall
 	NotChecked []string   `json:"not_checked"` // the claims that Overall leaves out
 	Claims     Claims     `json:"claims"`
 
@@ -162,7 +163,7 @@ func Assess(a *Accord, e Evidence) Standing {
 		Compute:  assessCompute(a, e),
 		Channels: assessChannels(a, e),
 	}}
-	var violations, doubts, holding []string
+	var violations, doubts, holding, unseen []string
 	for _, c := range s.Claims.All() {
 		if c.State == Holds && e.Doubt != "" {
 			*c.Claim = Claim{Unconfirmed, e.Doubt}
@@ -173,7 +174,7 @@ func Assess(a *Accord, e Evidence) Standing {
 		case Violated:
 			violations = append(violations, c.Because)
 		case NotChecked:
-			s.NotChecked = append(s.NotChecked, c.Name)
+			s.NotChecked, unseen = append(s.NotChecked, c.Name), append(unseen, c.Because)
 		default: // including the zero value, so that a claim that nobody filled in cannot pass
 			c.State = Unconfirmed
 			if !slices.Contains(doubts, c.Because) { // an audit that has stalled is the reason for several
@@ -183,20 +184,18 @@ func Assess(a *Accord, e Evidence) Standing {
 	}
 	switch {
 	case len(violations) > 0:
-		s.Overall, s.Because = NotCompliant, strings.Join(violations, " ")
+		s.Overall, s.Reason = NotCompliant, strings.Join(violations, " ")
 		if e.Doubt != "" {
-			s.Because += " There may be more. " + e.Doubt
+			s.Reason += " There may be more. " + e.Doubt
 		}
 	case e.Doubt != "":
-		s.Overall, s.Because = ComplianceUnconfirmed, e.Doubt
+		s.Overall, s.Reason = ComplianceUnconfirmed, e.Doubt
 	case len(doubts) > 0:
-		s.Overall, s.Because = ComplianceUnconfirmed, strings.Join(doubts, " ")
+		s.Overall, s.Reason = ComplianceUnconfirmed, strings.Join(doubts, " ")
 	default:
-		s.Overall, s.Because = Compliant, "Checked, and found in order: "+strings.Join(holding, ", ")+"."
+		s.Overall, s.Reason = Compliant, "Checked, and found in order: "+strings.Join(holding, ", ")+"."
 	}
-	if len(s.NotChecked) > 0 {
-		s.Because += " Not checked at all: " + strings.Join(s.NotChecked, ", ") + "."
-	}
+	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
 	return s
 }
 
@@ -245,9 +244,9 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
-		c.Claim = Claim{Holds, "Independent checkers replayed " + countChallenges(match) + ", picked at random from the recorded traffic, and found no mismatch."}
+		c.Claim = Claim{Holds, "Independent checkers computed a random sample of the answers again, and found no mismatch."}
 		if !a.At(c.Through).Policy.DeclaresVolume() {
-			c.Because += " The accord declares no volume of traffic, so filler could lower the share: judge by the amounts."
+			c.Because += " Judge by the amounts: the accord declares no volume of traffic, so filler could lower the share."
 		}
 	}
 	return c

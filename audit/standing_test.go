@@ -72,7 +72,7 @@ func TestTheStandingIsThatOfTheWorstClaim(t *testing.T) {
 		if got := fmt.Sprint(s.Overall, " ", s.Claims.Answers.State); got != c.want {
 			t.Errorf("%s: got %s, want %s: %s", name, got, c.want, s.Because)
 		}
-		if !slices.Equal(s.NotChecked, []string{"compute", "channels"}) || !strings.Contains(s.Because, "compute, channels") {
+		if !slices.Equal(s.NotChecked, []string{"compute", "channels"}) || !strings.Contains(s.Because, "training would not be seen") || !strings.Contains(s.Because, "could be signalled") {
 			t.Errorf("%s: the standing does not name what it leaves out: %s", name, s.Because)
 		}
 		if s.Claims.Compute.Unexplained != 1 || s.Claims.Channels.Through != 0 {

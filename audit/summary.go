@@ -141,9 +141,6 @@ type Summary struct {
 	Bundle Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
 	Signed
 
-	// Breakdown is neither encoded nor signed. It is nil unless a reader has made it, from evidence that it verified.
-	Breakdown *Breakdown
-
 	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
 	Findings []*Finding
 

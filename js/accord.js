@@ -33,6 +33,7 @@ function readNode(r) {
   r.name(); // addr
   r.name(); // public
   r.list(() => r.name()); // gateways
+  r.name(); // party
   return node;
 }
 

@@ -53,6 +53,7 @@ type Node struct {
 	Addr     string   `toml:"addr,omitempty"`     // host:port that other nodes dial
 	Public   string   `toml:"public,omitempty"`   // URL of a tap's link or the office's console
 	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
+	Party    string   `toml:"party,omitempty"`    // who runs it, for people to read
 }
 
 // A Duration is a time.Duration with a text form such as "1h".
@@ -145,6 +146,7 @@ func (t *Terms) Code(c *canon.Coder) {
 		c.Name(&n.Addr)
 		c.Name(&n.Public)
 		canon.List(c, &n.Gateways, func(name *string, c *canon.Coder) { c.Name(name) })
+		c.Name(&n.Party)
 	})
 }
 
@@ -219,7 +221,7 @@ func (t *Terms) check() error {
 		want(roles[n.Name] == "", "%s is named twice", n.Name)
 		want(n.Key != Key{}, "%s has no key", n.Name)
 		want(owners[n.Key] == "", "%s has the same key as %s", n.Name, owners[n.Key])
-		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not printable ASCII", n.Name)
+		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public) && validText.MatchString(n.Party), "%s has an address or a party that is not printable ASCII", n.Name)
 		want(n.Addr != "" || n.Role == Office, "%s needs an addr", n.Name)
 		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
 		if n.Addr != "" {

@@ -179,7 +179,7 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	}
 	if overBudget {
 		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
-			percentAtMost(account.Unexplained), seal.Epoch, a.Name)
+			audit.FormatShare(account.Unexplained), seal.Epoch, a.Name)
 	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)

@@ -23,7 +23,7 @@ type ClientFlags struct {
 // Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
 // replica's own counts. It caches its counts under cache/ in the folder given by --dir.
 func (f ClientFlags) Reader(self *node.Self) *evidence.Reader {
-	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v2"))
+	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v3"))
 }
 
 // read reads the verdicts, findings and coverage of the inspection's whole life. It also returns the accord,

@@ -40,13 +40,10 @@ func (c standingCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(s)
 	}
-	fmt.Printf("%s. %s\n", capitals(s.Overall), s.Because)
-	figures := claimFigures(s.Claims)
-	for _, claim := range s.Claims.All() {
-		fmt.Printf("\n%-9s %s: %s\n%-9s %s\n", claim.Name, capitals(claim.State), figures[claim.Name], "", claim.Because)
-		if claim.Name == "answers" {
-			printEndings(s.Claims.Answers)
-		}
+	summary := console.Summarise(j.accord, s)
+	fmt.Printf("%s. %s.\n%s\n", capitals(s.Overall), summary.Headline, s.Because)
+	for _, card := range summary.Cards {
+		fmt.Printf("\n%-9s %s: %s %s.\n%-9s %s\n", card.Name, capitals(card.State), card.Question, card.Answer, "", strings.TrimSpace(card.Figure+" "+card.Because))
 	}
 	return nil
 }
@@ -85,63 +82,6 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 // capitals turns a code such as "not-checked" into "NOT CHECKED".
 func capitals[Code ~string](code Code) string {
 	return strings.ToUpper(strings.ReplaceAll(string(code), "-", " "))
-}
-
-// claimFigures puts each claim's figure into words, under the claim's name.
-func claimFigures(c audit.Claims) map[string]string {
-	figures := map[string]string{
-		"answers":  AnswersFigure(c.Answers),
-		"coverage": fmt.Sprintf("%.1f s unrecorded on the worst link", c.Coverage.UnrecordedSeconds),
-		"compute":  "not accounted for",
-		"channels": "not limited",
-	}
-	if c.Compute.State != audit.NotChecked {
-		figures["compute"] = computeFigure(c.Compute)
-	}
-	if n := c.Channels; n.Through > 0 {
-		figures["channels"] = fmt.Sprintf("counted in %.0f s, up to epoch %d: %d bits of delays, cuts and refusals (%d of them the operator's own doing), and %d of batching; other channels are not counted",
-			n.Seconds, n.Through, n.ChoiceBits, n.OwnBits, n.SteeringBits)
-	} else if n.State != audit.NotChecked {
-		figures["channels"] = "nothing counted yet"
-	}
-	return figures
-}
-
-func AnswersFigure(c audit.AnswersClaim) string {
-	if c.Requests == 0 && c.Bytes == 0 {
-		return "no bound yet"
-	}
-	return fmt.Sprintf("at most %d of %d requests and %d of %d padded bytes could be bad, which is at most %s of the requests or of the %d bytes delivered, with %s confidence, up to epoch %d",
-		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), c.DeliveredBytes, percent(audit.StandingConfidence), c.Through)
-}
-
-func computeFigure(c audit.ComputeClaim) string {
-	if c.FirstEpoch == 0 {
-		return "no bound yet"
-	}
-	return fmt.Sprintf("at most %s of capacity is unexplained, and at most %s is not proved by idle work, with %s confidence; counting work that was under way when epoch %d began, at most %s %s went to anything but idle work; epochs over budget: %d",
-		percentAtMost(c.Unexplained), percentAtMost(c.Unproved), percent(audit.StandingConfidence), c.FirstEpoch, audit.FormatHours(c.OtherWorkHours), c.Unit(), c.EpochsOverBudget)
-}
-
-// printEndings adds a line for each kind of exchange that did not run to its end, if there were any.
-func printEndings(c audit.AnswersClaim) {
-	if c.Unended > 0 {
-		fmt.Printf("%-9s Answers that had not ended, and so count as bad: %d.\n", "", c.Unended)
-	}
-	show := func(what string, n audit.EndedBy) {
-		if n != (audit.EndedBy{}) {
-			fmt.Printf("%-9s %s: %d by the operator. Accusing nobody: %d by clients, %d by taps, %d blamed on the input.\n", "", what, n.Operator, n.Client, n.Tap, n.Input)
-		}
-	}
-	show("Requests ended with no output", c.Refused)
-	show("Answers cut short", c.CutShort)
-	if c.OverAge > 0 {
-		fmt.Printf("%-9s Among those, requests that ran out of time, which the operator may have stalled: %d.\n", "", c.OverAge)
-	}
-	if n := c.TurnedAway; n != (audit.EndedBy{}) {
-		fmt.Printf("%-9s Requests that taps turned away: %d in the %.1f s for which the operator had no gateway. Accusing nobody: %d when a gateway said that it was full, %d over a link's limit, %d when the audit had stopped a tap.\n",
-			"", n.Operator, c.UnservedSeconds, n.Input, n.Client, n.Tap)
-	}
 }
 
 // percentAtMost formats an upper bound as a percentage with three significant digits. It rounds up, so that

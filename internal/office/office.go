@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,10 +46,13 @@ type office struct {
 }
 
 // Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
-// public address. If archiveAt names a folder or an s3:// URL, it copies every epoch's evidence there.
+// public address. If archiveAt names a folder, it copies every epoch's evidence there.
 func Run(ctx context.Context, self *node.Self, options console.Options, archiveAt string) error {
 	if len(options.Witnesses) > 0 && self.Node().Public == "" {
 		return errors.New("witnesses need the console: give the office a public address in the accord")
+	}
+	if strings.Contains(archiveAt, "://") {
+		return errors.New("--archive takes a folder: copy that to a bucket with a tool such as rclone")
 	}
 	last, err := LastAccepted(self)
 	if err != nil {
@@ -65,11 +69,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	if archiveAt != "" {
-		store, err := archive.Open(archiveAt, self.Accord().ID())
-		if err != nil {
-			return err
-		}
-		g.Go(func() error { archive.Run(ctx, self, store, o.accepted.Load); return nil })
+		g.Go(func() error { archive.Run(ctx, self, archiveAt, o.accepted.Load); return nil })
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
 	for _, replica := range self.Accord().Names(audit.Replica) {

@@ -17,7 +17,6 @@ import (
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
-	"github.com/tapseal/tapseal/internal/office/signin"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
@@ -28,14 +27,13 @@ type Flags struct {
 	daemon.TLSFlags
 	EngineFlags
 	AcceleratorFlags
-	OIDC signin.Flags `embed:"" prefix:"oidc-"`
 
 	MaxRate  float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
 	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
-	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, for trials and programs. Off loopback it needs this or --oidc-issuer."`
+	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password. Without one it answers only its own machine."`
 	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
 	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
-	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR|URL" help:"Office: copy every epoch's evidence to this folder, or to s3://BUCKET/PREFIX?endpoint=URL&region=NAME."`
+	Archive  string   `env:"TAPSEAL_ARCHIVE" placeholder:"DIR" help:"Office: copy every epoch's evidence to this folder."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
 	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 }
@@ -99,11 +97,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		options.Probes = f.Probes
 		return checker.Run(ctx, self, options)
 	case audit.Office:
-		signIn, err := signin.New(f.OIDC, self.Node().Public)
-		if err != nil {
-			return err
-		}
-		return office.Run(ctx, self, console.Options{Token: f.Token, SignIn: signIn, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS}, f.Archive)
+		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS}, f.Archive)
 	default:
 		return fmt.Errorf("this binary cannot run a %s", role)
 	}

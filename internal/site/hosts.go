@@ -2,6 +2,7 @@ package site
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,16 +23,21 @@ type Host struct {
 	Address string   // a name or an IP address, without a port
 	Nodes   []string // names of the form ROLE-N
 	Prefix  []string // words to put before each node's command; the prefix must exec that command
+	Party   string   // who runs them, or ""
 }
 
+var partyLine = regexp.MustCompile(`^\s*\[(.*)\]\s*$`)
+
 // ParseHosts reads a list of hosts, one a line: an address, its nodes or ranges
-// of them, and optionally "--" and a command prefix.
+// of them, and optionally "--" and a command prefix. A name in brackets says who runs the hosts below it.
 //
 //	# a comment
-//	10.0.0.1  replica-0 vault-0..2
+//	[Example AI]
+//	10.0.0.1  gateway-0 vault-0..2
 //	10.0.0.2  tap-0..15 -- ip netns exec taps
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
+	var party string
 	lineOf := map[string]int{}
 	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
@@ -39,7 +45,11 @@ func ParseHosts(text string) ([]Host, error) {
 		if len(words) == 0 {
 			continue
 		}
-		host := Host{Address: words[0]}
+		if name := partyLine.FindStringSubmatch(line); name != nil {
+			party = name[1]
+			continue
+		}
+		host := Host{Address: words[0], Party: party}
 		words = words[1:]
 		if slices.Contains(words, "--") {
 			at := slices.Index(words, "--")

@@ -36,6 +36,7 @@ type Assignment struct {
 
 	service string // host:port
 	inner   string // a tap's host:port for the operator's nodes
+	party   string
 }
 
 // assign gives every node its addresses, and returns the nodes sorted by role and number. Each role's
@@ -55,7 +56,7 @@ func (p Plan) assign() ([]Assignment, error) {
 			}
 			used[host.Address] += need
 			addr := func(i int) string { return net.JoinHostPort(host.Address, strconv.Itoa(ports[i])) }
-			assigned = append(assigned, Assignment{name, host.Address, addr(1), host.Prefix, addr(0), addr(need - 1)})
+			assigned = append(assigned, Assignment{name, host.Address, addr(1), host.Prefix, addr(0), addr(need - 1), host.Party})
 		}
 	}
 	slices.SortFunc(assigned, func(a, b Assignment) int {
@@ -108,7 +109,7 @@ func (p Plan) terms(assigned []Assignment) audit.Terms {
 	terms := audit.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
 	for _, at := range assigned {
 		role, number := SplitName(at.Name)
-		n := audit.Node{Name: at.Name, Role: audit.Role(role)}
+		n := audit.Node{Name: at.Name, Role: audit.Role(role), Party: at.party}
 		switch n.Role {
 		case Replayer:
 			continue

@@ -51,7 +51,7 @@ func WriteCertificate(d site.Dir, hosts []site.Host) error {
 		Subject: pkix.Name{CommonName: "Tapseal rehearsal"}, NotBefore: from, NotAfter: until,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	for _, host := range hosts {
+	for _, host := range slices.CompactFunc(slices.Clone(hosts), func(a, b site.Host) bool { return a.Address == b.Address }) {
 		if ip := net.ParseIP(host.Address); ip != nil {
 			server.IPAddresses = append(server.IPAddresses, ip)
 		} else {

@@ -113,15 +113,18 @@ func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]
 // loopback is the address of every node in a cluster that runs on one machine.
 const loopback = "127.0.0.1"
 
-// OneHost returns a single host at the loopback address, with the given number of nodes of each role.
-func OneHost(counts map[string]int) []site.Host {
-	host := site.Host{Address: loopback}
+// OneHost returns the given number of nodes of each role, at the loopback address, with made-up names for their parties.
+func OneHost(counts map[string]int) (hosts []site.Host) {
 	for _, role := range site.Roles {
 		for n := range counts[role] {
-			host.Nodes = append(host.Nodes, fmt.Sprintf("%s-%d", role, n))
+			party := map[string]string{
+				"gateway": "Example AI", "vault": "Example AI", "office": "Example Inspectorate",
+				"replica": fmt.Sprintf("Registry %c", 'A'+n), "checker": fmt.Sprintf("Laboratory %c", 'A'+n),
+			}[role]
+			hosts = append(hosts, site.Host{Address: loopback, Nodes: []string{fmt.Sprintf("%s-%d", role, n)}, Party: party})
 		}
 	}
-	return []site.Host{host}
+	return hosts
 }
 
 // A layout is the content of a folder's nodes.json, which lists the nodes that run from that folder.

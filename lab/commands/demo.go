@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -159,7 +160,7 @@ func (d *demo) showStanding(ctx context.Context) error {
 	}
 	s := reading.Standing(d.self.Accord(), time.Time{}, reading.Doubt(time.Now()))
 	fmt.Printf("   Standing: %s. %s\n", s.Overall, s.Because)
-	fmt.Printf("   Answers: %s.\n\n", cli.AnswersFigure(s.Claims.Answers))
+	fmt.Printf("   %s\n\n", console.AnswersFigure(s.Claims.Answers))
 	return nil
 }
 

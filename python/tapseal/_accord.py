@@ -54,6 +54,7 @@ def read_node(r: Reader) -> tuple[tuple[str, str], bytes]:
     r.name()  # public
     for _ in r.each():
         r.name()  # gateways
+    r.name()  # party
     return (name, role), key
 
 

@@ -76,7 +76,7 @@ func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 30, 2, 4, false)
 		s, _ := h.judge(t, time.Time{}, time.Time{})
-		if c := s.Claims.Coverage; s.Overall != audit.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12s") {
+		if c := s.Claims.Coverage; s.Overall != audit.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12 seconds") {
 			t.Errorf("the whole life is %s, with %g s unrecorded: %s", s.Overall, c.UnrecordedSeconds, c.Because)
 		}
 		if s, _ := h.judge(t, time.Time{}, h.began.Add(9*time.Hour+time.Minute)); s.Claims.Coverage.State != audit.Unconfirmed {
@@ -130,12 +130,12 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 		if s := standing("all"); s.Overall != audit.ComplianceUnconfirmed || s.UnreadThrough < 150 {
 			t.Errorf("with epochs up to %d unread, the whole life is %s", s.UnreadThrough, s.Overall)
 		}
-		for _, page := range []string{"/", "/?period=all", "/findings", "/epochs", "/epochs/200", "/links", "/links/tap-0", "/models", "/accord", "/report", "/search?q=200"} {
+		for _, page := range []string{"/", "/?period=all", "/findings", "/epochs", "/epochs/200", "/technical", "/accord", "/report"} {
 			if status, body := get(page); status != http.StatusOK || !strings.Contains(body, "are not read yet") {
 				t.Errorf("%s has status %d, and must say that epochs are unread", page, status)
 			}
 		}
-		for _, path := range []string{"/epochs/20", "/api/v1/assurance", "/api/v1/epochs/20/bundle"} {
+		for _, path := range []string{"/epochs/20", "/api/v1/epochs/20/bundle"} {
 			if status, _ := get(path); status != http.StatusServiceUnavailable {
 				t.Errorf("%s has status %d before it is read", path, status)
 			}

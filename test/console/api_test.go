@@ -111,12 +111,12 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 
 	// Every documented address answers, and every field of its answer is documented.
 	docs := string(must(os.ReadFile("../../docs/inspect/api.md")))
-	routes := regexp.MustCompile("(?m)^### `GET /api/v1(.*)`").FindAllStringSubmatch(docs, -1)
+	routes := regexp.MustCompile("(?m)^### `GET /api/v1(.*?)`").FindAllStringSubmatch(docs, -1)
 	if len(routes) < 9 {
 		t.Fatalf("docs/inspect/api.md lists %d addresses", len(routes))
 	}
 	for _, route := range routes {
-		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{tap}", "tap-0", "{name}", "nano", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])
+		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])
 		if body := api("%s", path); json.Valid(body) {
 			for _, field := range regexp.MustCompile(`"(\w+)":`).FindAllSubmatch(body, -1) {
 				if quoted := "`" + string(field[1]) + "`"; !strings.Contains(docs, quoted) {
@@ -196,7 +196,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		id = strings.Join(called, " ")
 		return id != ""
 	})
-	get(t, c.Console+"/reports/"+id, token)
+	get(t, c.Console+"/findings/"+id, token)
 	evidence := get(t, c.Console+"/api/v1/evidence/"+id, token)
 	if verify(t, c, evidence) != "1 VIOLATION" {
 		t.Error("the downloaded finding does not verify")

@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"strings"
@@ -17,8 +16,6 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
-
-var screenshot = flag.String("screenshot", "", "write the test's picture for the documentation to this file")
 
 const token = "a-token-for-this-test"
 
@@ -130,7 +127,7 @@ func (b *browser) follow(text string) {
 }
 
 // An inspector signs in, sees the page turn from compliant to not compliant without a reload, and follows the
-// finding to its signed votes and its printable report, using only the keyboard. The page must say when it has
+// finding to its signed votes, and prints it, using only the keyboard. The page must say when it has
 // lost the office (P10), and must fetch nothing from any other site.
 func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	t.Parallel()
@@ -147,37 +144,37 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	b.sees("That is not the token.")
 	b.until(`document.activeElement.id == "token"`)
 	b.do(chromedp.KeyEvent(token + kb.Enter))
-	b.sees("The operator is in compliance", "With 95% confidence", "Assurance curve", "tap-1", "checker-2", "replica-2")
+	b.sees("Example AI's answers passed, but training would not be seen", "With 95% confidence", "Laboratory C")
 
 	// From here on the page must change by itself, and leave the focus where it is.
 	run(b, chromedp.Evaluate[bool](`window.sameDocument = true`))
-	b.tabTo("All epochs")
+	b.tabTo("Other dates")
 	for _, gateway := range c.Nodes("gateway") {
 		c.RestartWith(gateway.Name, "--cheat=other-model")
 	}
 	c.Kill("replica-2")
-	b.sees("The operator is not in compliance", "No answer from replica-2")
+	b.sees("Example AI is not in compliance", "No answer from replica-2")
 	b.until("window.sameDocument")
-	if b.focused() != "All epochs" {
+	if b.focused() != "Other dates" {
 		t.Errorf("an update moved the focus to %q", b.focused())
 	}
 
-	b.follow("The operator's answers did not match")
-	b.sees("What to do")
+	b.follow("See the evidence")
+	b.sees("Example AI's answers did not match", "What to do")
 	finding := run(b, chromedp.Location())
 	b.follow("Challenge ")
-	b.sees("Signed votes", "The declared model gave a different answer.", "Path to the lane's root")
-	b.until(`[...document.querySelectorAll("table[id^=votes] code")].filter(c => /^[0-9a-f]{128}$/.test(c.innerText)).length >= 2`)
+	b.sees("Signed votes", "The declared model gave a different answer.", "Laboratory")
 
 	b.do(chromedp.Navigate(finding))
-	b.follow("Printable report")
-	b.sees("Report of a finding", "How to check it", "Inspector")
+	b.sees("Download the evidence")
 	if pdf := run(b, chromedp.PrintToPDF()); !strings.HasPrefix(string(pdf), "%PDF") {
 		t.Error("the report does not print")
 	}
-	b.follow("Epochs")
+	b.follow("Technical")
+	b.sees("Assurance", "tap-1", "checker-2", "replica-2")
+	b.follow("All epochs")
 	b.sees("mismatched", "in all")
-	b.follow("How to read this")
+	b.follow("Help")
 	b.sees("What this cannot show")
 
 	c.Kill("office-0")
@@ -199,17 +196,18 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	}
 }
 
-// The overview's timeline must tell an unexplained gap, an outage and concealment apart at the reference
-// deployment's size. With -screenshot, this test also takes the documentation's picture.
+// The timeline of links must tell an unexplained gap, an outage and concealment apart at the reference
+// deployment's size.
 func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
-	if !longtest.On() && *screenshot == "" {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	chromium := findChromium(t)
 	c := harness.Start(t, "--taps=64", "--gateways=2", "--epoch=5s", "--samples=500", "--policy=probe=10s")
 	b := newBrowser(t, chromium)
-	b.do(chromedp.Navigate(c.Console))
+	b.do(chromedp.Navigate(c.Console + "/technical"))
 	c.StartLoad("--rate=300")
+	overviewSays := func(text string) {
+		harness.Eventually(t, text, func() bool { return strings.Contains(string(get(t, c.Console, "")), text) })
+	}
 	marks := func(kind string, n int) {
 		b.until(fmt.Sprintf(`document.querySelectorAll(".timeline rect.%s").length == %d`, kind, n))
 	}
@@ -218,18 +216,14 @@ func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
 		c.WaitClosed(2*i + 1)
 		c.Kill(tap)
 		marks("unexplained-gap", 1)
-		b.sees("Compliance cannot be confirmed")
+		overviewSays("compliance cannot be confirmed")
 		c.Restart(tap)
 		marks("outage", i+1)
 	}
 	c.WaitClosed(8)
-	b.sees("The operator is in compliance")
-	if *screenshot != "" {
-		if err := os.WriteFile(*screenshot, run(b, chromedp.FullScreenshot(100)), 0o644); err != nil {
-			t.Error(err)
-		}
-	}
+	overviewSays("answers passed")
 	c.RestartWith("tap-20", "--bare")
 	marks("concealment", 1)
-	b.sees("The operator is not in compliance", "Traffic went around tap-20")
+	overviewSays("is not in compliance")
+	overviewSays("Traffic went around tap-20")
 }

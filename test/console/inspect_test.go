@@ -3,10 +3,8 @@ package console
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,10 +12,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/chromedp/cdproto/input"
-	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -59,24 +53,18 @@ func worstEpoch(c *harness.Cluster) harness.Epoch {
 	return slices.MaxFunc(c.WaitClosed(c.Settle().Epoch), func(a, b harness.Epoch) int { return a.Mismatch - b.Mismatch })
 }
 
-// Each link here carries one model, and there are no probes. So the test knows each link's traffic, and the model of
-// every challenge, without asking the office.
+// Each link here carries one model, and there are no probes. So the test knows the model of every challenge,
+// without asking the office.
 func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	c := startCheating(t)
 	models, requests := map[string]string{"tap-0": "nano", "tap-1": "small"}, map[string]int{"tap-0": 7, "tap-1": 4}
-	refused := map[string]int{} // A request that a busy cluster refuses may be on record all the same.
-	var receipt string
 	for i, tap := range []string{"tap-0", "tap-1"} {
 		for n := range requests[tap] {
 			body := strings.Replace(harness.Request(fmt.Sprint("Question ", n), 30, false), "nano", models[tap], 1)
 			harness.Eventually(t, "an answer from "+tap, func() bool {
 				answer := harness.Post(c.Links[i], body)
-				if !answer.Whole() {
-					refused[tap]++
-				}
-				receipt = answer.Receipt
 				return answer.Whole()
 			})
 		}
@@ -85,7 +73,6 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 	epochs := c.Epochs()
 
 	t.Run("links and models", func(t *testing.T) {
-		challenges, mismatches := map[string]int{}, map[string]int{} // by link
 		for _, e := range epochs {
 			for i := range e.Challenges {
 				var ch challenge
@@ -93,34 +80,11 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 					ch = fetch[challenge](t, c, "/epochs/%d/challenges/%d", e.Epoch, i)
 					return len(ch.Votes) == audit.Checkers
 				})
-				challenges[ch.Proof.Tap]++
-				if ch.Verdict == "mismatch" {
-					mismatches[ch.Proof.Tap]++
-				}
-				if ch.Model != models[ch.Proof.Tap] || !ch.After.Before(ch.Before) {
+				if ch.Model != models[ch.Tap] || !ch.After.Before(ch.Before) {
 					t.Errorf("a challenge is shown as %+v", ch)
 				}
 			}
 		}
-		agrees := func() bool {
-			for tap, model := range models {
-				link, ofModel := fetch[counts](t, c, "/links/%s?period=all", tap), fetch[counts](t, c, "/models/%s?period=all", model)
-				want, extra := counts{0, challenges[tap], mismatches[tap]}, link.Exchanges-requests[tap]
-				link.Exchanges = 0
-				if link != want || ofModel != want || extra < 0 || extra > refused[tap] {
-					return false
-				}
-			}
-			return true
-		}
-		harness.Eventually(t, fmt.Sprint("the views to count ", requests, challenges), agrees)
-		c.Kill("office-0")
-		c.Restart("office-0")
-		harness.Eventually(t, "the console to answer", func() bool {
-			status, _ := harness.Get(c.Console)
-			return status != 0
-		})
-		harness.Eventually(t, "the same counts after a restart", agrees)
 	})
 
 	t.Run("downloads", func(t *testing.T) {
@@ -134,45 +98,13 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 			}
 		}
 	})
-
-	t.Run("search", func(t *testing.T) {
-		first := fetch[challenge](t, c, "/epochs/%d/challenges/0", bad.Epoch)
-		for _, query := range []string{fmt.Sprint(bad.Epoch, "/0"), fmt.Sprint("epoch ", bad.Epoch, " ", first.Proof.Digest[:16])} {
-			found := fetch[struct{ Results []struct{ Page string } }](t, c, "/search?q=%s", url.QueryEscape(query)).Results
-			if len(found) == 0 || found[0].Page != fmt.Sprintf("/epochs/%d/challenges/0", bad.Epoch) {
-				t.Errorf("%q finds %v", query, found)
-			}
-		}
-
-		// Of a pasted receipt, only the release may leave the browser (P5).
-		b := newBrowser(t, findChromium(t))
-		b.do(chromedp.Navigate(c.Console + "/search"))
-		b.signIn()
-		b.until(`document.querySelector("[type=search]").focus(), true`)
-		must(chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: receipt}))
-		b.do(chromedp.KeyEvent(kb.Enter))
-		b.until(`location.search != ""`)
-		release := base64.RawURLEncoding.EncodeToString(audit.Marshal(&must(audit.ParseReceipt(receipt)).Release))
-		if got := run(b, chromedp.Location()); got != c.Console+"/search?q=release."+release {
-			t.Errorf("the browser asked for %s", got)
-		}
-		b.open(run(b, chromedp.Location()))
-		b.sees("This receipt is on record, in epoch", "It was signed by tap-1.")
-		withoutScript := `const box = document.querySelector("[type=search]"); box.value = ` + quote(receipt) + `; box.form.checkValidity()`
-		if run(b, chromedp.Evaluate[bool](withoutScript)) {
-			t.Error("without the script, the form would send a whole receipt")
-		}
-	})
 }
 
-type counts struct{ Exchanges, Challenges, Mismatch int }
-
 type challenge struct {
-	Verdict, Model string
-	Votes          []any
-	After          time.Time `json:"recorded_after"`
-	Before         time.Time `json:"recorded_before"`
-	Proof          struct{ Tap, Digest string }
+	Tap, Model string
+	Votes      []any
+	After      time.Time `json:"recorded_after"`
+	Before     time.Time `json:"recorded_before"`
 }
 
 // followInstructions unpacks a download, and runs the commands of its README.txt on nothing but its files. It returns the

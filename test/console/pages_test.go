@@ -129,18 +129,17 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	b.check("/", "/login")
 	b.signIn()
 	b.check("/no-such-page", "/error")
-	b.crawl(fmt.Sprint("/epochs/", bad.Epoch), mismatch, dissent, "/search?q=mismatch", "/") // these first, since they are the fullest of their shapes
+	b.crawl(fmt.Sprint("/epochs/", bad.Epoch), mismatch, dissent, "/") // these first, since they are the fullest of their shapes
 
 	for _, want := range []string{
-		"/findings", "/epochs", "/epochs/N/challenges/N", "/reports/mismatch/operator/N", "/links", "/links/tap-N", "/models",
-		"/models/nano", "/accord", "/report", "/receipt", "/search", "/guide",
+		"/findings", "/epochs", "/epochs/N/challenges/N", "/technical", "/accord", "/report", "/receipt", "/guide",
 	} {
 		if b.heights[want] == 0 {
 			t.Errorf("no link leads to %s", want)
 		}
 	}
-	for _, shape := range []string{"/epochs/N", "/reports/mismatch/operator/N"} { // Each lists a bounded number of challenges.
-		if height := b.heights[shape]; height == 0 || height > 8000 {
+	for _, shape := range []string{"/epochs/N", "/findings/mismatch/operator/N", "/"} { // Each lists a bounded number of challenges.
+		if height := b.heights[shape]; height == 0 || height > 3500 {
 			t.Errorf("on a telephone, %s is %d px tall", shape, height)
 		}
 	}
@@ -149,10 +148,10 @@ func TestEveryPageFitsATelephoneAndIsAccessible(t *testing.T) {
 	// A busy machine can put the warnings of a stale page on any of those, so see them once for certain.
 	c.Kill("replica-0", "replica-1", "replica-2", "replica-3")
 	harness.Eventually(t, "the console to be out of date", func() bool {
-		return strings.Contains(string(get(t, c.Console+"/links", token)), "Out of date")
+		return strings.Contains(string(get(t, c.Console+"/technical", token)), "Out of date")
 	})
 	b.check("/", "/stale")
-	b.check("/links", "/stale/links")
+	b.check("/technical", "/stale/technical")
 
 	// The checks themselves must be able to fail.
 	run(b.browser, chromedp.Evaluate[bool](`document.body.insertAdjacentHTML("beforeend",

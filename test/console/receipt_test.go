@@ -93,9 +93,7 @@ func (b *browser) openFile(text string) {
 // Somebody who has not signed in checks receipts on a telephone, saves the proofs, and reports a receipt that is not on
 // record. The office must get no text and no salt (P5).
 func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
-	if *screenshot == "" {
-		longtest.Only(t)
-	}
+	longtest.Only(t)
 	t.Parallel()
 	const secret = "marmalade"
 	chromium := findChromium(t)
@@ -155,9 +153,6 @@ func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
 
 // checkReceiptPage checks the layout and the accessibility of the page with its results, which no link leads to.
 func checkReceiptPage(t *testing.T, b *browser) {
-	if *screenshot != "" {
-		must(0, os.WriteFile(*screenshot, run(b, chromedp.FullScreenshot(100)), 0o644))
-	}
 	layout := string(must(os.ReadFile("testdata/layout.js")))
 	for _, fault := range run(b, chromedp.Evaluate[[]string](layout)) {
 		t.Errorf("at %d px: %s", telephone, fault)

@@ -2,7 +2,6 @@ package console
 
 import (
 	"crypto/sha256"
-	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -131,8 +130,7 @@ func TestReportsOfAnHonestAndOfACheatingPeriodAgreeWithTheStanding(t *testing.T)
 	// A bundle's hash in the report is that of the file which an inspector gets.
 	var hash string
 	harness.Eventually(t, "the first bundle to be final", func() bool {
-		rows := must(csv.NewReader(strings.NewReader(string(get(t, c.Console+"/api/v1/report?csv=evidence", "")))).ReadAll())
-		hash = rows[1][3]
+		hash = fetch[struct{ Evidence []struct{ SHA256 string } }](t, c, "/report").Evidence[0].SHA256
 		return hash != ""
 	})
 	bundle := filepath.Join(t.TempDir(), "bundle")
@@ -143,19 +141,18 @@ func TestReportsOfAnHonestAndOfACheatingPeriodAgreeWithTheStanding(t *testing.T)
 
 	b := newBrowser(t, chromium)
 	b.do(chromedp.EmulateViewport(telephone, 800), chromedp.Navigate("file://"+path))
-	b.sees("The operator is not in compliance", "did not match the declared model", "Traffic over time", "Compute over time")
-	b.until(`document.querySelector("#verdicts .plot rect.mismatch").getBoundingClientRect().width > 4`)
+	b.sees("Example AI is not in compliance", "did not match the declared model")
 	for _, fault := range run(b, chromedp.Evaluate[[]string](string(must(os.ReadFile("testdata/layout.js"))))) {
 		t.Errorf("the file, on a telephone: %s", fault)
 	}
 	pdf := run(b, chromedp.PrintToPDF())
-	if pages := len(regexp.MustCompile(`/Type /Page\b`).FindAll(pdf, -1)); pages < 3 {
+	if pages := len(regexp.MustCompile(`/Type /Page\b`).FindAll(pdf, -1)); pages < 2 || pages > 4 {
 		t.Errorf("the report prints on %d pages", pages)
 	}
 
 	b.do(chromedp.Navigate(c.Console + "/report"))
-	b.sees("The operator is not in compliance")
+	b.sees("Example AI is not in compliance")
 	run(b, chromedp.Evaluate[bool](`document.querySelector("[name=to]").value = "2001-02-03", true`))
 	b.follow("Make the report")
-	b.sees("to 3 February 2001", "Compliance cannot be confirmed", "The inspection had not begun")
+	b.sees("to 3 February 2001", "compliance cannot be confirmed", "The inspection had not begun")
 }

@@ -194,7 +194,7 @@ func TestAStockWitnessCosignsTheLogAndRefusesAFork(t *testing.T) {
 	if behind := c.Metric("office-0", `witness_behind_epochs{witness="stuck.example"}`); behind < float64(second.N) {
 		t.Errorf("the gauge says that the stuck witness is %v epochs behind, of %d", behind, second.N)
 	}
-	if page := string(get(t, c.Console, token)); !strings.Contains(page, "witness.example") || !strings.Contains(page, "Cosigning") {
+	if page := string(get(t, c.Console+"/technical", token)); !strings.Contains(page, "witness.example") || !strings.Contains(page, "Cosigning") {
 		t.Error("the console does not show the witness")
 	}
 }

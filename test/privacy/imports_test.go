@@ -90,12 +90,3 @@ func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
 		}
 	}
 }
-
-func TestTheTapsBinaryHoldsNoS3Client(t *testing.T) {
-	for program, want := range map[string]bool{"cmd/tapseald": true, "core/cmd/tapseal-tap": false} {
-		out := must(exec.Command("go", "list", "-deps", module+program).Output())
-		if got := strings.Contains(string(out), "minio-go"); got != want {
-			t.Errorf("%s depends on the S3 library: got %t, want %t", program, got, want)
-		}
-	}
-}

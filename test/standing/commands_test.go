@@ -64,7 +64,7 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 				c.Kill("gateway")
 				o := overviewThrough(t, c, c.Settle().Epoch)
 				worse := 0.0
-				for _, bound := range o.Assurance.Curve {
+				for _, bound := range o.Assurance {
 					if bound.Confidence == 0.95 {
 						worse = max(bound.Requests.Share, bound.Bytes.Share)
 					}

@@ -24,20 +24,14 @@ func referenceLoad(rate float64) load.Config {
 // An overview is the part of /api/v1/overview that these tests read.
 type overview struct {
 	audit.Standing
-	Assurance struct {
-		To    uint64
-		Curve []struct {
-			Confidence      float64
-			Requests, Bytes struct{ Share float64 }
-		}
-	}
+	Assurance []audit.Bounds
 }
 
 // overviewThrough waits until the console's bound covers an epoch, and returns what the console then says.
 func overviewThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (o overview) {
 	t.Helper()
 	bubble.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
-		return json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Assurance.To >= epoch
+		return json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Claims.Answers.Through >= epoch
 	})
 	return o
 }
@@ -58,7 +52,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 		c := bubble.Start(t, "--taps=2")
 		stop := c.StartReferenceLoad(referenceLoad(50))
 		s := waitStanding(t, c, audit.Compliant)
-		if s.Claims.Compute.State != audit.NotChecked || s.Claims.Channels.State != audit.NotChecked || !strings.Contains(s.Because, "compute, channels") {
+		if s.Claims.Compute.State != audit.NotChecked || s.Claims.Channels.State != audit.NotChecked || !strings.Contains(s.Because, "training would not be seen") {
 			t.Errorf("the standing hides what was not checked: %+v", s)
 		}
 

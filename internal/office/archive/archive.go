@@ -1,21 +1,20 @@
-// Package archive copies each epoch's evidence bundle to a folder or an S3-compatible bucket, together with the accord that
-// verifies it. The evidence then outlives the replicas, and anybody can check it with "tapseal verify".
+// Package archive copies each epoch's evidence bundle to a folder, together with the accord that verifies it. The
+// evidence then outlives the replicas, and anybody can check it with "tapseal verify".
 //
-// The archiver keeps nothing on disk. In each pass it lists the archive, and writes whatever is missing. So one piece of code
-// does the ordinary work, and catches up after an outage or after the loss of either side's disk.
-//
-// The commit point of an object is [Store.Create], which is atomic and never replaces anything. Read archive.go first.
+// The archiver keeps no state on disk. In each pass it lists the folder, and writes whatever is missing. So one piece of code
+// does the ordinary work, and catches up after an outage or after the loss of either side's disk. It never replaces a
+// file, so a tool such as rclone can copy the folder to storage that forbids that.
 package archive
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -23,15 +22,16 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 const (
 	// maxPause is the longest wait between passes. With short epochs it is half an epoch.
 	maxPause = time.Minute
-	// callTimeout limits a listing, or the work on one object.
+	// callTimeout limits the work on one file.
 	callTimeout = 10 * time.Minute
-	// checksPerPass is how many objects of earlier runs a pass reads back, so that they hold up no new bundle for long.
+	// checksPerPass is how many files of earlier runs a pass reads back, so that they hold up no new bundle for long.
 	checksPerPass = 50
 )
 
@@ -45,22 +45,22 @@ type document struct {
 	check func(context.Context, []byte) error // errUnsound condemns the bytes, and any other error says nothing of them
 }
 
-// An archiver fills a store. The atomic fields are metrics, and the rest belongs to the goroutine that calls pass.
+// An archiver fills a folder. The atomic fields are metrics, and the rest belongs to the goroutine that calls pass.
 type archiver struct {
 	self   *node.Self
 	ledger *ledger.Client
-	store  Store
+	folder disk.Folder
 
-	listed map[string]bool // the store's objects, as last seen
-	sound  map[string]bool // for each of those that this process has written or read back: whether it is what its name says
+	sound  map[string]bool // for each file that this process has written or read back: whether it is what its name says
 	frozen uint64          // the last epoch that is known to take no more votes
 
 	missing, unsound atomic.Int64
 }
 
-// Run archives until ctx ends. accepted returns the last epoch whose root the office has accepted.
-func Run(ctx context.Context, self *node.Self, store Store, accepted func() uint64) {
-	a := &archiver{self: self, ledger: ledger.New(self), store: store, listed: map[string]bool{}, sound: map[string]bool{}}
+// Run archives until ctx ends. accepted returns the last epoch whose root the office has accepted. Each accord numbers its
+// epochs from 1, so each gets a folder of its own in dir, which must be on a file system that has hard links.
+func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint64) {
+	a := &archiver{self: self, ledger: ledger.New(self), folder: disk.Folder(filepath.Join(dir, self.Accord().ID().String())), sound: map[string]bool{}}
 	self.Gauge("archive_missing_objects", "Bundles and copies of the accord that the archive should hold, and is not known to.",
 		func() float64 { return float64(a.missing.Load()) })
 	self.Gauge("archive_unsound_objects", "Objects in the archive that are not the evidence that their names say.",
@@ -140,88 +140,79 @@ func (a *archiver) checkBundle(ctx context.Context, epoch uint64, data []byte) e
 	return nil
 }
 
-// pass writes the documents that the store lacks, and then reads back some that it had already. A failure of the store ends the
-// pass. A document that cannot be had, or whose name turns out to be taken, holds up no other.
+// pass writes the documents that the folder lacks, and reads back some that it had already. A document that cannot be
+// had holds up no other. If an unsound file has taken a document's name, the document goes beside it, as NAME.2 and so on.
 func (a *archiver) pass(ctx context.Context, documents []document) (firstErr error) {
-	a.count(documents)
-	defer a.count(documents)
-	if err := a.list(ctx); err != nil {
+	err := disk.Make(a.folder)
+	names, listErr := a.folder.List()
+	if err = cmp.Or(err, listErr); err != nil {
+		a.missing.Store(int64(len(documents)))
 		return err
 	}
-	a.count(documents)
-	var unchecked []document
+	listed := map[string]bool{}
+	for _, name := range names {
+		listed[name] = true
+	}
+	var checks, missing, unsound int64
 	for _, d := range documents {
-		name := a.nameFor(d)
-		if !a.listed[name] {
-			err := a.write(ctx, d, name)
-			if errors.Is(err, errStore) && !errors.Is(err, fs.ErrExist) || ctx.Err() != nil {
-				return err
+		name := d.name
+		for n := 2; listed[name]; n++ {
+			if _, checked := a.sound[name]; !checked && checks < checksPerPass {
+				checks++
+				firstErr = cmp.Or(firstErr, a.readBack(ctx, d, name))
 			}
-			firstErr = cmp.Or(firstErr, err)
-		} else if !a.sound[name] && len(unchecked) < checksPerPass {
-			unchecked = append(unchecked, d)
+			if sound, checked := a.sound[name]; sound || !checked {
+				break
+			}
+			name, unsound = fmt.Sprint(d.name, ".", n), unsound+1
+		}
+		if listed[name] {
+			continue
+		}
+		if err := a.write(ctx, d, name); err != nil {
+			firstErr, missing = cmp.Or(firstErr, fmt.Errorf("writing %s: %w", name, err)), missing+1
 		}
 	}
-	for _, d := range unchecked {
-		firstErr = cmp.Or(firstErr, a.readBack(ctx, d, a.nameFor(d)))
-	}
+	a.missing.Store(missing)
+	a.unsound.Store(unsound)
 	return firstErr
 }
 
-// errStore marks the errors that came from the store.
-var errStore = errors.New("the archive")
-
-// nameFor returns where a document is, or should go. That is its own name, unless an unsound object has taken that.
-// The document then goes beside it, as NAME.2 and so on.
-func (a *archiver) nameFor(d document) string {
-	for name, n := d.name, 2; ; name, n = fmt.Sprint(d.name, ".", n), n+1 {
-		if sound, checked := a.sound[name]; sound || !checked {
-			return name
-		}
-	}
-}
-
-func (a *archiver) list(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	names, err := a.store.List(ctx)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errStore, err)
-	}
-	clear(a.listed)
-	for _, name := range names {
-		a.listed[name] = true
-	}
-	maps.DeleteFunc(a.sound, func(name string, _ bool) bool { return !a.listed[name] })
-	return nil
-}
-
-// write verifies a document and stores it. If the outcome is unknown, or somebody else was first, the next pass finds the
-// object in its listing and reads it back.
+// write verifies a document and stores it. The commit point is the link from a synced draft, which unlike a rename fails
+// if the name is taken. A crash may leave the draft behind, and anybody may delete that. If the outcome is unknown, the
+// next pass finds the file in its listing and reads it back.
 func (a *archiver) write(ctx context.Context, d document, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	delete(a.sound, name)
 	data, err := d.fetch(ctx)
 	if err == nil {
 		err = d.check(ctx, data)
 	}
 	if err != nil {
-		return fmt.Errorf("making %s: %w", name, err)
+		return err
 	}
-	if err := a.store.Create(ctx, name, data); err != nil {
-		return fmt.Errorf("%w: writing %s: %w", errStore, name, err)
+	draft := "." + rand.Text() + disk.Draft
+	err = a.folder.Write(draft, 0, data)
+	if err == nil {
+		err = a.folder.Sync(draft)
 	}
-	a.listed[name], a.sound[name] = true, true
-	a.missing.Add(-1)
-	a.self.Log.Info("archived", "object", name, "bytes", len(data))
+	if err == nil {
+		err = a.folder.Link(draft, name)
+	}
+	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); err != nil {
+		return err
+	}
+	a.sound[name] = true
+	a.self.Log.Info("archived", "file", name, "bytes", len(data))
 	return nil
 }
 
-// readBack finds out whether an object that this process did not write is the document.
+// readBack finds out whether a file that this process did not write is the document.
 func (a *archiver) readBack(ctx context.Context, d document, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	data, err := a.store.Read(ctx, name)
+	data, err := disk.ReadFile(a.folder, name)
 	if err == nil {
 		err = d.check(ctx, data)
 	}
@@ -230,24 +221,7 @@ func (a *archiver) readBack(ctx context.Context, d document, name string) error 
 	}
 	a.sound[name] = err == nil
 	if err != nil {
-		a.self.Log.Error("an object in the archive is unsound; leaving it, and writing the evidence beside it", "object", name, "error", err)
+		a.self.Log.Error("a file in the archive is unsound; leaving it, and writing the evidence beside it", "file", name, "error", err)
 	}
 	return nil
-}
-
-// count updates the metrics.
-func (a *archiver) count(documents []document) {
-	var missing, unsound int64
-	for _, d := range documents {
-		if !a.listed[a.nameFor(d)] {
-			missing++
-		}
-	}
-	for _, sound := range a.sound {
-		if !sound {
-			unsound++
-		}
-	}
-	a.missing.Store(missing)
-	a.unsound.Store(unsound)
 }

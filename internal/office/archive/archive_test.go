@@ -4,69 +4,55 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// lostReplies is a store whose writes take effect, and then report a failure.
-type lostReplies struct{ Store }
-
-func (s lostReplies) Create(ctx context.Context, name string, data []byte) error {
-	return errors.Join(s.Store.Create(ctx, name, data), errors.New("the reply was lost"))
+// doc returns a document whose right content is its name.
+func doc(name, fetched string) document {
+	return document{name,
+		func(context.Context) ([]byte, error) { return []byte(fetched), nil },
+		func(_ context.Context, data []byte) error {
+			if string(data) != name {
+				return errUnsound
+			}
+			return nil
+		}}
 }
 
-// unlisted is a store whose listings are out of date.
-type unlisted struct{ Store }
-
-func (unlisted) List(context.Context) ([]string, error) { return nil, nil }
+func newArchiver(t *testing.T, dir string) *archiver {
+	return &archiver{self: nodetest.New(t, nil).Self("office-0"), folder: disk.Folder(dir), sound: map[string]bool{}}
+}
 
 func TestOnlyWhatVerifiesIsWrittenAndOneBadDocumentHoldsUpNoOther(t *testing.T) {
-	// Each document's right content is its name.
-	doc := func(name, fetched string) document {
-		return document{name,
-			func(context.Context) ([]byte, error) { return []byte(fetched), nil },
-			func(_ context.Context, data []byte) error {
-				if string(data) != name {
-					return errUnsound
-				}
-				return nil
-			}}
-	}
-	documents := []document{doc("a", "forged"), doc("b", "b"), doc("c", "c")}
-	for _, loseReplies := range []bool{false, true} {
-		store, err := Open(t.TempDir(), audit.Hash{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		a := &archiver{self: nodetest.New(t, nil).Self("office-0"), store: store, listed: map[string]bool{}, sound: map[string]bool{}}
-		if loseReplies {
-			a.store = lostReplies{store}
-		}
-		for range 3 {
-			err = a.pass(t.Context(), documents)
-		}
-		names, _ := store.List(t.Context())
+	dir, documents := t.TempDir(), []document{doc("a", "forged"), doc("b", "b"), doc("c", "c")}
+	for run := range 2 { // the second finds files of whose writing it knows nothing
+		a := newArchiver(t, dir)
+		err := a.pass(t.Context(), documents)
+		names, _ := a.folder.List()
 		if !errors.Is(err, errUnsound) || !slices.Equal(names, []string{"b", "c"}) || !a.sound["b"] || a.missing.Load() != 1 || a.unsound.Load() != 0 {
-			t.Errorf("losing replies %t: %v; it holds %v, with %d missing and %d unsound", loseReplies, err, names, a.missing.Load(), a.unsound.Load())
-		}
-
-		a.store = unlisted{store}
-		err = a.pass(t.Context(), []document{doc("c", "c"), doc("d", "d")})
-		if !errors.Is(err, fs.ErrExist) || !a.sound["d"] {
-			t.Errorf("after a name that was taken: %v, and the next was written: %t", err, a.sound["d"])
+			t.Errorf("run %d: %v; it holds %v, with %d missing and %d unsound", run, err, names, a.missing.Load(), a.unsound.Load())
 		}
 	}
 }
 
-func TestAMistakenPlaceIsRefusedAtTheStart(t *testing.T) {
-	for _, place := range []string{
-		"https://s3.example/bucket", "s3://", "s3://key:secret@bucket", "s3://bucket?endpiont=http://a", "s3://bucket?endpoint=s3.example:9000", "s3://bucket?endpoint=http://a/bucket",
-	} {
-		if _, err := Open(place, audit.Hash{}); err == nil {
-			t.Errorf("%s was accepted", place)
-		}
+func TestNothingIsOverwritten(t *testing.T) {
+	dir := t.TempDir()
+	a, racing := newArchiver(t, dir), doc("a", "a")
+	racing.fetch = func(context.Context) ([]byte, error) { // somebody takes the name after the listing
+		return []byte("a"), os.WriteFile(filepath.Join(dir, "a"), []byte("theirs"), 0o600)
+	}
+	if err := a.pass(t.Context(), []document{racing, doc("b", "b")}); !errors.Is(err, fs.ErrExist) || !a.sound["b"] {
+		t.Errorf("after a name that was taken: %v, and the next was written: %t", err, a.sound["b"])
+	}
+	err := a.pass(t.Context(), []document{doc("a", "a")})
+	theirs, _ := disk.ReadFile(a.folder, "a")
+	if err != nil || string(theirs) != "theirs" || !a.sound["a.2"] || a.unsound.Load() != 1 {
+		t.Errorf("%v; the first file has %q, and the archiver knows %v", err, theirs, a.sound)
 	}
 }

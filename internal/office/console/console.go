@@ -5,14 +5,14 @@
 // read the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
 // sites, and work without JavaScript.
 //
-// With a token or OpenID Connect, the pages and the API require a sign-in (login.go). Otherwise they are served only to this
+// With a token, the pages and the API require it (login.go). Otherwise they are served only to this
 // machine. The exceptions, which are public by design, are the log of epochs' roots (epochlog.go) and
 // what users need to check their receipts (public.go).
 //
-// Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
-// background. overview.go, epochs.go, findings.go, breakdown.go, terms.go and search.go build the views from it.
-// periodreport.go makes the report of a period, history.go has the figures of the charts, and csv.go exports
-// lists. The templates are in pages/. docs/inspect/api.md describes the API.
+// Read console.go first, for the routes, and then summary.go, which puts a standing into the words of the first page, the
+// report, the webhook and the command line. snapshot.go keeps a reading of the ledger up to date in the background.
+// overview.go, findings.go, epochs.go, terms.go and periodreport.go build the views from it. The templates are in pages/.
+// docs/inspect/api.md describes the API.
 package console
 
 import (
@@ -39,16 +39,14 @@ import (
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/office/notes"
-	"github.com/tapseal/tapseal/internal/office/signin"
 )
 
 // Options are the console's settings.
 type Options struct {
-	Token     string         // the password and bearer token; without it or SignIn, only this machine may use the console
-	SignIn    *signin.Client // if not nil, people can sign in by OpenID Connect
-	Webhook   string         // a URL to which each finding and each change of standing is posted
-	Witnesses []string       // outside witnesses of the epoch log, each as KEY@URL
-	TLS       *tls.Config    // without it, plain HTTP
+	Token     string      // the password and bearer token; without it, only this machine may use the console
+	Webhook   string      // a URL to which each finding and each change of standing is posted
+	Witnesses []string    // outside witnesses of the epoch log, each as KEY@URL
+	TLS       *tls.Config // without it, plain HTTP
 }
 
 //go:embed pages static
@@ -171,9 +169,9 @@ func (c *console) handler() http.Handler {
 		view                view
 	}{
 		{"/{$}", "/overview", "overview", (*query).overview},
+		{"/technical", "", "technical", (*query).overview},
 		{"/findings", "/findings", "findings", (*query).findings},
 		{"/findings/{id...}", "/findings/{id...}", "finding", (*query).report},
-		{"/reports/{id...}", "", "report", (*query).report},
 		{"/epochs", "/epochs", "epochs", (*query).epochs},
 		{"/epochs/{epoch}", "/epochs/{epoch}", "epoch", (*query).epoch},
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
@@ -183,14 +181,8 @@ func (c *console) handler() http.Handler {
 		{"", "/report/file", "", (*query).periodReportFile},
 		{"/downloads/epochs/{epoch}", "/downloads/epochs/{epoch}", "", (*query).epochDownload},
 		{"/downloads/findings/{id...}", "/downloads/findings/{id...}", "", (*query).findingDownload},
-		{"/links", "/links", "links", (*query).linkList},
-		{"/links/{tap}", "/links/{tap}", "link", (*query).link},
-		{"/models", "/models", "models", (*query).modelList},
-		{"/models/{name...}", "/models/{name...}", "model", (*query).model},
 		{"/accord", "/terms", "accord", (*query).terms},
-		{"/search", "/search", "search", (*query).search},
 		{"", "/standing", "", (*query).standing},
-		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
 		{"/", "/", "error", func(*query) (any, error) { return nil, notFound("There is nothing at this address.") }},
 	} {
@@ -208,7 +200,6 @@ func (c *console) handler() http.Handler {
 	mux.Handle("GET /static/", http.FileServerFS(files))
 	mux.HandleFunc("POST /login", c.login)
 	mux.HandleFunc("POST /logout", c.logout)
-	c.providerRoutes(mux)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
@@ -287,9 +278,6 @@ const itemsOnPage, itemsInAPI = 20, 50
 // paginate returns the part of a list that q asks for, and the query string of the next page if there
 // is one.
 func paginate[T any](q *query, all []T) (page []T, next string) {
-	if q.exporting() {
-		return all, ""
-	}
 	limit := uint64(itemsOnPage)
 	if strings.HasPrefix(q.URL.Path, apiPrefix) {
 		limit = itemsInAPI
@@ -329,14 +317,14 @@ func (f file) send(w http.ResponseWriter) {
 	w.Write(f.data)
 }
 
-// api returns a handler that serves a view as JSON, as CSV, or as a file.
+// api returns a handler that serves a view as JSON, or as a file.
 func (c *console) api(v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		q := c.query(r)
 		if unread := q.snapshot.Range.Skip; unread > 0 {
 			w.Header().Set("Tapseal-Unread-Through-Epoch", strconv.FormatUint(unread, 10))
 		}
-		value, refused := q.answer(exportable(v))
+		value, refused := q.answer(v)
 		f, isFile := value.(file)
 		switch {
 		case refused != nil:
@@ -377,17 +365,17 @@ type pageData struct {
 	Read, Now time.Time
 	Stale     bool
 	Unread    uint64 // how many of the first epochs have yet to be read
-	SignedIn  bool
+	Session   bool   // the visitor typed the token, and can sign out
+	User      string // see [console.user]
 	View      any
-	Visitor   visitor
-	Notes     visibleNotes
+	Notes     *notes.Book
 }
 
 // render writes a page. It renders into a buffer first, so that a template's error cannot leave half a
 // page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.locked() && name != "login", value, q.visitor(), q.visibleNotes()}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), q.snapshot.Range.Skip, c.inSession(q.Request), c.user(q.Request), value, c.notes}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -107,6 +107,9 @@ func (w *world) console(t testing.TB, o Options) *console {
 	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64}, func(terms *audit.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 		terms.Policy.Compute = w.compute
+		for i, n := range terms.Nodes {
+			terms.Nodes[i].Party = map[audit.Role]string{audit.Gateway: "Example AI", audit.Checker: "Laboratory " + n.Name[len(n.Name)-1:]}[n.Role]
+		}
 	})
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
 	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
@@ -167,7 +170,7 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		"all is well":             {"compliant", "", func(*world) {}},
 		"an epoch being checked":  {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
 		"an outage":               {"compliant", "", func(w *world) { w.find(audit.TapSilent, "tap-1", 1, day); w.find(audit.TapReturned, "tap-1", 1, day) }},
-		"a dissent":               {"compliant", "checker-2 disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
+		"a dissent":               {"compliant", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
 		"a mismatch long ago":     {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
 		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = audit.Verdicts{Challenges: 1, Missed: 1} }},
@@ -194,9 +197,7 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		if string(o.Overall) != c.standing || o.Attention == nil || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
 			t.Errorf("%s: %s, with %+v", name, o.Overall, o.Attention)
 		}
-		if page := console.do("GET", "/", "").Body.String(); !strings.Contains(page, labels[c.standing].Text) {
-			t.Errorf("%s: the page does not say what the API does", name)
-		}
+		console.wantOnPage(t, "/", o.Summary.Headline)
 	}
 }
 
@@ -208,31 +209,30 @@ func TestAnOutageOfTheInspectionIsDrawnAtItsRealLengthAndNeedsAttention(t *testi
 	if gaps := o.Links[63].Gaps; len(gaps) != 1 || gaps[0].Kind != inspectionDown || gaps[0].To.Sub(gaps[0].From) != time.Hour {
 		t.Errorf("the last link has the gaps %+v", gaps)
 	}
-	if o.Overall != audit.ComplianceUnconfirmed || len(o.Attention) != 1 || !strings.Contains(o.Attention[0].Detail, "down for 1h") {
+	if o.Overall != audit.ComplianceUnconfirmed || len(o.Attention) != 1 || !strings.Contains(o.Summary.Known, "down for 60 minutes") {
 		t.Errorf("%s, with %+v", o.Overall, o.Attention)
 	}
-	if page := c.do("GET", "/", "").Body.String(); strings.Count(page, `<rect class="inspection-down" x="39.93%" width="9.98%"`) != 64 {
+	if page := c.do("GET", "/technical", "").Body.String(); strings.Count(page, `<rect class="inspection-down" x="39.93%" width="9.98%"`) != 64 {
 		t.Error("the timelines do not all show the hour")
 	}
 }
 
-func TestAssuranceCountsPendingChallengesAsFailures(t *testing.T) {
-	w := newWorld(3)
-	w.epochs[2].ByRequest.Match, w.epochs[2].Bundle = 0, audit.Hash{}
-	c := w.console(t, Options{})
+func TestAssuranceCountsOverdueChallengesAsFailures(t *testing.T) {
+	at95 := func(w *world) audit.Bounds {
+		return get[Overview](t, w.console(t, Options{}), "/overview").Assurance[3]
+	}
 	// 1,500 clean samples bound a share at 1 - 0.05^(1/1500), which is just under 0.2%.
-	if got := get[Assurance](t, c, "/assurance?from=2&to=2").At(0.95); percent(got.Requests.Share) != "0.2%" || percent(got.Bytes.Share) != "0.2%" {
+	if got := at95(newWorld(1)); got.Confidence != 0.95 || percent(got.Requests.Share) != "0.2%" || percent(got.Bytes.Share) != "0.2%" {
 		t.Errorf("one clean epoch gives %+v", got)
 	}
-	if got := get[Assurance](t, c, "/assurance"); got.From != 1 || got.To != 2 {
-		t.Errorf("the default range is %d to %d", got.From, got.To)
-	}
-	if got := get[Assurance](t, c, "/assurance?to=3").At(0.95); got.Requests.Share < 0.25 {
-		t.Errorf("with a third of the challenges pending, at most %v is bad", got.Requests.Share)
+	w := newWorld(10)
+	w.epochs[0].ByRequest.Match, w.epochs[0].Bundle = 0, audit.Hash{}
+	if got := at95(w); got.Requests.Share < 0.07 {
+		t.Errorf("with a tenth of the challenges overdue, at most %v is bad", got.Requests.Share)
 	}
 }
 
-func TestEveryCauseHasAPageAndAReport(t *testing.T) {
+func TestEveryCauseHasAPage(t *testing.T) {
 	w := newWorld(1)
 	for cause := range audit.HistoryLost + 1 {
 		if wordings[cause.String()].Advice == "" {
@@ -244,11 +244,7 @@ func TestEveryCauseHasAPageAndAReport(t *testing.T) {
 	}
 	c := w.console(t, Options{})
 	for _, f := range get[FindingList](t, c, "/findings").Findings {
-		for _, prefix := range []string{"/findings/", "/reports/"} {
-			if page := c.do("GET", prefix+f.ID, ""); page.Code != http.StatusOK || !strings.Contains(page.Body.String(), f.Title) {
-				t.Errorf("%s%s: status %d", prefix, f.ID, page.Code)
-			}
-		}
+		c.wantOnPage(t, "/findings/"+f.ID, f.Title, "Download the evidence")
 	}
 }
 
@@ -270,7 +266,7 @@ func TestBadAddressesGetClearErrors(t *testing.T) {
 	c := newWorld(3).console(t, Options{})
 	for path, want := range map[string]int{
 		"/epochs/0": 404, "/epochs/4": 404, "/epochs/x": 404, "/findings/x": 404, "/evidence/x": 404, "/x": 404,
-		"/epochs?limit=-1": 400, "/overview?period=x": 400, "/assurance?from=0": 400, "/assurance?to=4": 400, "/assurance?from=3&to=1": 400,
+		"/epochs?limit=-1": 400, "/overview?period=x": 400,
 		"/epochs?offset=99": 200, "/epochs?to=99": 200,
 	} {
 		if w := c.do("GET", apiPrefix+path, ""); w.Code != want || (want != 200) != strings.HasPrefix(w.Body.String(), `{"error":`) {
@@ -290,7 +286,7 @@ func year() *world {
 	return w
 }
 
-var yearPages = []string{"/", "/?period=all", "/epochs", "/epochs?offset=8000", "/findings"}
+var yearPages = []string{"/", "/?period=all", "/technical?period=all", "/epochs", "/epochs?offset=8000", "/findings"}
 
 func TestAYearOfEpochsIsQuick(t *testing.T) {
 	c := year().console(t, Options{})

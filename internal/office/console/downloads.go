@@ -33,7 +33,7 @@ To check it, with no network and without trusting the office:
 
        tapseal verify --accord accord.toml %[1]s
 
-   The first words that it prints are the result: ALL MATCH, NOTHING CHECKED, FINDING or
+   The first words that it prints are the result: ALL MATCH, NOTHING CHECKED, FINDING, OVER BUDGET or
    VIOLATION for evidence that is sound, and OTHER ACCORD or UNSOUND for a file that proves nothing.
 `
 

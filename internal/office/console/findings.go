@@ -30,6 +30,7 @@ const (
 type Finding struct {
 	ID        string    `json:"id"`
 	Kind      string    `json:"kind"`
+	Cause     string    `json:"cause"` // the key in wordings
 	Severity  Severity  `json:"severity"`
 	Subject   string    `json:"subject"`
 	Epoch     uint64    `json:"epoch"`
@@ -38,7 +39,6 @@ type Finding struct {
 	Detail    string    `json:"detail"`
 	SettledBy string    `json:"settled_by,omitempty"` // the later finding that explains a gap
 
-	cause    string         // the key in wordings
 	recorded *audit.Finding // nil for one that was made from verdicts
 }
 
@@ -58,18 +58,18 @@ const heldUp = "held-up"
 
 // wordings has an entry for each audit.Cause, for the failed verdicts and for unexplained compute, by name.
 var wordings = map[string]Wording{
-	"mismatch": {Violation, "The %s's answers did not match the declared model",
+	"mismatch": {Violation, "%s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
-		"Download the evidence, print the report, and ask the operator to explain each challenge."},
-	falseCredit: {Violation, "The %s claimed credit for work that it had not done",
+		"Download the evidence, and ask the operator to explain each failed challenge."},
+	falseCredit: {Violation, "%s claimed credit for work that it had not done",
 		"Answers and idle work earn credit for the accelerators' time, and some of that credit was picked at random and computed again. At least two of the three independent checkers got another result. The time may have gone to undeclared work, such as training. Outages and crashes do not cause this.",
 		"Download the evidence, print the report, and ask the operator what its accelerators were doing."},
-	"reveal-missed": {Violation, "The %s did not show answers that were challenged",
+	"reveal-missed": {Violation, "%s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Ask the operator why they were not shown."},
-	audit.UnexplainedCompute: {Warning, "Too much of the %s's compute is unexplained",
+	audit.UnexplainedCompute: {Warning, "%s's compute is over budget",
 		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a crashed node, an outage of the inspection or clients whose requests earn no credit, so this is no verdict.",
-		"See whether the epoch had an outage. If not, ask the operator what its accelerators were doing, and for proof of any failure."},
+		"Ask the operator what its accelerators were doing, and for proof of any fault or outage."},
 	"bypassed": {Violation, "Traffic went around %s",
 		"Two independent checkers each sent a request to this link, and got model output that the tap had not recorded. Other users' traffic may have gone unrecorded too.",
 		"Print the report, and inspect the link and its tap on site."},
@@ -91,7 +91,7 @@ var wordings = map[string]Wording{
 	"tap-retired": {Notice, "%s had an outage until it was retired",
 		"The tap stopped, and was still away when an amendment retired its link. No probe found a bypass meanwhile.",
 		"Nothing. The link is no longer part of the inspection."},
-	"history-lost": {Warning, "The %s lost the record of an earlier accord",
+	"history-lost": {Warning, "%s lost the record of an earlier accord",
 		"A majority of the replicas' disks was lost. The office and the operator both signed to end that accord and go on under this one, whose epochs count from 1 again. Answers of the earlier accord that had no verdict will never get one. This says nothing against the operator.",
 		"Keep the evidence that was exported from the earlier accord, and ask the parties that run the replicas what happened."},
 	"receipt-unproven": {Warning, "A receipt from %s is not in the record, and it is unclear why",
@@ -112,19 +112,19 @@ var wordings = map[string]Wording{
 	"checker-absent": {Warning, "%s did not vote",
 		"The other two checkers made these verdicts alone. The verdicts stand.",
 		"Ask the party that runs this checker to start it, or to add replayers."},
-	"seal-overdue": {Warning, "The %s sealed an epoch late",
+	"seal-overdue": {Warning, "%s sealed an epoch late",
 		"An epoch ran far beyond its length. Service stops when that happens, and a long epoch gets more challenges, so no traffic escaped the draw.",
 		"Ask the parties that run the replicas what happened."},
 	"draw-overdue": {Warning, "%s drew late",
 		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
 		"Have the office's own machine checked. A draw also needs one running checker."},
-	"reveals-overdue": {Warning, "The %s are slow to answer challenges",
+	"reveals-overdue": {Warning, "%s are slow to answer challenges",
 		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. Answers can leave only through a tap, so the taps are named if their absence explains the delay. If it goes on, service stops until they are all in.",
 		"Ask the operator why, and the parties that run the replicas whether theirs were overloaded."},
-	"verdict-overdue": {Warning, "The %s are late with their verdicts",
+	"verdict-overdue": {Warning, "%s are late with their verdicts",
 		"Fewer than two checkers had agreed on some challenges long after the deadline. The challenges wait, and the delay is never held against the operator.",
 		"See which checkers have a backlog, and ask their parties to start them or to add replayers."},
-	heldUp: {Warning, "The %s itself held up an epoch",
+	heldUp: {Warning, "%s itself held up an epoch",
 		"A step of the audit took too long, but no party was slow for long enough to explain that. The time went on waiting for the replicas, or for a party that was in touch with them. This says nothing against the operator.",
 		"Ask the parties that run the replicas, the checkers and the office whether theirs were overloaded or cut off."},
 	"gaps-over-budget": {Warning, "%s was silent for longer than the accord allows",
@@ -144,12 +144,15 @@ var wordings = map[string]Wording{
 		"Ask the operator why its streams fell behind the agreed pace. Delays that clients could have caused are not counted here."},
 }
 
-func newFinding(cause, subject string, number uint64) *Finding {
-	w := wordings[cause]
-	return &Finding{
-		ID: findingID(cause, subject, number), Severity: w.severity, Subject: subject,
-		Title: strings.Replace(w.title, "%s", subject, 1), cause: cause,
-	}
+func newFinding(a *audit.Accord, cause, subject string, number uint64) *Finding {
+	f := &Finding{ID: findingID(cause, subject, number), Severity: wordings[cause].severity, Subject: subject}
+	f.word(a, cause)
+	return f
+}
+
+// word gives a finding the title, and so the meaning and the advice, that wordings has for a cause.
+func (f *Finding) word(a *audit.Accord, cause string) {
+	f.Cause, f.Title = cause, capital(fmt.Sprintf(wordings[cause].title, who(a, f.Subject)))
 }
 
 func findingID(cause, subject string, number uint64) string {
@@ -163,10 +166,10 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
 	for _, r := range reading.Findings {
-		f := newFinding(r.Cause.String(), r.Subject, r.Number())
+		f := newFinding(a, r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
 		if r.Subject == audit.Inspection {
-			f.cause, f.Title = heldUp, fmt.Sprintf(wordings[heldUp].title, f.Subject)
+			f.word(a, heldUp)
 		}
 		lane := audit.LaneID{Tap: r.Subject, Number: r.Lane}
 		if f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
@@ -175,7 +178,7 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 		all = append(all, f)
 	}
 	for _, f := range all {
-		if f.cause == audit.TapSilent.String() {
+		if f.Cause == audit.TapSilent.String() {
 			f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]
 			if f.SettledBy != "" {
 				f.Severity = Notice
@@ -186,11 +189,11 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 		v := e.Verdicts()
 		failed := func(outcome audit.Outcome, n uint32, what string) {
 			if n > 0 {
-				f := newFinding(outcome.String(), "operator", e.Epoch)
+				f := newFinding(a, outcome.String(), "operator", e.Epoch)
 				f.Kind, f.Epoch, f.Time = outcome.String(), e.Epoch, e.Time.UTC()
 				f.Detail = fmt.Sprintf("%s of %s in epoch %d %s.", number(n), count(v.Challenges, "challenge"), e.Epoch, what)
 				if outcome == audit.Mismatch && n == e.ByCredit.Mismatch {
-					f.cause, f.Title = falseCredit, fmt.Sprintf(wordings[falseCredit].title, f.Subject)
+					f.word(a, falseCredit)
 				}
 				all = append(all, f)
 			}
@@ -199,7 +202,7 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 		failed(audit.RevealMissed, v.Missed, "ended in a missed reveal")
 	}
 	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
-		f := newFinding(audit.UnexplainedCompute, "operator", over.LastEpoch)
+		f := newFinding(a, audit.UnexplainedCompute, "operator", over.LastEpoch)
 		f.Kind, f.Epoch, f.Time, f.Detail = audit.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
 		all = append(all, f)
 	}
@@ -213,40 +216,79 @@ type FindingList struct {
 	Findings []*Finding `json:"findings"`
 	Total    int        `json:"total"`
 	Next     string     `json:"next,omitempty"` // the query of the following page
-	Kind     string     `json:"-"`
-	Subject  string     `json:"-"`
+
+	Cause string `json:"-"` // the only cause that is listed, or ""
+	Cases []Case `json:"-"` // what the page shows if there is no such cause
 }
 
 func (q *query) findings() (any, error) {
-	list := FindingList{Kind: q.FormValue("kind"), Subject: q.FormValue("subject")}
+	passes := func(parameter, value string) bool { return cmp.Or(q.FormValue(parameter), value) == value }
 	all := slices.DeleteFunc(append([]*Finding{}, q.snapshot.findings...), func(f *Finding) bool {
-		return list.Kind != "" && f.Kind != list.Kind || list.Subject != "" && f.Subject != list.Subject
+		return !passes("kind", f.Kind) || !passes("subject", f.Subject) || !passes("cause", f.Cause)
 	})
-	list.Total = len(all)
+	list := FindingList{Total: len(all), Cause: q.FormValue("cause"), Cases: cases(all)}
 	list.Findings, list.Next = paginate(q, all)
 	return list, nil
 }
+
+// A Case is all the findings that have one cause and severity, so that a hundred of them cannot bury another.
+type Case struct {
+	*Finding // the latest
+	Count    uint64
+	Since    time.Time
+	Subjects []string
+}
+
+// cases groups findings, which are given newest first. The most serious come first.
+func cases(findings []*Finding) (all []Case) {
+	for _, f := range findings {
+		i := slices.IndexFunc(all, func(c Case) bool { return c.Cause == f.Cause && c.Severity == f.Severity })
+		if i < 0 {
+			i, all = len(all), append(all, Case{Finding: f})
+		}
+		c := &all[i]
+		c.Count, c.Since = c.Count+1, f.Time
+		if !slices.Contains(c.Subjects, f.Subject) {
+			c.Subjects = append(c.Subjects, f.Subject)
+		}
+	}
+	slices.SortStableFunc(all, func(x, y Case) int { return rank(x.Severity) - rank(y.Severity) })
+	return all
+}
+
+// Extent says how often the case was found, and about whom if that is not only its latest subject.
+func (c Case) Extent() string {
+	if c.Count == 1 {
+		return "Found on " + date(c.Time) + "."
+	}
+	about := choose(len(c.Subjects) > 1, ", about "+listNames(c.Subjects), "")
+	return fmt.Sprintf("Found %s between %s and %s%s.", count(c.Count, "time"), date(c.Since), date(c.Time), about)
+}
+
+// Tag returns the key in labels that marks a finding in a list.
+func (f *Finding) Tag() string {
+	return choose(f.Kind == audit.UnexplainedCompute, f.Kind, string(f.Severity))
+}
+
+// Thread returns the start that the finding's ID shares with those of the same cause and subject. They share their notes.
+func (f *Finding) Thread() string { return f.ID[:strings.LastIndex(f.ID, "/")+1] }
 
 // A Report is a finding with its evidence.
 type Report struct {
 	*Finding
 	Wording
-	Accord     audit.Hash     `json:"accord"`
-	Standing   audit.Standing `json:"overall"` // over the inspection's whole life
-	Statements []Statement    `json:"statements"`
-	Challenges []Challenge    `json:"challenges"`      // the first few challenges that the finding is about
-	More       int            `json:"more_challenges"` // how many more there are
+	Accord     audit.Hash  `json:"accord"`
+	Like       uint64      `json:"like_it"`         // how many other findings have the same cause
+	Challenges []Challenge `json:"challenges"`      // the first few challenges that the finding is about
+	More       int         `json:"more_challenges"` // how many more there are
 }
 
-// reportChallenges limits the challenges in a report, so that it prints on a few pages. The bundle has
+// HasFile reports whether the finding has a file of its own. Otherwise its evidence is its epoch's bundle.
+func (f *Finding) HasFile() bool { return f.recorded != nil }
+
+// reportChallenges limits the challenges in a report, so that it prints on one page. The bundle has
 // the rest.
-const reportChallenges = 10
-
-// A Statement is one signed piece of a finding's evidence.
-type Statement struct {
-	Says string `json:"says"`
-	Signature
-}
+const reportChallenges = 5
 
 func (q *query) finding() (*Finding, error) {
 	i := slices.IndexFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == q.PathValue("id") })
@@ -275,8 +317,12 @@ func (q *query) report() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
-	r.Standing = q.console.assess(q.snapshot, time.Time{}, q.now)
+	r := Report{Finding: f, Wording: wordings[f.Cause], Accord: q.accord.ID(), Challenges: []Challenge{}}
+	for _, other := range q.snapshot.findings {
+		if other != f && other.Cause == f.Cause {
+			r.Like++
+		}
+	}
 	if f.Kind == audit.UnexplainedCompute {
 		return r, nil
 	}
@@ -285,7 +331,6 @@ func (q *query) report() (any, error) {
 	// Other findings are about no challenge.
 	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
 	if f.recorded != nil {
-		r.Statements = statements(f.recorded)
 		switch f.recorded.Cause {
 		case audit.Dissented:
 			concerns = func(ch *audit.Challenge) bool {
@@ -315,55 +360,4 @@ func (q *query) report() (any, error) {
 		}
 	}
 	return r, nil
-}
-
-// statements describes each signed part of a finding's evidence in a sentence. It leaves out a
-// dissent's votes, which are shown with their challenge.
-func statements(f *audit.Finding) (all []Statement) {
-	says := func(s audit.Signed, format string, args ...any) {
-		all = append(all, Statement{fmt.Sprintf(format, args...), signature(s)})
-	}
-	head := func(h *audit.Head) {
-		if h != nil && h.Size > 0 {
-			says(h.Signed, "Lane %s holds %s, with the root %s.", h.Lane, count(h.Size, "record"), h.Root)
-		}
-	}
-	e := cmp.Or(f.Exhibit, new(audit.Exhibit))
-	for _, p := range e.Probes {
-		says(p.Signed, "A request to the link of %s got model output without a valid receipt. The request's hash is %s, and the response's %s.", p.Lane.Tap, p.Request, p.Response)
-	}
-	if l := e.NonInclusion; l != nil {
-		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Index(), l.Release.Lane, l.Release.Root)
-		if l.Head != nil {
-			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
-		} else if l.Closing != nil { // with neither, the lane was never opened
-			seal := &l.Closing.Seal
-			says(seal.Signed, "Epoch %d closed that lane at %s.", seal.Epoch, count(seal.Entry(l.Release.Lane).Head.Size, "record"))
-		}
-	}
-	if e.Fork != nil {
-		head(&e.Fork.Short)
-		head(&e.Fork.Long)
-	}
-	if f.Cause == audit.SkippedReplay {
-		at := slices.IndexFunc(f.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject })
-		for i, v := range f.Votes {
-			if i == at {
-				says(v.Signed, "Challenge %d matches, and my tag for it is %x.", v.Index, v.Tags[at])
-			} else {
-				says(v.Signed, "Challenge %d matches, and a replay of it gives %s a tag with the hash %x.", v.Index, f.Subject, v.Tags[at])
-			}
-		}
-	}
-	for _, m := range f.Measurements {
-		own := *f
-		own.Length, own.Count = m.Length, m.Count
-		says(m.Signed, "%s: %s. I date this %s, in epoch %d.", f.Subject, own.Detail(), m.Time.UTC().Format("2 Jan 2006, 15:04:05 UTC"), m.Epoch)
-	}
-	for _, p := range f.Seals {
-		for _, co := range p.Cosignatures {
-			says(co.Signed, "Epoch %d has the root %s.", p.Seal.Epoch, p.Seal.Root())
-		}
-	}
-	return all
 }

@@ -18,9 +18,9 @@ func FuzzAddresses(f *testing.F) {
 	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
 	handler := w.console(f, Options{Token: token}).handler()
 	for _, address := range []string{
-		"/?period=day", "/findings?limit=1&kind=" + markup, "/findings/bypassed/tap-7/1", "/reports/" + markup, "/epochs/1/challenges/0",
-		"/search?q=" + markup, "/search?q=tap-7", "/links/tap-7", "/models/" + markup, "/accord", "/downloads/findings/bypassed/tap-7/1",
-		"/static/../findings", "/checkpoints/1", "/tile/entries/000.p/1", apiPrefix + "/assurance?from=1", "//evil.example", `/a/../\evil.example`,
+		"/?period=day", "/findings?limit=1&kind=" + markup, "/findings/bypassed/tap-7/1", "/findings?cause=" + markup, "/epochs/1/challenges/0",
+		"/technical", "/accord", "/downloads/findings/bypassed/tap-7/1",
+		"/static/../findings", "/checkpoints/1", "/tile/entries/000.p/1", apiPrefix + "/standing?from=1", "//evil.example", `/a/../\evil.example`,
 	} {
 		f.Add(address)
 	}

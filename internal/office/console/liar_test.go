@@ -28,7 +28,7 @@ func TestAFailureFromSavedEvidenceIsListedCountedAndReported(t *testing.T) {
 	if report := get[Report](t, c, "/findings/"+s.findings[0].ID); len(report.Challenges)+report.More != len(bundle.Challenges) {
 		t.Errorf("the report has %d challenges, and %d more", len(report.Challenges), report.More)
 	}
-	c.wantOnPage(t, "/links", "Some failed verdicts are missing from the ledger")
+	c.wantOnPage(t, "/?period=all", "is not in compliance", "There may be more")
 	c.wantOnPage(t, "/downloads/epochs/1", "epoch-1.bundle")
 }
 

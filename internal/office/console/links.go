@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file builds each link's timeline for the overview. It merges two sources. The coverage claim
+// This file builds each link's timeline for the technical page. It merges two sources. The coverage claim
 // ([audit.CoverageClaim]) measures when each tap was not recording, and the findings say what is known
 // about the reason.
 

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,13 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/tapseal/tapseal/internal/office/signin"
 )
 
 // This file decides who may use the console. The token is a secret that the office is given when it
 // starts. Programs send it as a bearer token. A browser posts it once to the login page, and gets a
-// session cookie. People may instead sign in under their own names, by OpenID Connect (oidc.go).
+// session cookie. To give people accounts of their own, put an authenticating proxy in front, which sends the token
+// and says who the user is.
 //
 // No form needs a secret against cross-site request forgery. Only a POST changes anything, and the
 // handler in console.go refuses one that a browser sends from another origin.
@@ -27,54 +25,42 @@ import (
 const (
 	shortestToken = 16
 	sessionCookie = "tapseal-session"
-	sessionLength = signin.SessionLength
+	sessionLength = 12 * time.Hour
 )
 
-// A visitor is whoever sent a request that guard admitted. The zero value is an anonymous holder of the token.
-type visitor = signin.Person
-
-type visitorKey struct{}
-
-func (q *query) visitor() visitor {
-	v, _ := q.Context().Value(visitorKey{}).(visitor)
-	return v
+// user returns the name that an authenticating proxy gives for the visitor, or "". Only a request with the bearer token
+// is believed, since a browser can send any header.
+func (c *console) user(r *http.Request) string {
+	if !c.bearsToken(r) {
+		return ""
+	}
+	return r.Header.Get("X-Forwarded-User")
 }
 
-// locked reports whether the console asks anybody to sign in.
-func (c *console) locked() bool { return c.Token != "" || c.SignIn != nil }
+func (c *console) bearsToken(r *http.Request) bool {
+	return c.isToken(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+}
 
 // guard wraps the private routes. It admits a request that has the token or a session cookie. If the
-// console is not locked, it admits only requests from this machine.
+// console has no token, it admits only requests from this machine.
 func (c *console) guard(private http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		person, signedIn := c.person(r)
 		switch {
-		case signedIn:
-			private.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitorKey{}, person)))
-		case !c.locked() && local(r), c.isToken(bearer), c.inSession(r):
+		case c.Token == "" && local(r), c.bearsToken(r), c.inSession(r):
 			private.ServeHTTP(w, r)
-		case !c.locked():
-			writeJSON(w, http.StatusForbidden, refusal{Message: "This console is open only on its own machine. Start the office with a token or --oidc-issuer to use it from others."})
+		case c.Token == "":
+			writeJSON(w, http.StatusForbidden, refusal{Message: "This console is open only on its own machine. Start the office with --token to use it from others."})
 		case strings.HasPrefix(r.URL.Path, apiPrefix):
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			writeJSON(w, http.StatusUnauthorized, refusal{Message: "Send the console's token as a bearer token."})
 		case r.URL.Path == notesPath:
-			c.askToSignIn(w, r, http.StatusUnauthorized, loginForm{
+			c.askToSignIn(w, r, loginForm{
 				Next: "/findings/" + r.PostFormValue("finding"), Problem: "Your session had ended, so your note was not saved.", Unsaved: r.PostFormValue("text"),
 			})
 		default:
-			c.askToSignIn(w, r, http.StatusUnauthorized, loginForm{Next: r.URL.RequestURI()})
+			c.askToSignIn(w, r, loginForm{Next: r.URL.RequestURI()})
 		}
 	}
-}
-
-// person returns who has signed in by OpenID Connect with the browser that sent r.
-func (c *console) person(r *http.Request) (_ signin.Person, signedIn bool) {
-	if c.SignIn == nil {
-		return signin.Person{}, false
-	}
-	return c.SignIn.Person(r)
 }
 
 // local reports whether r really comes from a user of this machine. It is false for a request that a
@@ -118,18 +104,13 @@ func (c *console) inSession(r *http.Request) bool {
 }
 
 type loginForm struct {
-	Next                string // the page to go to afterwards
-	ByToken, ByProvider bool   // the ways to sign in
-
-	Problem         string
-	Unsaved         string // the text of a note that came after its session had ended
-	SignedOut       bool
-	ProviderSignOut string // where to sign out of the provider too
+	Next    string // the page to go to afterwards
+	Problem string
+	Unsaved string // the text of a note that came after its session had ended
 }
 
-func (c *console) askToSignIn(w http.ResponseWriter, r *http.Request, status int, form loginForm) {
-	form.ByToken, form.ByProvider = c.Token != "", c.SignIn != nil
-	c.render(w, c.query(r), status, "login", form)
+func (c *console) askToSignIn(w http.ResponseWriter, r *http.Request, form loginForm) {
+	c.render(w, c.query(r), http.StatusUnauthorized, "login", form)
 }
 
 // ownPage matches the paths to which a login may redirect. It excludes any that a browser would treat
@@ -147,7 +128,7 @@ func (c *console) login(w http.ResponseWriter, r *http.Request) {
 	next := ownPageOrHome(r.PostFormValue("next"))
 	if !c.isToken(strings.TrimSpace(r.PostFormValue("token"))) {
 		c.self.Log.Warn("a login to the console failed", "from", r.RemoteAddr)
-		c.askToSignIn(w, r, http.StatusUnauthorized, loginForm{Next: next, Problem: "That is not the token."})
+		c.askToSignIn(w, r, loginForm{Next: next, Problem: "That is not the token."})
 		return
 	}
 	c.setSession(w, c.session(time.Now().Add(sessionLength).Unix()), int(sessionLength.Seconds()))
@@ -156,11 +137,6 @@ func (c *console) login(w http.ResponseWriter, r *http.Request) {
 
 func (c *console) logout(w http.ResponseWriter, r *http.Request) {
 	c.setSession(w, "", -1)
-	if _, signedIn := c.person(r); signedIn {
-		c.SignIn.SignOut(w, r)
-		c.askToSignIn(w, r, http.StatusOK, loginForm{Next: "/", SignedOut: true, ProviderSignOut: c.SignIn.SignOutURL()})
-		return
-	}
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/office/notes"
-	"github.com/tapseal/tapseal/internal/office/signin"
 )
 
 func TestANoteThatIsNotSavedIsGivenBackToItsAuthor(t *testing.T) {
@@ -43,25 +42,26 @@ func TestAPageSaysThatNotesMayBeMissingUntilTheReplicasAreRead(t *testing.T) {
 	}
 }
 
-// Nothing listens at the provider's address.
-func TestWithAProviderAndNoTokenEvenThisMachineMustSignIn(t *testing.T) {
-	client, err := signin.New(signin.Flags{Issuer: "http://127.0.0.1:1", ClientID: "console", Inspector: []string{"sub:1"}}, "http://127.0.0.1:8000")
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := newWorld(0).console(t, Options{SignIn: client})
-	for path, want := range map[string]int{
-		"/": 401, apiPrefix + notesPath: 401, "/login/provider": 503, signin.CallbackPath + "?code=c&state=s": 400, "/static/console.css": 200,
+func TestOnlyARequestWithTheTokenCanNameItsUser(t *testing.T) {
+	const token = "a-long-random-token"
+	w := newWorld(0)
+	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	open, locked := w.console(t, Options{}), w.console(t, Options{Token: token})
+	for name, c := range map[string]struct {
+		console       *console
+		header, value string
+		named         bool
+	}{
+		"a proxy":             {locked, "Authorization", "Bearer " + token, true},
+		"a browser's session": {locked, "Cookie", sessionCookie + "=" + locked.session(1<<40), false},
+		"no token is set":     {open, "Authorization", "Bearer ", false},
 	} {
-		emptyToken := func(r *http.Request) {
-			r.Header.Set("Authorization", "Bearer ")
-			r.AddCookie(&http.Cookie{Name: sessionCookie, Value: c.session(1 << 40)})
+		page := c.console.do("GET", "/findings/bypassed/tap-7/1", "", func(r *http.Request) {
+			r.Header.Set(c.header, c.value)
+			r.Header.Set("X-Forwarded-User", "ada")
+		})
+		if page.Code != http.StatusOK || strings.Contains(page.Body.String(), "Save as ada") != c.named {
+			t.Errorf("%s: status %d\n%s", name, page.Code, page.Body)
 		}
-		if w := c.do("GET", path, "", emptyToken); w.Code != want {
-			t.Errorf("%s: status %d, want %d", path, w.Code, want)
-		}
-	}
-	if w := c.do("POST", "/login", "token="); w.Code != http.StatusUnauthorized {
-		t.Errorf("an empty token gave status %d", w.Code)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file builds the console's front page and its JSON form. The page shows the standing, which is the
+// This file builds the console's front page, its technical page, and their JSON form. The first shows the standing, which is the
 // office's overall judgement of the operator ([audit.Standing]), and a list of what needs attention.
 
 // A Period is how far back the overview looks.
@@ -37,25 +37,24 @@ type Overview struct {
 	Read   time.Time  `json:"read,omitzero"`
 	Period Period     `json:"period"`
 	audit.Standing
-	Attention []Item        `json:"attention"`
-	Totals    Totals        `json:"totals"`
-	Assurance Assurance     `json:"assurance"`
-	History   []Step        `json:"history"`
-	Compute   []ComputeStep `json:"compute_history"`
-	Epochs    []Epoch       `json:"latest_epochs"`
-	Links     []Link        `json:"links"`
-	Checkers  []Checker     `json:"checkers"`
-	Replicas  []Replica     `json:"replicas"`
-	Log       EpochLog      `json:"log"`
+	Summary   Summary        `json:"summary"`
+	Attention []Item         `json:"attention"`
+	Totals    Totals         `json:"totals"`
+	Assurance []audit.Bounds `json:"assurance"` // the claim about answers, at several levels of confidence
+	Links     []Link         `json:"links"`
+	Checkers  []Checker      `json:"checkers"`
+	Replicas  []Replica      `json:"replicas"`
+	Log       EpochLog       `json:"log"`
 }
 
 // An Item is something that needs attention.
 type Item struct {
-	Severity Severity  `json:"severity"`
-	Text     string    `json:"text"`
-	Detail   string    `json:"detail,omitempty"`
-	Page     string    `json:"page,omitempty"`
-	Time     time.Time `json:"time,omitzero"` // of its latest finding
+	Severity Severity `json:"severity"`
+	Text     string   `json:"text"`
+	Detail   string   `json:"detail,omitempty"`
+	Page     string   `json:"page,omitempty"`
+	Advice   string   `json:"advice,omitempty"`
+	Tag      string   `json:"-"` // the key in labels that marks it
 }
 
 // A Checker is one checker's participation in the period. Its backlog covers all time.
@@ -126,23 +125,30 @@ func (q *query) overview() (any, error) {
 	due := audit.Due(q.accord, epochs, s.Read)
 	o := &Overview{
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
-		Totals: total(epochs...), Assurance: assurance(due), Compute: s.computeHistory(epochs, len(due)),
-		History: s.history(q.accord, &standing.Claims.Coverage, epochs),
-		Epochs:  newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
-		Links:   q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+		Totals: total(epochs...), Links: q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+	}
+	for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
+		o.Assurance = append(o.Assurance, audit.Bound(confidence, due...))
 	}
 	o.Log, err = q.console.epochLog()
 	if err != nil {
 		return nil, err
 	}
-	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), groupFindings(findings), earlierViolations(earlier))...) // never null
+	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), attention(findings), earlierViolations(earlier))...) // never null
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
 	if c := standing.Claims.Coverage; c.State == audit.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
-		o.Attention = append(o.Attention, Item{Severity: Warning, Text: "Coverage is unconfirmed.", Detail: c.Because, Page: "/#links"})
+		o.Attention = append(o.Attention, problem("/technical#links", "Some traffic may have gone unrecorded.", callEngineer))
 	}
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
+	o.Summary = Summarise(q.accord, standing, o.Attention...)
 	return o, nil
+}
+
+const callEngineer = "Ask the office's engineer to find out why."
+
+func problem(page, text, advice string) Item {
+	return Item{Severity: Warning, Tag: string(Warning), Text: text, Page: page, Advice: advice}
 }
 
 // rank orders severities, most serious first.
@@ -150,40 +156,45 @@ func rank(s Severity) int { return slices.Index([]Severity{Violation, Warning, N
 
 // currentProblems lists what is wrong at this moment, whatever the period.
 func (q *query) currentProblems(o *Overview) (items []Item) {
-	add := func(page, format string, args ...any) {
-		items = append(items, Item{Severity: Warning, Text: fmt.Sprintf(format, args...), Page: page})
+	add := func(page, text, advice string) { items = append(items, problem(page, text, advice)) }
+	const askParty = "Ask whoever runs it to start it again."
+	named := func(nodes []string) string {
+		for i := range nodes {
+			nodes[i] = who(q.accord, nodes[i])
+		}
+		return listNames(nodes)
 	}
 	s := q.snapshot
 	if refusal := q.console.refusalToDraw(); refusal != "" {
-		add("", "%s", refusal)
+		add("/technical#replicas", refusal, "Call the office's engineer at once: the record may have been rewritten.")
 	}
 	if doubt := s.Doubt(q.now); doubt != "" {
-		add("/#replicas", "%s", doubt)
+		add("/technical#replicas", doubt, callEngineer)
 	}
 	if s.Read.IsZero() {
 		return items
 	}
 	if stalled := audit.Stalled(q.accord, s.Epochs, s.Read); stalled != "" {
-		add("/epochs", "%s", stalled)
+		add("/epochs", stalled, callEngineer)
 	}
 	if silent := names(o.Links, func(l Link) (string, bool) { return l.Tap, l.Silent }); len(silent) > 0 {
-		add("/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", listNames(silent))
+		add("/technical#links", "Nothing is being heard from "+listNames(silent)+".", "Ask the operator why the link is down, and when it will be back.")
 	}
 	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
-		add("/#checkers", "Votes from %s are overdue.", listNames(behind))
+		add("/technical#checkers", "Votes from "+named(behind)+" are overdue.", askParty)
 	}
 	if cut := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.CutOff > 0 }); len(cut) > 0 {
 		items = append(items, Item{
-			Severity: Notice, Text: "Voting ended without some votes from " + listNames(cut) + ".", Page: "/#checkers",
+			Severity: Notice, Tag: string(Notice), Text: "Voting ended without some votes from " + named(cut) + ".", Page: "/technical#checkers",
 			Detail: "The replicas have not confirmed that there was time to cast them, so a replica may have ended the voting early. The verdicts stand, and this is not held against any checker.",
 		})
 	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
-		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", listNames(down), q.accord.Majority(), len(o.Replicas))
+		add("/technical#replicas", fmt.Sprintf("No answer from %s. Service needs %d of the %d replicas.", named(down), q.accord.Majority(), len(o.Replicas)), askParty)
 	}
 	for _, w := range o.Log.Witnesses {
 		if w.Conflict {
-			add("/#witnesses", "The witness %s says that it has seen another history of the epochs.", w.Name)
+			add("/technical#witnesses", "The witness "+w.Name+" says that it has seen another history of the epochs.", callEngineer)
 		}
 	}
 	return items
@@ -204,26 +215,12 @@ func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
 	return picked
 }
 
-// groupFindings makes one item for each cause, from its newest finding, so that a hundred findings of
-// one cause cannot bury another. It leaves out notices.
-func groupFindings(findings []*Finding) (items []Item) {
-	var latest []*Finding
-	counts := map[string]int{}
-	for _, f := range findings {
-		if f.Severity == Notice {
-			continue
+// attention makes one item for each cause among some findings, which are given newest first. It leaves out notices.
+func attention(findings []*Finding) (items []Item) {
+	for _, c := range cases(findings) {
+		if c.Severity != Notice {
+			items = append(items, Item{Severity: c.Severity, Tag: c.Tag(), Text: c.Title, Detail: c.Extent(), Page: "/findings/" + c.ID, Advice: wordings[c.Cause].Advice})
 		}
-		counts[f.cause]++
-		if counts[f.cause] == 1 {
-			latest = append(latest, f)
-		}
-	}
-	for _, f := range latest {
-		item := Item{Severity: f.Severity, Text: f.Title, Detail: f.Detail, Page: "/findings/" + f.ID, Time: f.Time}
-		if more := counts[f.cause] - 1; more > 0 {
-			item.Detail += fmt.Sprintf(" This period has %s like it.", count(more, "more finding"))
-		}
-		items = append(items, item)
 	}
 	return items
 }
@@ -235,7 +232,7 @@ func earlierViolations(findings []*Finding) []Item {
 	if len(violations) == 0 {
 		return nil
 	}
-	return []Item{{Severity: Notice, Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
+	return []Item{{Severity: Notice, Tag: string(Notice), Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
 }
 
 // checkers returns each checker's participation in the given epochs.
@@ -243,7 +240,7 @@ func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
 	// One replica can end an epoch's voting early, so a missing vote is an absence only if there is a finding of it.
 	absent := map[string]bool{}
 	for _, f := range q.snapshot.findings {
-		if f.cause == audit.CheckerAbsent.String() {
+		if f.Cause == audit.CheckerAbsent.String() {
 			absent[f.ID] = true
 		}
 	}

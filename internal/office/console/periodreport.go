@@ -3,12 +3,10 @@ package console
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"html/template"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -19,8 +17,8 @@ import (
 // This file makes the report of a period: a page of the console, and the same as one HTML file that needs nothing else.
 // The report decides nothing. Its claims are those of [audit.Assess].
 
-// A printed report lists at most this many findings of each cause, and this many epochs. It always counts the rest, and the API has them all.
-const listedFindings, listedEpochs = 3, 12
+// A printed report lists at most this many epochs. The API has them all.
+const listedEpochs = 12
 
 // A PeriodReport is the inspection's account of one period.
 type PeriodReport struct {
@@ -29,21 +27,14 @@ type PeriodReport struct {
 	From   time.Time  `json:"from,omitzero"` // as asked for; zero for the inspection's beginning
 	To     time.Time  `json:"to,omitzero"`   // as asked for; zero for now
 	audit.Standing
-	Cautions []string          `json:"cautions"` // what a reader might wrongly take the report to cover
-	Totals   Totals            `json:"totals"`
-	History  []Step            `json:"history"`
-	Findings []ReportedFinding `json:"findings"`          // most serious first, and then oldest first
-	Evidence []EpochEvidence   `json:"evidence"`          // one for each epoch, oldest first
-	LogRoot  audit.Hash        `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
+	Cautions []string        `json:"cautions"` // what a reader might wrongly take the report to cover
+	Totals   Totals          `json:"totals"`
+	Summary  Summary         `json:"summary"`
+	Findings []*Finding      `json:"findings"`          // newest first
+	Evidence []EpochEvidence `json:"evidence"`          // one for each epoch, oldest first
+	LogRoot  audit.Hash      `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
 
-	Terms     *audit.Accord `json:"-"` // in force in the last epoch
-	InConsole bool          `json:"-"` // the report may link to other pages
-}
-
-// A ReportedFinding is a finding, with the SHA-256 of its file of evidence. One that was made from verdicts has no such file.
-type ReportedFinding struct {
-	*Finding
-	File audit.Hash `json:"sha256,omitzero"`
+	Terms *audit.Accord `json:"-"` // in force in the last epoch
 }
 
 // EpochEvidence identifies one epoch's record, and its evidence bundle.
@@ -100,7 +91,7 @@ func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, 
 	epochs := coverage.EpochsSince(s.Epochs, from)
 	r := &PeriodReport{
 		Accord: a.ID(), Made: now.UTC(), From: from.UTC(), To: to.UTC(), Standing: standing, Terms: a,
-		Totals: total(epochs...), History: s.history(a, coverage, epochs), Findings: []ReportedFinding{}, Evidence: []EpochEvidence{},
+		Totals: total(epochs...), Findings: []*Finding{}, Evidence: []EpochEvidence{},
 	}
 	for _, e := range epochs {
 		r.Evidence = append(r.Evidence, EpochEvidence{e.Epoch, e.Time.UTC(), e.Root, e.Bundle, uint64(e.Failures())})
@@ -110,17 +101,14 @@ func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, 
 		r.LogRoot, r.Terms = last.LogRoot(), a.At(last.Epoch)
 	}
 	violationsOutside := 0
-	for _, f := range slices.Backward(s.findings) {
-		switch {
-		case coverage.Includes(f.Epoch, f.Time) && f.recorded != nil:
-			r.Findings = append(r.Findings, ReportedFinding{f, sha256.Sum256(f.recorded.Marshal())})
-		case coverage.Includes(f.Epoch, f.Time):
-			r.Findings = append(r.Findings, ReportedFinding{Finding: f})
-		case f.Severity == Violation:
+	for _, f := range s.findings {
+		if coverage.Includes(f.Epoch, f.Time) {
+			r.Findings = append(r.Findings, f)
+		} else if f.Severity == Violation {
 			violationsOutside++
 		}
 	}
-	slices.SortStableFunc(r.Findings, func(x, y ReportedFinding) int { return rank(x.Severity) - rank(y.Severity) })
+	r.Summary = Summarise(r.Terms, standing, attention(r.Findings)...)
 	r.Cautions = r.cautions(violationsOutside)
 	if s.Range != (ledger.EpochRange{}) {
 		r.Cautions = append(r.Cautions, fmt.Sprintf("Only epochs %d to %d were read for this report. Others may hold violations.", s.Range.Skip+1, s.Last()))
@@ -167,37 +155,8 @@ func (r *PeriodReport) Span() string {
 	return choose(from == to, from, from+" to "+to)
 }
 
-// A FindingCount is how many of a report's findings have one kind and severity.
-type FindingCount struct {
-	Kind     string
-	Severity Severity
-	Count    uint64
-}
-
-// FindingCounts counts all the findings, most serious first.
-func (r *PeriodReport) FindingCounts() (counts []FindingCount) {
-	for _, f := range r.Findings {
-		i := slices.IndexFunc(counts, func(c FindingCount) bool { return c.Kind == f.Kind && c.Severity == f.Severity })
-		if i < 0 {
-			i, counts = len(counts), append(counts, FindingCount{Kind: f.Kind, Severity: f.Severity})
-		}
-		counts[i].Count++
-	}
-	return counts
-}
-
-// ListedFindings returns the findings that the page shows in full. The limit is for each cause, so that a hundred findings
-// of one cause cannot push out another.
-func (r *PeriodReport) ListedFindings() (listed []ReportedFinding) {
-	seen := map[string]int{}
-	for _, f := range r.Findings {
-		seen[f.cause]++
-		if seen[f.cause] <= listedFindings {
-			listed = append(listed, f)
-		}
-	}
-	return listed
-}
+// Cases returns the findings, with one entry for each cause.
+func (r *PeriodReport) Cases() []Case { return cases(r.Findings) }
 
 // ListedEvidence returns the epochs that the page shows. If there are too many, those are the first, the last, and the earliest
 // that have failures.
@@ -215,11 +174,6 @@ func (r *PeriodReport) ListedEvidence() []EpochEvidence {
 	return append(listed, r.Evidence[last])
 }
 
-// Charts returns the argument of the template "history".
-func (r *PeriodReport) Charts() historyCharts {
-	return historyCharts{plotHistory(r.History, r.Claims), r.InConsole}
-}
-
 // Query returns the parameters that ask for this report's period again.
 func (r *PeriodReport) Query() template.URL {
 	values := url.Values{}
@@ -234,7 +188,7 @@ func (r *PeriodReport) Query() template.URL {
 // file renders the report with its style sheets inside it.
 func (r *PeriodReport) file(pages *template.Template) ([]byte, error) {
 	var style []byte
-	for _, name := range []string{"console", "charts", "report"} {
+	for _, name := range []string{"console", "report"} {
 		sheet, err := files.ReadFile("static/" + name + ".css")
 		if err != nil {
 			return nil, err
@@ -291,7 +245,6 @@ func (q *query) periodReport() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.InConsole = true
 	return ReportPage{r, q.Form}, nil
 }
 

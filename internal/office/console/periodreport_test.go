@@ -49,25 +49,13 @@ func TestOneFailureOrGapShowsInTheReportOfAYear(t *testing.T) {
 	c := w.freshConsole(t)
 	r := get[PeriodReport](t, c, "/report")
 
-	var requests uint64
-	var unrecorded float64
-	for _, s := range r.History {
-		requests, unrecorded = requests+s.Exchanges, unrecorded+s.UnrecordedSeconds
-	}
-	if requests != r.Claims.Answers.Requests || unrecorded != 10 || unrecorded != r.Claims.Coverage.UnrecordedSeconds || len(r.History) > computeSteps+2 {
-		t.Errorf("%d steps have %d requests and %v s unrecorded, and the claims are %+v", len(r.History), requests, unrecorded, r.Claims)
-	}
 	if len(r.Findings) != 303 || len(r.Evidence) != 8760 || r.LogRoot != w.epochs[8759].LogRoot() {
 		t.Errorf("%d findings, %d epochs and the log's root %s", len(r.Findings), len(r.Evidence), r.LogRoot)
 	}
 
 	page := c.reportFile(t, "")
 	for text, want := range map[string]int{
-		`<rect class="mismatch" y="216" width="100%" height="4"/>`:      1,
-		`<rect class="reveal-missed" y="216" width="100%" height="4"/>`: 1,
-		`<rect class="unrecorded" y="216" width="100%" height="4"/>`:    1,
-
-		`">×</text>`: 2, "tap-7 had an outage": 1, "Unexplained compute: 300": 1, "Of the 303 findings": 1,
+		"did not match the declared model</b>": 1, "did not show answers": 1, "tap-7 had an outage": 1, "Found 300 times": 1, "not recording for 10 seconds": 1,
 		`data-bundle="1"`: 1, `data-bundle="2001"`: 1, `data-bundle="6001"`: 1, `data-bundle="8760"`: 1, "data-bundle=": 4,
 	} {
 		if got := strings.Count(page, text); got != want {
@@ -94,8 +82,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 		t.Errorf("the claims look like %q", got)
 	}
 	for text, want := range map[string]int{
-		"Not checked at all: compute, channels.": 1, "This is not a pass": 2, `<rect class="verified"`: 0,
-		`<rect class="match" y=`: 9, `<rect class="pending" y=`: 1, "is still being checked": 1,
+		"but training would not be seen": 1, "This is not a pass": 2, "is still being checked": 1, `class="standing good"`: 0,
 	} {
 		if got := strings.Count(page, text); got != want {
 			t.Errorf("the report has %s %d times, not %d", text, got, want)
@@ -106,7 +93,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 		"the ledger was never read":   new(world).console(t, Options{}).do("GET", "/report", "").Body.String(),
 		"the inspection hadn't begun": w.freshConsole(t).do("GET", "/report?to=2001-01-01", "").Body.String(),
 	} {
-		if got := tones(page); len(got) != 4 || strings.Contains(page, "good") || strings.Contains(page, "<rect") {
+		if got := tones(page); len(got) != 4 || strings.Contains(page, "good") {
 			t.Errorf("%s, and the claims look like %q in\n%s", name, got, page)
 		}
 	}
@@ -174,7 +161,7 @@ func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
 	if found := regexp.MustCompile(`(href=|src=|<script|<link|@import|url\([^#]).{0,40}`).FindString(page); found != "" {
 		t.Errorf("the file has %s", found)
 	}
-	if !strings.Contains(page, "Traffic went around tap-7") || !strings.Contains(page, ".charts figure") {
+	if !strings.Contains(page, "Traffic went around tap-7") || !strings.Contains(page, ".report .standing") {
 		t.Error("the file lacks its finding or its styles")
 	}
 }

@@ -123,10 +123,3 @@ func TestOnlyAFewLookupsAreAtTheReplicasAtOnce(t *testing.T) {
 		t.Errorf("after one had finished, the next got %v", err)
 	}
 }
-
-// As a list, the accord would be a row for each of its bytes, which is far more work than a stranger is charged for.
-func TestBytesAreNoListToExport(t *testing.T) {
-	if w := publicConsole(t).do("GET", apiPrefix+"/accord?csv=accord", "", fromStranger("192.0.2.1:9")); w.Code != http.StatusBadRequest {
-		t.Errorf("status %d, with %d bytes", w.Code, w.Body.Len())
-	}
-}

@@ -27,12 +27,11 @@ const (
 // A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
 type snapshot struct {
 	*evidence.Reading
-	findings []*Finding             // from listFindings, newest first
-	accounts []audit.ComputeAccount // of each epoch that has one, oldest first
+	findings []*Finding // from listFindings, newest first
 }
 
 func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
-	return &snapshot{r, listFindings(a, r), audit.ComputeAccounts(a, r.Epochs)}
+	return &snapshot{r, listFindings(a, r)}
 }
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
@@ -40,7 +39,7 @@ func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
 //
 // It reads the newest epochs first. Between later readings it works back to the first epoch, in place of a pause.
 func (c *console) watch(ctx context.Context) {
-	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v2"))
+	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v3"))
 	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
@@ -146,17 +145,32 @@ func (s *snapshot) failed() (n float64) {
 // latestAccount returns the account of compute in the latest closed epoch, for the gauges. Its shares are NaN if that epoch
 // has no account.
 func (s *snapshot) latestAccount(a *audit.Accord) audit.ComputeAccount {
-	for i, e := range slices.Backward(s.Epochs) {
-		if !e.Closed() {
-			continue
-		}
-		accounts := audit.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1])
-		if len(accounts) == 0 {
+	for _, e := range slices.Backward(s.Epochs) {
+		if e.Closed() {
+			if account := s.account(a, e.Epoch); account != nil {
+				return *account
+			}
 			break
 		}
-		return accounts[0]
 	}
 	return audit.ComputeAccount{Unexplained: math.NaN(), Unproved: math.NaN(), Budget: math.NaN()}
+}
+
+// account returns an epoch's account of compute, or nil if it has none.
+func (s *snapshot) account(a *audit.Accord, epoch uint64) *audit.ComputeAccount {
+	i := int(epoch - 1 - s.Range.Skip)
+	if accounts := audit.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1]); len(accounts) > 0 {
+		return &accounts[0]
+	}
+	return nil
+}
+
+// began returns the date of the seal before an epoch. For the snapshot's first epoch, it goes by the epoch's length.
+func (s *snapshot) began(e *audit.Summary) time.Time {
+	if before := s.Epoch(e.Epoch - 1); before != nil {
+		return before.Time.UTC()
+	}
+	return e.Time.Add(-e.Length).UTC()
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
@@ -164,14 +178,9 @@ func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
 		return nil, notFound("That epoch has not been published.")
 	}
 	if n <= s.Range.Skip {
-		return nil, s.notReadYet()
+		return nil, &refusal{http.StatusServiceUnavailable, fmt.Sprintf("The office reads the newest epochs first, and has yet to read those up to %d. Try again later.", s.Range.Skip)}
 	}
 	return s.Epoch(n), nil
-}
-
-// notReadYet returns the refusal of a query that needs epochs from before the snapshot's.
-func (s *snapshot) notReadYet() error {
-	return &refusal{http.StatusServiceUnavailable, fmt.Sprintf("The office reads the newest epochs first, and has yet to read those up to %d. Try again later.", s.Range.Skip)}
 }
 
 // A Replica is what one replica says when it is asked directly.

@@ -19,11 +19,18 @@ type Terms struct {
 	Version     audit.Hash  `json:"version"`
 	Began       time.Time   `json:"began,omitzero"`        // when epoch 1 did; zero until it is sealed
 	Predecessor *audit.Hash `json:"predecessor,omitempty"` // the accord that this one succeeds, whose record was lost
-	Models      []string    `json:"models"`
+	Models      []Model     `json:"models"`
 	Rules       []Rule      `json:"rules"`
 	Operator    audit.Key   `json:"operator_key"`
 	Parties     []Party     `json:"parties"`
 	Amendments  []Amendment `json:"amendments"` // newest first
+}
+
+// A Model is a declared model. The accord's file has its whole profile.
+type Model struct {
+	Name    string     `json:"name"`
+	Engine  string     `json:"engine"`
+	Weights audit.Hash `json:"weights"`
 }
 
 // A Rule is one term of the policy.
@@ -43,8 +50,9 @@ type Party struct {
 
 // A Node is a machine that the accord names.
 type Node struct {
-	Name string    `json:"name"`
-	Key  audit.Key `json:"key"`
+	Name  string    `json:"name"`
+	Party string    `json:"party"` // who runs it, if the accord says
+	Key   audit.Key `json:"key"`
 }
 
 // An Amendment is a change to the terms, whose signatures by the operator and the office have been verified.
@@ -65,18 +73,8 @@ var parties = []Party{
 	{Role: audit.Office, Title: "The office", Does: "It draws the challenges, verifies the evidence, and signs amendments."},
 }
 
-// versions returns the terms that apply to the open epoch, and then each earlier version, newest first.
-func (q *query) versions() []*audit.Accord {
-	current := q.accord.At(q.snapshot.Last() + 1)
-	versions := []*audit.Accord{current}
-	for _, m := range slices.Backward(current.Amendments()) {
-		versions = append(versions, current.At(m.From-1))
-	}
-	return versions
-}
-
 func (q *query) terms() (any, error) {
-	a := q.versions()[0]
+	a := q.accord.At(q.snapshot.Last() + 1)
 	t := Terms{Name: a.Name, Accord: a.ID(), Version: a.Version(), Rules: rules(&a.Policy), Operator: a.Operator, Amendments: []Amendment{}}
 	if first := q.snapshot.Epoch(1); first != nil {
 		t.Began = q.snapshot.began(first)
@@ -85,12 +83,12 @@ func (q *query) terms() (any, error) {
 		t.Predecessor = &loss.Predecessor
 	}
 	for _, m := range a.Models {
-		t.Models = append(t.Models, m.Name)
+		t.Models = append(t.Models, Model{m.Name, m.Engine, m.Weights})
 	}
 	for _, p := range parties {
 		for _, n := range a.Nodes {
 			if n.Role == p.Role {
-				p.Nodes = append(p.Nodes, Node{n.Name, n.Key})
+				p.Nodes = append(p.Nodes, Node{n.Name, n.Party, n.Key})
 			}
 		}
 		t.Parties = append(t.Parties, p)
@@ -114,7 +112,7 @@ func rules(p *audit.Policy) []Rule {
 		volume.Value = count(p.VolumeRequests, "request") + " and " + count(p.VolumeBytes, "byte")
 		volume.Means = fmt.Sprintf("An epoch with more traffic gets more samples in proportion, up to %s.", number(p.MaxSamples))
 	}
-	capacity := Rule{"Capacity", "None declared", "Compute is not accounted for."}
+	capacity := Rule{"Capacity", "None declared", "Compute is not checked, so training would not be seen."}
 	if c := p.Compute; c.Declared() {
 		capacity.Value = count(c.Accelerators, audit.AcceleratorNoun(c))
 		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Answers may explain up to %s%% of their time, and up to %s%% may stay unexplained.",

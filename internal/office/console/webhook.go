@@ -127,7 +127,7 @@ func (h *webhook) announce(ctx context.Context) error {
 		audit.Standing
 		URL  string `json:"url"`
 		Text string `json:"text"`
-	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", standing, page, fmt.Sprintf("%s. %s %s", labels[string(standing.Overall)].Text, standing.Because, page)})
+	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", standing, page, fmt.Sprintf("%s. %s %s", Summarise(h.self.Accord(), standing).Headline, standing.Because, page)})
 	if err != nil {
 		return err
 	}

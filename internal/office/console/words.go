@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,34 +26,31 @@ var helpers = template.FuncMap{
 	"date":       date,
 	"seconds":    func(s float64) string { return duration(time.Duration(s * float64(time.Second))) },
 	"label":      func(code any) label { return labels[fmt.Sprint(code)] },
-	"state":      stateLabel,
 	"title":      func(page string) string { return cmp.Or(titles[page], page) },
 	"reason":     func(code string) string { return reasons[code] },
 	"list":       func(items ...string) []string { return items },
 	"periods":    func() []Period { return periods },
 	"filename":   filename,
-	"curve":      plotCurve,
 	"timeline":   plotTimeline,
 	"timeAtMost": timeAtMost,
 	"zeroHash":   func(h audit.Hash) bool { return h == audit.Hash{} },
+	"share":      audit.FormatShare,
+	"who":        who,
+	"endedBy":    endedBy,
+	"parties":    partiesOf,
 	"hours":      audit.FormatHours,
 }
 
 // titles are what a browser's tab shows for each page, by the name of its template.
 var titles = map[string]string{
 	"overview":      "Overview",
+	"technical":     "Technical details",
 	"findings":      "Findings",
 	"finding":       "Finding",
-	"report":        "Report of a finding",
 	"epochs":        "Epochs",
 	"epoch":         "Epoch",
 	"challenge":     "Challenge",
-	"links":         "Links",
-	"link":          "Link",
-	"models":        "Models",
-	"model":         "Model",
 	"accord":        "The accord",
-	"search":        "Search",
 	"guide":         "How to read this",
 	"login":         "Sign in",
 	"error":         "This cannot be shown",
@@ -64,9 +62,7 @@ var titles = map[string]string{
 type label struct{ Text, Tone string }
 
 var labels = map[string]label{
-	"compliant":       {"The operator is in compliance, as far as was checked", "good"},
-	"not-compliant":   {"The operator is not in compliance", "bad"},
-	"unconfirmed":     {"Compliance cannot be confirmed", "warn"},
+	"unconfirmed":     {"Unconfirmed", "warn"},
 	"holds":           {"Holds", "good"},
 	"violated":        {"Violated", "bad"},
 	"not-checked":     {"Not checked", "unknown"},
@@ -86,18 +82,9 @@ var labels = map[string]label{
 	"lazy":            {"Lazy checker", "warn"},
 	"lying-replica":   {"Lying replica", "warn"},
 	"overdue":         {"Overdue", "warn"},
-	"budget":          {"Over budget", "warn"},
+	"budget":          {"Link over its limits", "warn"},
 
-	audit.UnexplainedCompute: {"Unexplained compute", "warn"},
-}
-
-// stateLabel returns the label of a claim's state. The code "unconfirmed" is used both for a claim and
-// for the overall standing, and labels has the standing's wording, so that code is a special case.
-func stateLabel(state audit.ClaimState) label {
-	if state == audit.Unconfirmed {
-		return label{"Unconfirmed", "warn"}
-	}
-	return labels[string(state)]
+	audit.UnexplainedCompute: {"Over budget", "over"},
 }
 
 // reasons explains each audit.Reason to an inspector, by name.
@@ -159,11 +146,11 @@ func choose(first bool, a, b string) string {
 	return b
 }
 
-// listNames joins up to three names for a sentence. If there are more, it names two and counts the
+// listNames joins up to four names for a sentence. If there are more, it names three and counts the
 // rest.
 func listNames(names []string) string {
-	if len(names) > 3 {
-		names = []string{names[0], names[1], count(len(names)-2, "other")}
+	if len(names) > 4 {
+		names = append(names[:3:3], count(len(names)-3, "other"))
 	}
 	if last := len(names) - 1; last > 0 {
 		return strings.Join(names[:last], ", ") + " and " + names[last]
@@ -197,6 +184,17 @@ func duration(d time.Duration) string {
 	return count(int(d/day), "day")
 }
 
+// timeAtMost is like duration for an upper bound. It rounds up.
+func timeAtMost(seconds float64) string {
+	switch {
+	case seconds <= 120:
+		return count(int(math.Ceil(seconds)), "second")
+	case seconds <= 120*60:
+		return count(int(math.Ceil(seconds/60)), "minute")
+	}
+	return count(int(math.Ceil(seconds/3600)), "hour")
+}
+
 // exactDuration is like duration, but rounds nothing.
 func exactDuration(d time.Duration) string {
 	for _, unit := range []struct {
@@ -210,11 +208,48 @@ func exactDuration(d time.Duration) string {
 	return d.String()
 }
 
-// sentence turns a phrase into a sentence. It capitalises the first word, unless that is a node's name
-// such as "tap-0".
-func sentence(phrase string) string {
-	if first, _, _ := strings.Cut(phrase, " "); !strings.Contains(first, "-") {
-		phrase = strings.ToUpper(phrase[:1]) + phrase[1:]
+// capital capitalises a phrase's first word, unless that is a node's name such as "tap-0".
+func capital(phrase string) string {
+	if first, _, _ := strings.Cut(phrase, " "); strings.Contains(first, "-") {
+		return phrase
 	}
-	return phrase + "."
+	return strings.ToUpper(phrase[:1]) + phrase[1:]
+}
+
+func sentence(phrase string) string { return capital(phrase) + "." }
+
+// endedBy says who ended some exchanges, leaving out those who ended none.
+func endedBy(e audit.EndedBy) string {
+	var parts []string
+	for i, n := range []uint64{e.Operator, e.Client, e.Tap, e.Input} {
+		if n > 0 {
+			parts = append(parts, number(n)+[]string{" by the operator", " by clients", " by the audit", " put down to the request or to load"}[i])
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// partiesOf lists the parties that the accord says run the nodes of a role, or returns "" if it names none.
+func partiesOf(a *audit.Accord, role audit.Role) string {
+	var parties []string
+	for _, n := range a.Nodes {
+		if n.Role == role && n.Party != "" && !slices.Contains(parties, n.Party) {
+			parties = append(parties, n.Party)
+		}
+	}
+	return strings.Join(parties, ", ")
+}
+
+// who names a finding's subject for a sentence: the operator by its name, and a node with the party that runs it. A tap
+// goes without, since the operator answers for its link whoever sealed it.
+func who(a *audit.Accord, subject string) string {
+	switch n, isNode := a.Node(subject); {
+	case subject == "operator":
+		return cmp.Or(partiesOf(a, audit.Gateway), "the operator")
+	case isNode && n.Party != "" && n.Role != audit.Tap:
+		return subject + " (" + n.Party + ")"
+	case isNode || strings.Contains(subject, "-"): // a node may have been retired
+		return subject
+	}
+	return "the " + subject
 }

@@ -31,13 +31,11 @@ func TestBoundsOnSizesAreRoundedUp(t *testing.T) {
 	}
 }
 
-func TestEveryKindOfFindingHasANameAndAFilter(t *testing.T) {
-	c := newWorld(1).console(t, Options{})
+func TestEveryKindOfFindingHasWords(t *testing.T) {
 	for cause := range audit.TapRetired + 1 {
 		kind := (&audit.Finding{Cause: cause}).Kind()
 		if labels[kind].Text == "" || wordings[cause.String()].Advice == "" {
 			t.Errorf("%s, of the kind %s, has no words", cause, kind)
 		}
-		c.wantOnPage(t, "/findings", "/findings?kind="+kind+"&")
 	}
 }

@@ -17,7 +17,7 @@ import (
 // A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence
 // bundle is then verified once, and not at every start.
 //
-// The cache's file has one line for each epoch: a MAC, a summary, its breakdown and its findings, in base64. The MAC is keyed with
+// The cache's file has one line for each epoch: a MAC, a summary and its findings, in base64. The MAC is keyed with
 // this node's secret key, so nobody else can plant a count. A line that is torn or forged is skipped, at
 // the cost of verifying that epoch again. The file therefore needs no fsync, and several processes may
 // append to it.
@@ -49,7 +49,6 @@ func newCache(self *node.Self, path string) *cache {
 func codeEntry(s *audit.Summary) func(*canon.Coder) {
 	return func(c *canon.Coder) {
 		c.Nested(func() []byte { return audit.Marshal(s) }, func(data []byte) error { return audit.Unmarshal(data, s) })
-		canon.Optional(c, &s.Breakdown, (*audit.Breakdown).Code)
 		canon.List(c, &s.Findings, func(f **audit.Finding, c *canon.Coder) {
 			if c.Reading() {
 				*f = new(audit.Finding)

@@ -159,20 +159,7 @@ func (r *Reader) countUnion(ctx context.Context, root audit.Hash, hints []hint) 
 			}
 		}
 	}
-	count, _ := r.count(union) // Each bundle's draw has been verified, so this does not fail.
-	return count
-}
-
-// count returns the summary of a verified bundle, with its breakdown.
-func (r *Reader) count(b *audit.Bundle) (*audit.Summary, error) {
-	a := r.self.Accord()
-	breakdown, err := b.Breakdown(a)
-	if err != nil {
-		return nil, err
-	}
-	c := b.Count(a)
-	c.Breakdown = breakdown
-	return c, nil
+	return union.Count(r.self.Accord())
 }
 
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
@@ -218,10 +205,7 @@ func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *au
 		if err != nil {
 			return nil, err
 		}
-		c, err = r.count(bundle)
-		if err != nil {
-			return nil, err
-		}
+		c = bundle.Count(r.self.Accord())
 	} else {
 		published, err := replica.Seal(ctx, h.Epoch)
 		if err != nil {
@@ -234,7 +218,7 @@ func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c *au
 			}
 		}
 		c = audit.SummaryOf(published)
-		c.Breakdown, c.Findings = audit.BreakdownOf(&published.Seal), audit.BudgetFindings(published, r.self.Accord(), previous)
+		c.Findings = audit.BudgetFindings(published, r.self.Accord(), previous)
 	}
 	now, before := c.Verdicts(), known.Verdicts()
 	switch {

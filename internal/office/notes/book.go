@@ -11,8 +11,8 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/sha256"
-	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,14 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
-const (
-	// MaxPerFinding keeps a finding's page readable.
-	MaxPerFinding = 100
-	// MaxPerDay stops one account from quickly using up [audit.MaxNotes]. All who only type a name count as one.
-	MaxPerDay = 500
-
-	readEvery = 2 * time.Second
-)
+const readEvery = 2 * time.Second
 
 // A Book is the office's copy of all the notes. It is safe for concurrent use.
 type Book struct {
@@ -36,11 +29,9 @@ type Book struct {
 	ledger  *ledger.Client
 	ciphers []cipher.AEAD
 
-	adding chan struct{} // has a value while Add runs, so that two notes cannot both take the last place under a limit
-
 	mu         sync.Mutex
 	seen       map[audit.Hash]bool // the hash of each note's ciphertext
-	byFinding  map[string][]Note   // oldest first
+	notes      []Note              // oldest first
 	unread     []string            // the replicas whose notes have not all been read since the office started
 	unreadable int                 // notes that the office signed, but cannot decrypt
 }
@@ -48,8 +39,8 @@ type Book struct {
 // New returns an empty book, which [Book.Run] fills.
 func New(self *node.Self) *Book {
 	return &Book{
-		self: self, ledger: ledger.New(self), ciphers: ciphers(self), adding: make(chan struct{}, 1),
-		seen: map[audit.Hash]bool{}, byFinding: map[string][]Note{}, unread: self.Accord().Names(audit.Replica),
+		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
+		seen: map[audit.Hash]bool{}, unread: self.Accord().Names(audit.Replica),
 	}
 }
 
@@ -94,26 +85,15 @@ func (b *Book) insert(page ...audit.Note) {
 			b.unreadable++
 			continue
 		}
-		b.byFinding[n.Finding] = append(b.byFinding[n.Finding], n)
-		slices.SortStableFunc(b.byFinding[n.Finding], byTime)
+		b.notes = append(b.notes, n)
 	}
+	slices.SortStableFunc(b.notes, func(x, y Note) int { return x.Time.Compare(y.Time) })
 }
-
-func byTime(x, y Note) int { return x.Time.Compare(y.Time) }
 
 // Add saves a note, and returns it as it was stored. The commit point is the sync at the last replica of a majority. An
 // [InvalidError] means that nothing was saved. After any other error the note may still appear, and it is safe to add it again.
 func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
 	if err := n.tidy(); err != nil {
-		return n, err
-	}
-	select {
-	case b.adding <- struct{}{}:
-		defer func() { <-b.adding }()
-	case <-ctx.Done():
-		return n, ctx.Err()
-	}
-	if err := b.checkRoom(n); err != nil {
 		return n, err
 	}
 	stored := b.encrypt(n)
@@ -124,54 +104,16 @@ func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
 	return n, nil
 }
 
-// checkRoom returns an InvalidError if n would exceed a limit on the number of notes.
-func (b *Book) checkRoom(n Note) error {
+// On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
+// the one before, as happens when somebody sends a form twice.
+func (b *Book) On(prefix string) []Note {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	today := 0
-	for _, list := range b.byFinding {
-		for _, other := range list {
-			if other.Account == n.Account && n.Time.Sub(other.Time) < 24*time.Hour {
-				today++
-			}
-		}
-	}
-	switch {
-	case len(b.seen) >= audit.MaxNotes:
-		return InvalidError(fmt.Sprintf("This accord has %d notes, which is the limit.", audit.MaxNotes))
-	case len(b.byFinding[n.Finding]) >= MaxPerFinding:
-		return InvalidError(fmt.Sprintf("This finding has %d notes, which is the limit.", MaxPerFinding))
-	case today >= MaxPerDay:
-		return InvalidError(fmt.Sprintf("You have written %d notes in 24 hours, which is the limit.", MaxPerDay))
-	}
-	return nil
-}
-
-// On returns the notes on a finding, oldest first. It leaves out a note that only repeats the one before, as happens when
-// somebody sends a form twice.
-func (b *Book) On(finding string) []Note {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.on(finding)
-}
-
-func (b *Book) on(finding string) []Note {
-	return slices.CompactFunc(append([]Note{}, b.byFinding[finding]...), func(x, y Note) bool {
+	notes := slices.DeleteFunc(append([]Note{}, b.notes...), func(n Note) bool { return !strings.HasPrefix(n.Finding, prefix) })
+	return slices.CompactFunc(notes, func(x, y Note) bool {
 		x.Time = y.Time
 		return x == y
 	})
-}
-
-// All is like On, for the notes on every finding.
-func (b *Book) All() []Note {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	all := []Note{}
-	for finding := range b.byFinding {
-		all = append(all, b.on(finding)...)
-	}
-	slices.SortFunc(all, byTime)
-	return all
 }
 
 // Missing says why a book may lack some notes. Its zero value means that it lacks none.

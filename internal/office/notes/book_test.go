@@ -73,7 +73,7 @@ func run(t *testing.T, b *Book) {
 const finding = "bypassed/tap-0/1"
 
 func remark(text string) Note {
-	return Note{Finding: finding, Time: time.Now().UTC(), Author: "Ada", Account: "ada@office.example", Text: text}
+	return Note{Finding: finding, Time: time.Now().UTC(), Author: "Ada", Text: text}
 }
 
 func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
@@ -99,7 +99,7 @@ func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
 				return forger.asked >= 2
 			})
 		}
-		if got := b.All(); !slices.Equal(got, []Note{genuine}) {
+		if got := b.On(""); !slices.Equal(got, []Note{genuine}) {
 			t.Errorf("the notes are %+v", got)
 		}
 		if got := b.Missing(); !slices.Equal(got.Unread, []string{"replica-0", "replica-1"}) || got.Unreadable != 0 {
@@ -115,8 +115,8 @@ func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
 			serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
 			b := New(c.Self("office-0"))
 			_, err := b.Add(t.Context(), remark("a note"))
-			if (err == nil) != confirmed || (len(b.All()) == 1) != confirmed || errors.As(err, new(InvalidError)) {
-				t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.All())
+			if (err == nil) != confirmed || (len(b.On("")) == 1) != confirmed || errors.As(err, new(InvalidError)) {
+				t.Errorf("with %d of 4 refusing: error %v, notes %+v", refusing, err, b.On(""))
 			}
 		}
 	})
@@ -132,15 +132,15 @@ func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {
 	with := New(self)
 	without.insert(*stored)
 	with.insert(*stored)
-	if len(with.All()) != 1 || len(without.All()) != 0 || without.Missing().Unreadable != 1 {
-		t.Errorf("with the old key: %+v; without: %+v, %+v", with.All(), without.All(), without.Missing())
+	if len(with.On("")) != 1 || len(without.On("")) != 0 || without.Missing().Unreadable != 1 {
+		t.Errorf("with the old key: %+v; without: %+v, %+v", with.On(""), without.On(""), without.Missing())
 	}
 }
 
 func TestTheLargestNoteFitsAndShortOnesLookAlike(t *testing.T) {
 	b := New(nodetest.New(t, nil).Self("office-0"))
 	wide := func(n int) string { return strings.Repeat("𝔸", n) }
-	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(999), Account: wide(999), Text: wide(MaxText), Saw: wide(9999)}
+	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(MaxName), Verified: true, Text: wide(MaxText)}
 	must(0, largest.tidy())
 	var stored audit.Note
 	must(0, audit.Unmarshal(audit.Marshal(b.encrypt(largest)), &stored))
@@ -159,22 +159,15 @@ func TestTheLargestNoteFitsAndShortOnesLookAlike(t *testing.T) {
 // No replica is running, so a note that passed the checks would give another kind of error.
 func TestNotesAreLimited(t *testing.T) {
 	self := nodetest.New(t, nil).Self("office-0")
-	for want, prepare := range map[string]func(*Book, *Note){
-		"Give your name": func(_ *Book, n *Note) { n.Author, n.Account = " ", "" },
-		"one line":       func(_ *Book, n *Note) { n.Author, n.Account = "Ada\nOkafor", "" },
-		"Write a note":   func(_ *Book, n *Note) { n.Text = "\r\n" },
-		"at most 1000":   func(_ *Book, n *Note) { n.Text = strings.Repeat("x", MaxText+1) },
-		"UTF-8":          func(_ *Book, n *Note) { n.Text = "\xff" },
-		"This finding":   func(b *Book, _ *Note) { b.byFinding[finding] = make([]Note, MaxPerFinding) },
-		"in 24 hours":    func(b *Book, n *Note) { b.byFinding["another"] = slices.Repeat([]Note{*n}, MaxPerDay) },
-		"This accord": func(b *Book, _ *Note) {
-			for i := range audit.MaxNotes {
-				b.seen[audit.Hash{byte(i), byte(i >> 8)}] = true
-			}
-		},
+	for want, prepare := range map[string]func(*Note){
+		"Give your name": func(n *Note) { n.Author = " " },
+		"one line":       func(n *Note) { n.Author = "Ada\nOkafor" },
+		"Write a note":   func(n *Note) { n.Text = "\r\n" },
+		"at most 1000":   func(n *Note) { n.Text = strings.Repeat("x", MaxText+1) },
+		"UTF-8":          func(n *Note) { n.Text = "\xff" },
 	} {
 		b, n := New(self), remark("a note")
-		prepare(b, &n)
+		prepare(&n)
 		_, err := b.Add(t.Context(), n)
 		if !errors.As(err, new(InvalidError)) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

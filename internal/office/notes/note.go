@@ -19,10 +19,8 @@ import (
 
 // Limits on one note, in characters. With them, a note always fits in [audit.MaxNoteSize].
 const (
-	MaxText    = 1000
-	MaxName    = 100
-	maxAccount = 255
-	maxSaw     = 400
+	MaxText = 1000
+	MaxName = 100
 )
 
 // A Note is one person's remark on a finding, or their acknowledgement of it, or both. It is never changed or deleted.
@@ -30,18 +28,10 @@ type Note struct {
 	Finding      string    `json:"finding"` // the finding's ID in the console
 	Time         time.Time `json:"time"`    // by the office's clock
 	Author       string    `json:"author"`
-	Account      string    `json:"account,omitempty"` // as the sign-in provider gave it; empty if the author only typed a name
+	Verified     bool      `json:"verified"` // a proxy authenticated the author, who otherwise only typed a name
 	Acknowledges bool      `json:"acknowledges"`
 	Text         string    `json:"text"`
-
-	// Saw is the start of what the finding said at the time. An epoch's count of mismatches, for example, can still grow.
-	Saw string `json:"saw"`
 }
-
-// Outdated reports whether the finding, whose detail is given, has changed since the note was written.
-func (n Note) Outdated(detail string) bool { return n.Saw != shorten(detail, maxSaw) }
-
-func shorten(text string, characters int) string { return fmt.Sprintf("%.*s", characters, text) }
 
 // An InvalidError says, in words for its author, why a note cannot be taken.
 type InvalidError string
@@ -51,10 +41,6 @@ func (e InvalidError) Error() string { return string(e) }
 // tidy puts the fields that a person typed into their stored form, and checks them.
 func (n *Note) tidy() error {
 	n.Author, n.Text = strings.TrimSpace(n.Author), strings.TrimSpace(strings.ReplaceAll(n.Text, "\r\n", "\n"))
-	n.Saw, n.Account = shorten(n.Saw, maxSaw), shorten(n.Account, maxAccount)
-	if n.Account != "" {
-		n.Author = shorten(n.Author, MaxName) // The provider chose it, so the author could not mend it.
-	}
 	switch {
 	case n.Author == "":
 		return InvalidError("Give your name.")
@@ -71,7 +57,7 @@ func (n *Note) tidy() error {
 }
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	paddingStep   = 512 // so that a bare acknowledgement looks to a replica like a short remark
 )
 
@@ -88,10 +74,9 @@ func (n *Note) code(c *canon.Coder) {
 	canon.I64(c, &nanoseconds)
 	n.Time = time.Unix(0, nanoseconds).UTC()
 	text(&n.Author)
-	text(&n.Account)
+	c.Bool(&n.Verified)
 	c.Bool(&n.Acknowledges)
 	text(&n.Text)
-	text(&n.Saw)
 }
 
 // padded returns the encoding of a note that is followed by padding.

@@ -42,6 +42,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		Node                  []struct {
 			Name, Role, Key, Addr, Public string
 			Gateways                      []string
+			Party                         string
 		}
 	}
 	err := toml.Unmarshal(text, &file)
@@ -111,6 +112,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 		for _, gateway := range n.Gateways {
 			terms = append(terms, name(gateway)...)
 		}
+		terms = append(terms, name(n.Party)...)
 	}
 	a, r := &Accord{ID: sum(tag("accord"), terms)}, &reader{data: terms}
 	a.terms = append(a.terms, r.terms())

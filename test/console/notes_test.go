@@ -1,22 +1,21 @@
 package console
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
-	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
 	"github.com/tapseal/tapseal/audit"
@@ -27,23 +26,6 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
-
-// startProvider runs npm's oidc-provider from the folder dir, and returns its issuer.
-func startProvider(t *testing.T, dir, redirectURI string) string {
-	provider := exec.Command(harness.NodeJS(t, dir), filepath.Join(dir, "main.mjs"), redirectURI)
-	provider.Stderr = t.Output()
-	input, output := must(provider.StdinPipe()), must(provider.StdoutPipe())
-	must(0, provider.Start())
-	t.Cleanup(func() { input.Close(); provider.Wait() })
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if issuer, ok := strings.CutPrefix(lines.Text(), "issuer "); ok {
-			go io.Copy(io.Discard, output)
-			return issuer
-		}
-	}
-	t.Fatal("the provider did not start")
-	return ""
-}
 
 // fill sets the value of a field.
 func (b *browser) fill(selector, text string) {
@@ -59,50 +41,6 @@ func (b *browser) press(text string) {
 	b.until(find)
 	run(b, chromedp.Evaluate[bool](`window.pressed = true; setTimeout(() => `+find+`.click()); true`))
 	b.until("!window.pressed")
-}
-
-// signInAs goes from the console's page for signing in through the provider's two pages.
-func (b *browser) signInAs(email string) {
-	b.t.Helper()
-	b.press("Sign in with")
-	b.fill("[name=login]", email)
-	b.fill("[name=password]", "any")
-	b.press("Sign-in")
-	b.press("Continue")
-}
-
-// signOutOfProvider follows the console's link to the provider.
-func (b *browser) signOutOfProvider() {
-	b.t.Helper()
-	b.press("sign out there too")
-	b.press("Yes, sign me out")
-	b.sees("Sign-out Success")
-}
-
-// status returns the status of a request that the page makes, with its cookies.
-func (b *browser) status(method, path, body string) int {
-	b.t.Helper()
-	return run(b, chromedp.Evaluate[int](fmt.Sprintf(
-		`(() => { const r = new XMLHttpRequest(); r.open(%s, %s, false); r.send(%s); return r.status })()`, quote(method), quote(path), quote(body))))
-}
-
-func (b *browser) sessionCookie() *http.Cookie {
-	b.t.Helper()
-	for _, cookie := range must(chromedp.Call(b.ctx, network.GetCookies, network.GetCookiesParams{})).Cookies {
-		if cookie.Name == "tapseal-person" && cookie.HTTPOnly {
-			return &http.Cookie{Name: cookie.Name, Value: cookie.Value}
-		}
-	}
-	b.t.Fatal("the browser has no session cookie that is hidden from scripts")
-	return nil
-}
-
-func statusWith(cookie *http.Cookie, url string) int {
-	r := must(http.NewRequest("GET", url, nil))
-	r.AddCookie(cookie)
-	response := must(http.DefaultClient.Do(r))
-	response.Body.Close()
-	return response.StatusCode
 }
 
 // completeNotes waits until the office has read every replica's notes, and returns them.
@@ -194,90 +132,49 @@ func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
 	})
 }
 
-// An inspector signs in at a real provider, and acknowledges a finding in the browser. That changes no evidence, only
-// inspectors can read it, and it outlives the office's disk.
-func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
+// An inspector comes through an authenticating proxy, and acknowledges a finding in the browser. That changes no evidence,
+// and it outlives the office's disk.
+func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	chromium, packages := findChromium(t), harness.InstallPackages(t, "testdata/provider")
+	chromium := findChromium(t)
 	c, bad, id := startWithAFinding(t)
-	page, api := c.Console+"/findings/"+id, c.Console+"/api/v1/findings/"+id
-
-	issuer := startProvider(t, packages, c.Console+"/login/callback")
-	flags := []string{
-		"--token=" + token, "--oidc-issuer=" + issuer, "--oidc-client-id=console", "--oidc-client-secret=the-client's-secret",
-		"--oidc-inspector=domain:office.example", "--oidc-guest=group:liaisons", "--oidc-scope=groups",
-	}
 	startOffice := func() {
-		c.RestartWith("office-0", flags...)
+		c.RestartWith("office-0", "--token="+token)
 		waitListening(t, c)
 	}
 	startOffice()
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(must(url.Parse(c.Console)))
+		r.Out.Header.Set("Authorization", "Bearer "+token)
+		r.Out.Header.Set("X-Forwarded-User", "Ada Okafor")
+	}})
+	t.Cleanup(proxy.Close)
 	readFinding := func() (f console.Finding) {
-		var answer struct {
-			console.Finding
-			Overall struct{ Standing string }
-		}
 		harness.Eventually(t, "the violation to show in full", func() bool {
-			must(0, json.Unmarshal(get(t, api, token), &answer))
-			return strings.HasPrefix(answer.Detail, fmt.Sprint(bad.Mismatch, " of")) && answer.Overall.Standing == "not-compliant"
+			f = fetch[console.Finding](t, c, "/findings/%s", id)
+			return strings.HasPrefix(f.Detail, fmt.Sprint(bad.Mismatch, " of")) && fetch[audit.Standing](t, c, "/standing").Overall == audit.NotCompliant
 		})
-		return answer.Finding
+		return f
 	}
 	before := readFinding()
 
-	// Her address is in the right domain, but the provider has not verified it.
-	b := newBrowser(t, chromium)
-	b.do(chromedp.Navigate(page))
-	b.signInAs("mallory@office.example")
-	b.sees("may not use this console")
-	if got := b.status("GET", api, ""); got != http.StatusUnauthorized {
-		t.Errorf("somebody who was refused gets status %d", got)
-	}
-	b.signOutOfProvider()
-
 	const remark = "Asked the <b>operator</b> to explain.\nReply due on Friday."
-	b.do(chromedp.Navigate(page))
-	b.signInAs("ada@office.example")
-	b.sees("Ada Okafor", "What to do", "There are none yet.") // She is back at the page that she asked for.
+	b := newBrowser(t, chromium)
+	b.open(proxy.URL + "/findings/" + id)
 	b.fill("#text", remark)
 	run(b, chromedp.Evaluate[bool](`document.querySelector("[name=acknowledges]").checked = true`))
 	b.press("Save as Ada Okafor")
-	b.sees("Acknowledged", "ada@office.example", remark)
-	b.do(chromedp.Navigate(c.Console + "/findings?kind=mismatch&limit=1000"))
-	b.sees("by Ada Okafor")
+	b.sees("Acknowledged", remark)
+	b.open(proxy.URL + "/findings")
+	b.sees("by Ada Okafor, on")
 
-	// A page at another port of the same host is the same site, so the browser sends her cookie with its form.
+	// The proxy would vouch for her whichever page sent the form.
 	b.do(chromedp.Navigate(c.Node("replica-0").Monitor + "/healthz"))
 	run(b, chromedp.Evaluate[string](`document.body.innerHTML = `+quote(
-		`<form method=post action="`+c.Console+`/notes"><input name=finding value="`+id+`"><input name=text value=forged><button>Win a prize</button></form>`)))
+		`<form method=post action="`+proxy.URL+`/notes"><input name=finding value="`+id+`"><input name=text value=forged><button>Win a prize</button></form>`)))
 	b.press("Win a prize")
 	b.sees("cross-origin request")
-
-	b.do(chromedp.Navigate(page))
-	cookie := b.sessionCookie()
-	if got := statusWith(cookie, api); got != http.StatusOK {
-		t.Errorf("her cookie gets status %d", got)
-	}
-	b.press("Sign out")
-	if got := statusWith(cookie, api); got != http.StatusUnauthorized {
-		t.Errorf("after she has signed out, a copy of her cookie gets status %d", got)
-	}
-	b.signOutOfProvider()
-
-	b.do(chromedp.Navigate(page))
-	b.signInAs("omar@operator.example")
-	b.sees("Omar Lind", "What to do")
-	for _, address := range []string{page, c.Console + "/findings?kind=mismatch&limit=1000"} {
-		b.do(chromedp.Navigate(address))
-		if html := run(b, chromedp.Evaluate[string](`document.body.innerHTML`)); strings.Contains(html, "Okafor") || strings.Contains(html, "Friday") {
-			t.Errorf("a guest sees a note at %s", address)
-		}
-	}
-	read, write := b.status("GET", "/api/v1/notes", ""), b.status("POST", "/api/v1/notes", `{"finding": "`+id+`", "text": "All is well."}`)
-	if read != http.StatusForbidden || write != http.StatusForbidden {
-		t.Errorf("a guest gets status %d for reading notes, and %d for writing one", read, write)
-	}
 
 	// One replica loses its disk together with the office.
 	c.Wipe("office-0", "replica-1")
@@ -287,7 +184,7 @@ func TestAnInspectorSignsInAndAcknowledgesAFinding(t *testing.T) {
 	if len(list.Notes) != 1 {
 		t.Fatalf("after the loss of the office's disk, the notes are %+v", list)
 	}
-	if n := list.Notes[0]; n.Finding != id || n.Author != "Ada Okafor" || n.Account != "ada@office.example" || !n.Acknowledges || n.Text != remark {
+	if n := list.Notes[0]; n.Finding != id || n.Author != "Ada Okafor" || !n.Verified || !n.Acknowledges || n.Text != remark {
 		t.Errorf("her note has become %+v", n)
 	}
 	if after := readFinding(); after != before {

@@ -1,0 +1,159 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file puts a standing into words, once, for the first page, the report, the webhook and the command line.
+// It decides nothing: every state and figure is that of [audit.Assess].
+
+// A Summary answers an inspector's three questions, in order: what is known, how sure that is, and what to do.
+type Summary struct {
+	Tone     string `json:"-"` // the CSS class that colours it
+	Headline string `json:"headline"`
+	Known    string `json:"known"`
+	Sure     string `json:"sure"`
+	Blind    string `json:"blind,omitempty"` // a warning that training would not be seen, unless the headline is one
+	Advice   string `json:"advice"`
+
+	Page, Link string `json:"-"` // where the advice leads, if anywhere, and the text of that link
+	Cards      []Card `json:"-"` // one for each claim
+}
+
+// A Card is one claim, as a plain question and its answer.
+type Card struct {
+	audit.NamedClaim
+	Tag              string // the key in labels that marks it
+	Question, Answer string
+	Figure           string // a sentence with the claim's bound, if it has one that is worth stating
+}
+
+const nothingKnown = "Nothing is known. This is not a pass"
+
+// Summarise puts a standing into words. The items are what needs attention, most serious first.
+func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
+	operator, c := who(a, "operator"), &s.Claims
+	sum := Summary{Known: s.Reason, Cards: []Card{answersCard(c.Answers), coverageCard(c.Coverage), computeCard(c.Compute), channelsCard(c.Channels)}}
+	var failed string
+	for i, claim := range c.All() {
+		card := &sum.Cards[i]
+		card.NamedClaim = claim
+		card.Tag = cmp.Or(card.Tag, string(claim.State))
+		if claim.State == audit.Violated {
+			failed += card.Answer + ". "
+		}
+	}
+	if c.Compute.State == audit.NotChecked {
+		sum.Blind = c.Compute.Because
+	}
+	// advise takes the advice of the first item that the test accepts, if there is one.
+	advise := func(link string, test func(Item) bool) {
+		if i := slices.IndexFunc(items, test); i >= 0 {
+			sum.Advice, sum.Page, sum.Link = items[i].Advice, items[i].Page, link
+		}
+	}
+	warning := func(i Item) bool { return i.Severity == Warning }
+	switch {
+	case s.Overall == audit.NotCompliant:
+		sum.Tone, sum.Headline = "bad", capital(operator)+" is not in compliance"
+		sum.Known = failed + s.Reason
+		sum.Sure = "This rests on signed evidence, which anyone can check."
+		sum.Advice, sum.Page, sum.Link = "Keep the evidence, and ask the operator to explain.", "/findings", "See the findings"
+		advise("See the evidence", func(i Item) bool { return i.Severity == Violation })
+	case c.Compute.OverBudgetAt > 0:
+		sum.Tone, sum.Headline = "over", capital(operator)+" may be training: its compute is over budget"
+		sum.Known = sum.Cards[2].Figure
+		sum.Sure = "This is a sign, not proof. A broken accelerator or an outage looks the same."
+		sum.Advice, sum.Page, sum.Link = wordings[audit.UnexplainedCompute].Advice, "/technical#compute", "See the account"
+		advise("See the evidence", func(i Item) bool { return i.Tag == audit.UnexplainedCompute })
+	case s.Overall != audit.Compliant:
+		sum.Tone, sum.Headline = "warn", capital(operator)+"'s compliance cannot be confirmed"
+		sum.Sure = "This is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
+		sum.Advice, sum.Page, sum.Link = "Look again after the next epoch. If nothing has changed, ask the office's engineer.", "/technical", "See the details"
+		advise("See the details", warning)
+	case sum.Blind != "":
+		sum.Tone, sum.Headline, sum.Blind = "unknown", capital(operator)+"'s answers passed, but training would not be seen", ""
+		sum.Known = "The sampled answers came from the declared models. Nobody is checking what else the accelerators do."
+		sum.Sure = sum.Cards[0].Figure + " About training, nothing is known."
+		sum.Advice, sum.Page, sum.Link = "Ask the operator to declare its accelerators in the accord.", "/guide#training", "How to check for training"
+		advise("See the warning", warning)
+	default:
+		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
+		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
+		sum.Sure, sum.Advice = sum.Cards[0].Figure, "Nothing."
+		advise("See the warning", warning)
+	}
+	return sum
+}
+
+func answersCard(c audit.AnswersClaim) Card {
+	card := Card{Question: "Did the answers come from the declared models?", Answer: "This cannot be confirmed"}
+	switch c.State {
+	case audit.Holds:
+		card.Answer = "Every sampled answer passed the check"
+	case audit.Violated:
+		card.Answer = "Some answers failed the check"
+	}
+	card.Figure = AnswersFigure(c)
+	return card
+}
+
+// AnswersFigure states the bound on bad answers in a sentence, or returns "" if there is no bound yet.
+func AnswersFigure(c audit.AnswersClaim) string {
+	if c.Requests == 0 && c.Bytes == 0 {
+		return ""
+	}
+	return fmt.Sprintf("With %s confidence, at most %s of the traffic could be bad: %s, or %s of output.",
+		percent(audit.StandingConfidence), percent(c.BadShare), count(c.BadRequests, "request"), sizeAtMost(c.BadBytes))
+}
+
+func coverageCard(c audit.CoverageClaim) Card {
+	card := Card{Question: "Was all the traffic recorded?", Answer: "This cannot be confirmed"}
+	switch c.State {
+	case audit.Holds:
+		card.Answer = choose(c.UnrecordedSeconds == 0, "Every link was recording throughout", "Every link was recording, but for short gaps")
+	case audit.Violated:
+		card.Answer = "Traffic was concealed"
+	}
+	if c.UnrecordedSeconds > 0 {
+		card.Figure = "The worst link was not recording for " + timeAtMost(c.UnrecordedSeconds) + "."
+	}
+	return card
+}
+
+func computeCard(c audit.ComputeClaim) Card {
+	card := Card{Question: "Was there time for other work, such as training?", Answer: "This cannot be confirmed"}
+	accelerators := choose(c.Imitated, "imitated accelerators", "accelerators")
+	if c.FirstEpoch > 0 {
+		card.Figure = fmt.Sprintf("At most %s of the %s' time is unexplained, and the budget is %s. If answers cost less than was agreed, it could be %s.",
+			audit.FormatShare(c.Unexplained), accelerators, audit.FormatShare(c.Budget), audit.FormatShare(c.Unproved))
+	}
+	switch {
+	case c.State == audit.NotChecked:
+		card.Answer = nothingKnown
+	case c.State == audit.Holds:
+		card.Answer = "No more than the budget allows"
+	case c.State == audit.Violated:
+		card.Answer = "Some claimed work failed the check"
+	case c.OverBudgetAt > 0:
+		card.Tag, card.Answer = audit.UnexplainedCompute, "Yes, there may have been"
+		card.Figure = fmt.Sprintf("Up to %s of the %s' time %sis unexplained. The budget is %s.",
+			audit.FormatShare(c.OverBudgetAt), accelerators, choose(c.OverBudget(), "", "in the latest epoch "), audit.FormatShare(c.Budget))
+	}
+	return card
+}
+
+func channelsCard(c audit.ChannelsClaim) Card {
+	card := Card{Question: "Were answers paced, to slow any secret signal?", Answer: "This cannot be confirmed"}
+	switch c.State {
+	case audit.NotChecked:
+		card.Answer = nothingKnown
+	case audit.Holds:
+		card.Answer = "Yes, but signals are not ruled out"
+	}
+	return card
+}

@@ -1,0 +1,47 @@
+package console
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// withBreakdowns gives each epoch 100 requests and 3 challenges of nano on tap-1, which match. The other links have none.
+func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
+	w := newWorld(10)
+	c := w.console(t, Options{})
+	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64})
+	amend := func(from uint64, edit func(*audit.Terms)) {
+		a := cluster.Accord
+		m := &audit.Amendment{Number: uint64(len(a.Amendments()) + 1), From: from, Terms: a.Terms}
+		edit(&m.Terms)
+		m.Agree(a, cluster.Secrets[accord.OperatorName].SigningKey())
+		cluster.Sign(m, "office-0")
+		var err error
+		if cluster.Accord, err = a.Amend(m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	amend(11, func(terms *audit.Terms) {
+		terms.Models, terms.Policy.Deadline.Duration = []audit.Model{nodetest.Model("lab/large")}, 150*time.Second
+	})
+	amend(12, func(terms *audit.Terms) { terms.Policy.Samples = 77 })
+	c.self = cluster.Self("office-0")
+
+	terms := get[Terms](t, c, "/terms")
+	value := func(name string) string {
+		return terms.Rules[slices.IndexFunc(terms.Rules, func(r Rule) bool { return r.Name == name })].Value
+	}
+	if value("Deadline") != "150 seconds" || value("Samples") != "20" || len(terms.Models) != 1 || terms.Models[0].Name != "lab/large" {
+		t.Errorf("in epoch 11, the models are %v and the rules %v", terms.Models, terms.Rules)
+	}
+	second, first := terms.Amendments[0], terms.Amendments[1]
+	if !first.InForce || !first.Since.Equal(w.epochs[9].Time) || second.InForce || !slices.Equal(second.Changes, []string{"- samples = 20", "+ samples = 77"}) {
+		t.Errorf("the amendments are %+v", terms.Amendments)
+	}
+	c.wantOnPage(t, "/accord", "Not yet in force", "samples = 77", "which began on "+date(w.epochs[9].Time), "64 taps")
+}
