@@ -85,44 +85,27 @@ func TestAnAmendmentCannotLoseWhatTheVaultsHold(t *testing.T) {
 	}
 }
 
-func TestAModelIsServedOnlyWhileNoEpochAheadLacksIt(t *testing.T) {
+func TestAProfileCountsAsDeclaredFromItsEpochOn(t *testing.T) {
 	p := newParties(t)
-	p.amend(5, func(t *audit.Terms) {
-		t.Models = append(t.Models, nodetest.Model("new"), nodetest.Model("swapped"))
-	})
-	p.amend(9, func(t *audit.Terms) {
-		t.Models = []audit.Model{nodetest.Model("new"), {Name: "swapped", Profile: nodetest.Model("other").Profile}}
-	})
-	for name, from := range map[string]uint64{"new": 5, "swapped": 9, "nano": 99, "unheard-of": 99} {
+	nano, other := nodetest.Model("nano"), nodetest.Model("other")
+	p.amend(5, func(t *audit.Terms) { t.Models = append(t.Models, audit.Model{Name: "alias", Profile: nano.Profile}) })
+	p.amend(9, func(t *audit.Terms) { t.Models = []audit.Model{{Name: "nano", Profile: other.Profile}} })
+	for _, c := range []struct {
+		name    string
+		profile audit.Hash
+		from    uint64
+	}{{"nano", nano.Digest(), 1}, {"alias", nano.Digest(), 5}, {"nano", other.Digest(), 9}, {"alias", other.Digest(), 99}, {"other", other.Digest(), 99}} {
 		for epoch := uint64(1); epoch < 12; epoch++ {
-			if got := p.Accord.Serves(name, epoch); got != (epoch >= from) {
-				t.Errorf("%s in epoch %d: served is %v", name, epoch, got)
+			if got := audit.HasDeclared(p.Accord.At(epoch), c.name, c.profile); got != (epoch >= c.from) {
+				t.Errorf("%s as %s in epoch %d: declared is %v", c.name, c.profile, epoch, got)
 			}
 		}
 	}
-}
-
-func TestRetiringAModelWaitsOutItsLongestAnswer(t *testing.T) {
-	p := newParties(t)
-	a := p.Accord
-	const sealed = 10
-	if got := audit.EarliestEpoch(a, &a.Terms, sealed); got != sealed+2 {
-		t.Errorf("terms that withdraw nothing can start at %d", got)
-	}
-	enough := func(about string) {
-		a := p.Accord
-		var notice time.Duration // epoch 11 may be at its very end, so only those from 12 count
-		for epoch, from := uint64(sealed+2), audit.EarliestEpoch(a, new(audit.Terms), sealed); epoch < from; epoch++ {
-			notice += a.At(epoch).Policy.Epoch.Duration
-		}
-		if longest := a.Policy.MaxAge.Duration + audit.CancelTime + a.Policy.Silence.Duration; notice <= longest {
-			t.Errorf("%s: %v of notice, for answers whose record can take %v", about, notice, longest)
+	for epoch, want := range map[uint64]int{0: 3, 4: 3, 5: 2, 8: 2, 9: 1} {
+		if got := len(slices.Collect(p.Accord.Since(epoch))); got != want {
+			t.Errorf("%d terms are in force from epoch %d on, want %d", got, epoch, want)
 		}
 	}
-	enough("under the first terms")
-	p.amend(sealed+2, func(t *audit.Terms) { t.Policy.Epoch.Duration /= 10 })
-	p.amend(sealed+100, func(t *audit.Terms) { t.Policy.Epoch.Duration *= 10 })
-	enough("with shorter epochs in between")
 }
 
 func TestAnUnsafeAmendmentIsRefusedWithARemedy(t *testing.T) {

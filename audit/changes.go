@@ -26,7 +26,7 @@ func CheckAmendedInTime(a *Accord, prev, s *Seal) error {
 		if m == nil {
 			return fmt.Errorf("epoch %d drops an amendment that the epoch before had", s.Epoch)
 		}
-		if m.From < EarliestEpoch(a.Previous(), &m.Terms, s.Epoch-1) {
+		if m.From < EarliestEpoch(s.Epoch-1) {
 			return fmt.Errorf("amendment %d came too late to apply from epoch %d", m.Number, m.From)
 		}
 	}
@@ -106,31 +106,19 @@ func checkHistory(a *Accord, n Node) error {
 	return nil
 }
 
-// EarliestEpoch returns the first epoch from which the terms t may apply, given the last sealed epoch.
+// EarliestEpoch returns the first epoch from which an amendment may apply, given the last sealed epoch. It is never the open
+// one, so that nothing can be declared after it was done.
+func EarliestEpoch(sealed uint64) uint64 { return sealed + 2 }
+
+// HasDeclared reports whether a name stands for a profile under a's terms or any earlier ones.
 //
-// An amendment never applies to the open epoch, sealed+1, so the result is at least sealed+2. If t
-// withdraws a model, the result is later still: every exchange that is running on that model must have
-// ended and been sealed first. Otherwise an honest answer could be judged against terms that no longer
-// declare its model.
-func EarliestEpoch(a *Accord, t *Terms, sealed uint64) uint64 {
-	kept := 0
-	for i := range t.Models {
-		if a.Declares(t.Models[i].Name, t.Models[i].Digest()) {
-			kept++
-		}
-	}
-	if kept >= len(a.Models) {
-		return sealed + 2
-	}
-	// An exchange can run for MaxAge plus CancelTime, and its records can arrive up to Policy.Silence
-	// later. To convert that time to epochs, assume the shortest Epoch and the longest Silence of any
-	// terms from the open epoch on.
-	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration
-	for open := a.At(sealed + 1); a != open; {
+// It is what a checker asks of an answer, because an answer can outlast the terms under which it began. That gives the
+// operator no choice of profile: the tap names one when it admits the request, and records no answer from another.
+func HasDeclared(a *Accord, name string, profile Hash) bool {
+	for a != nil && !a.Declares(name, profile) {
 		a = a.Previous()
-		epoch, silence = min(epoch, a.Policy.Epoch.Duration), max(silence, a.Policy.Silence.Duration)
 	}
-	return sealed + 3 + uint64((a.Policy.MaxAge.Duration+CancelTime+silence)/epoch)
+	return a != nil
 }
 
 // LeastLength returns how long an epoch must last, if its seal names these terms and closes so many lanes.
@@ -142,12 +130,6 @@ func LeastLength(a *Accord, epoch uint64, closes int) time.Duration {
 	// A retired vault stays for some epochs, which give the answers that it holds time to end.
 	for _, r := range a.Retirements() {
 		if r.Role == Vault && r.From <= epoch && epoch <= r.LastHeld {
-			return usual
-		}
-	}
-	// The last epochs before a model is withdrawn give its answers time to end (see [EarliestEpoch]).
-	for ; a.LastAmendment() != nil; a = a.Previous() {
-		if m := a.LastAmendment(); m.From > epoch && m.From < EarliestEpoch(a.Previous(), &m.Terms, epoch-1) {
 			return usual
 		}
 	}

@@ -39,7 +39,7 @@ const (
 	Replayed                         // the replay gave the committed text and metadata
 	TextDiffers                      // the replay gave different text, or another ending or token counts
 	MetadataDiffers                  // the text is the same, but the engine's state differs
-	UndeclaredModel                  // the answer names a profile that the accord does not declare for the requested model
+	UndeclaredModel                  // the answer names a profile that the accord has not yet declared for the requested model
 	ImpossibleMetadata               // no run of the model could have had the committed metadata, or answered the request at all
 	DeadlinePassed                   // the operator posted no opening in time
 	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does

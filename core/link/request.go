@@ -32,6 +32,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -123,6 +124,10 @@ type Exchange struct {
 	Date Date
 	Request
 
+	// Profile is the digest of the profile that must answer. The tap chooses it, since only the tap knows on which side of an
+	// amendment it admitted the request. [Exchange.Code] leaves it out, because the answer's first piece repeats it.
+	Profile audit.Hash
+
 	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
 	// leaves it out, so it is never hashed, stored in the vaults or shown to the checkers.
 	Authorization string
@@ -193,13 +198,14 @@ type ClosedConn struct {
 	Limit uint64 // every exchange of the connection has a lower number
 }
 
-// Code describes the batch's encoding. Unlike [Exchange.Code], it includes each Authorization header.
+// Code describes the batch's encoding. Unlike [Exchange.Code], it includes each profile and Authorization header.
 func (o *RequestBatch) Code(c *canon.Coder) {
 	canon.List(c, &o.Start, func(x **Exchange, c *canon.Coder) {
 		if c.Reading() {
 			*x = new(Exchange)
 		}
 		(*x).Code(c)
+		c.Fixed((*x).Profile[:])
 		authorization := []byte((*x).Authorization)
 		c.Bytes(&authorization)
 		if c.Reading() {

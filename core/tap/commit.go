@@ -180,10 +180,9 @@ func (c *conn) check(m *commit) error {
 		if err := x.validator.Check(&f.Pieces[i]); err != nil {
 			return err
 		}
-		// An honest gateway can name another profile if it is ahead of the tap, or behind it, in hearing of an
-		// amendment. To record that answer would be to accuse the operator.
+		// This is what leaves the operator no choice between the old and the new profile of a model.
 		if named := f.Pieces[i].Profile; named != (wire.Hash{}) && named != x.profile {
-			return errors.New("an answer names another profile than the one that is declared")
+			return errors.New("an answer names another profile than the one that the tap asked for")
 		}
 		x.checked = f.Number
 	}

@@ -25,6 +25,7 @@ const (
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	keptBatch     = 1 << 20  // bytes in the largest buffer that is kept for the next batch of them
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
+	maxLacks      = 32 << 10 // bytes of conn.lacks, which every admission searches
 )
 
 // A conn is one connection to a gateway. The gateway answers in frames, each of which holds the next
@@ -42,9 +43,10 @@ type conn struct {
 	pending    chan struct{}           // signalled when batch has something to send
 	committing chan *commit            // frames that wait for the replicas, in order
 
-	heard    atomic.Int64 // when the gateway last spoke, as time since the session started
-	awaited  atomic.Int64 // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
-	refusing atomic.Bool  // the gateway says that it cannot take requests now
+	heard    atomic.Int64           // when the gateway last spoke, as time since the session started
+	awaited  atomic.Int64           // for how long receive has waited for it to speak again, or notListening; see dropIfSilent
+	refusing atomic.Bool            // the gateway says that it cannot take requests now
+	lacks    atomic.Pointer[[]byte] // the digests of the profiles for which it says that it has no engine; nil if there are none
 
 	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
 	// claim to be full whenever it likes.
@@ -144,6 +146,11 @@ func (c *conn) receive(ctx context.Context) error {
 		c.awaited.Store(notListening)
 		c.heard.Store(int64(time.Since(c.session.started)))
 		c.refusing.Store(msg.Refusing)
+		if len(msg.Lacks) > 0 {
+			c.lacks.Store(new(msg.Lacks[:min(len(msg.Lacks), maxLacks)]))
+		} else {
+			c.lacks.Store(nil)
+		}
 		if first {
 			c.capacity = int(min(msg.Capacity, maxOpen))
 			c.session.add(c)

@@ -9,77 +9,77 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file decides which models a tap serves. A model must be declared, and the checkers must have attested that they
-// can replay it.
+// This file decides which models a tap serves, and with which profiles. It serves those of the epoch that a verified seal
+// last showed to have begun, if the checkers have attested that they can replay them. So an amendment that replaces a
+// profile takes effect between one request and the next, and answers that are under way finish on the old profile.
 
 var errUnattested = &openai.Error{
 	Status: 503, Code: "model_not_attested", Param: "model",
 	Message: "That model is declared, but the inspectors cannot replay it at present, so it may not be served. Try again later, or use another model.",
 }
 
-// A catalogue says which models may be served, given an accord, the open epoch, the last verified seal and the
-// attestations. It is immutable.
-type catalogue struct {
-	accord       *wire.Accord
-	epoch        uint64
-	seal         *wire.Seal
-	attestations *wire.Attestations
+// provedTerms returns the terms of the epoch after the seal, which is the last that the tap has verified, or nil. If the seal
+// does not prove them, it returns known, the terms that it returned last.
+//
+// The open epoch and the amendments are one replica's word, and so decide nothing. A replica could also hold seals back, to
+// keep old weights in service. A running tap then stops (see [sealCheck.round]). One that has just started believes no
+// seal before the one that a majority calls published.
+func provedTerms(a *wire.Accord, seal *wire.Seal, known *wire.Accord, published uint64, inTouch bool) *wire.Accord {
+	sealed := uint64(0)
+	if seal != nil {
+		sealed = seal.Epoch
+	}
+	if known == nil && (!inTouch || sealed < published) || seal != nil && a.CheckVersion(seal) != nil {
+		return known
+	}
+	return a.At(sealed + 1)
+}
 
+// A catalogue says which models may be served. It is immutable.
+type catalogue struct {
+	accord, proved *wire.Accord
+	attestations   *wire.Attestations
+
+	terms    *wire.Accord // the proved terms, or else the latest
 	declared []*wire.Model
-	admitted map[string]*wire.Model // those of the declared ones that the checkers can replay
+	admitted map[string]*wire.Model // those of the declared ones that may be served
 	err      error                  // why the tap is not ready, if its models are the reason
 }
 
-// Models lists the declared models. The tap cannot know in which epoch an answer will fall, so it lists only those that
-// are declared both in the open epoch and under every later amendment.
+// Models lists the declared models.
 func (t *tap) Models() []*wire.Model { return t.models().declared }
 
 // models returns the current catalogue. Every request needs it, so it is rebuilt only when one of its inputs changes.
 func (t *tap) models() *catalogue {
-	a, epoch, seal, attestations := t.self.Accord(), t.self.Epoch(), t.lastSeal.Load(), t.attestations.Load()
+	a, proved, attestations := t.self.Accord(), t.terms.Load(), t.attestations.Load()
 	c := t.catalogue.Load()
-	if c == nil || c.accord != a || c.epoch != epoch || c.seal != seal || c.attestations != attestations {
-		c = newCatalogue(a, epoch, seal, attestations)
+	if c == nil || c.accord != a || c.proved != proved || c.attestations != attestations {
+		c = newCatalogue(a, proved, attestations)
 		t.catalogue.Store(c)
 	}
 	return c
 }
 
-// provedBegun returns the latest epoch that a verified seal proves to have begun under a's terms. That is epoch 1 if the seal
-// is nil, or names other terms.
-func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
-	if seal == nil || a.CheckVersion(seal) != nil {
-		return 1
-	}
-	return seal.Epoch + 1
-}
-
-// newCatalogue works out a catalogue. seal and attestations are nil if they have not been read yet.
-//
-// The open epoch and the amendments are one replica's word. So a model that an amendment declares is admitted only once a
-// published seal shows that the ledger took the amendment, and that its first epoch has begun.
+// newCatalogue works out a catalogue. proved and attestations are nil if they have not been read yet. Until it has proved
+// terms, a tap admits only the models on which all terms agree.
 //
 // In a new cluster, the tap is not ready until all the models that the accord began with are attested. After that, it is
 // ready as long as it admits any model. Otherwise, one model that the checkers cannot replay would make a load balancer
 // stop sending the tap requests for the others.
-func newCatalogue(a *wire.Accord, epoch uint64, seal *wire.Seal, attestations *wire.Attestations) *catalogue {
-	c := &catalogue{accord: a, epoch: epoch, seal: seal, attestations: attestations, admitted: map[string]*wire.Model{}}
+func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *catalogue {
+	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}}
 	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations
 	}
-	begun := provedBegun(a, seal)
 	var stopped []error
-	for i := range a.Models {
-		m, profile := a.Model(a.Models[i].Name)
-		if !a.Serves(m.Name, epoch) {
-			continue
-		}
+	for i := range c.terms.Models {
+		m, profile := c.terms.Model(c.terms.Models[i].Name)
 		c.declared = append(c.declared, m)
-		err := known.CheckServable(a, m.Name)
-		if err == nil && !a.Serves(m.Name, begun) {
-			err = fmt.Errorf("no published seal shows yet that %s is declared", m.Name)
-			if seal == nil {
+		err := known.CheckServable(c.terms, m.Name)
+		for terms := range a.Since(0) {
+			if proved == nil && !terms.Declares(m.Name, profile) {
+				err = fmt.Errorf("no published seal has shown yet which profile %s has now", m.Name)
 				c.err = err // The tap has just started, and will soon have one.
 			}
 		}

@@ -8,13 +8,14 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// A lying replica says that epoch 9 is open, and may have handed over an amendment that the ledger refused. An answer from a
-// model that is not truly declared in its epoch would be a mismatch (P9).
-func TestANewModelIsAdmittedOnlyOnTheWordOfASeal(t *testing.T) {
+// A lying replica may hand over an amendment that the ledger refused, and an answer from a profile that is not truly declared
+// would be a mismatch (P9). It may also hold seals back, so that old weights stay in service.
+func TestModelsChangeOnlyOnTheWordOfASeal(t *testing.T) {
 	c := nodetest.New(t, nil)
-	added := nodetest.Model("added")
+	added, nano := nodetest.Model("added"), c.Accord.Models[0]
+	retrained := wire.Model{Name: nano.Name, Profile: nodetest.Model("retrained").Profile}
 	m := &wire.Amendment{Number: 1, From: 5, Terms: c.Accord.Terms}
-	m.Terms.Models = []wire.Model{c.Accord.Models[0], added}
+	m.Terms.Models = []wire.Model{retrained, added}
 	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 	c.Sign(m, "office-0")
 	a, err := c.Accord.Amend(m)
@@ -27,18 +28,36 @@ func TestANewModelIsAdmittedOnlyOnTheWordOfASeal(t *testing.T) {
 			attestations = append(attestations, wire.Attestation{Profile: profile, Version: 1, Able: true, Signed: wire.Signed{Signer: checker}})
 		}
 	}
+	early, last := &wire.Seal{Epoch: 3, Version: a.Version()}, &wire.Seal{Epoch: 4, Version: a.Version()}
+	without := &wire.Seal{Epoch: 8, Version: a.ID()}
 	for name, tc := range map[string]struct {
-		seal            *wire.Seal
-		admitted, ready bool
+		seal      *wire.Seal
+		known     *wire.Accord
+		published uint64
+		inTouch   bool
+		want      []wire.Model
 	}{
-		"no seal":                      {nil, false, false},
-		"too early a seal":             {&wire.Seal{Epoch: 3, Version: a.Version()}, false, true},
-		"a seal without the amendment": {&wire.Seal{Epoch: 8, Version: a.ID()}, false, true},
-		"the seal before its epoch":    {&wire.Seal{Epoch: 4, Version: a.Version()}, true, true},
+		"no seal, in the first epoch":               {nil, nil, 0, true, []wire.Model{nano}},
+		"no seal, and no word from a majority":      {nil, nil, 0, false, nil},
+		"no seal, though there are some":            {nil, nil, 8, true, nil},
+		"a seal from before the amendment":          {early, nil, 3, true, []wire.Model{nano}},
+		"an old seal at the start":                  {early, nil, 8, true, nil},
+		"a seal without the amendment at the start": {without, nil, 8, true, nil},
+		"a seal without the amendment":              {without, c.Accord, 8, true, []wire.Model{nano}},
+		"the seal before its epoch":                 {last, c.Accord, 4, true, []wire.Model{retrained, added}},
 	} {
-		got := newCatalogue(a, 9, tc.seal, &attestations)
-		if (got.admitted["added"] != nil) != tc.admitted || (got.err == nil) != tc.ready || got.admitted[a.Models[0].Name] == nil {
+		got := newCatalogue(a, provedTerms(a, tc.seal, tc.known, tc.published, tc.inTouch), &attestations)
+		if len(got.admitted) != len(tc.want) || (got.err == nil) != (tc.want != nil) {
 			t.Errorf("with %s, the tap admits %d models, and its readiness is %v", name, len(got.admitted), got.err)
 		}
+		for _, m := range tc.want {
+			if admitted := got.admitted[m.Name]; admitted == nil || admitted.Digest() != m.Digest() {
+				t.Errorf("with %s, the tap admits %s as %v", name, m.Name, admitted)
+			}
+		}
+	}
+	// A model that no amendment touches need not wait for a seal.
+	if got := newCatalogue(c.Accord, nil, &attestations); got.admitted[nano.Name] == nil || got.err != nil {
+		t.Errorf("under the first terms, a tap without a seal admits %d models, and its readiness is %v", len(got.admitted), got.err)
 	}
 }

@@ -25,7 +25,7 @@ const quotaRecheck = 5 * time.Millisecond
 // full bucket and what drains meanwhile, unless a single frame is larger than that. Honest gateways divide such frames.
 type quota struct {
 	mu      sync.Mutex
-	buckets [2]bucket // by audit.Basis
+	buckets [2]bucket // by wire.Basis
 	drained time.Time
 	held    time.Time // when a frame last had to wait
 }

@@ -75,9 +75,11 @@ func (t *tap) checkSeals(ctx context.Context) {
 	for sleep.For(ctx, sealCheckInterval) {
 		policy := t.self.Accord().At(t.self.Epoch()).Policy
 		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
+		published, inTouch := t.relay.Published()
 		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
 		t.lastSeal.Store(t.seals.last)
+		t.terms.Store(provedTerms(t.self.Accord(), t.seals.last, t.terms.Load(), published, inTouch))
 		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
 		if unsealed != nil {
 			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(wire.Marshal(unsealed.seal)))

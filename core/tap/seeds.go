@@ -33,6 +33,15 @@ func computeTerms(a *wire.Accord, epoch uint64, seal *wire.Seal) wire.Compute {
 	return terms
 }
 
+// provedBegun returns the latest epoch that a verified seal proves to have begun under a's terms. That is epoch 1 if the seal
+// is nil, or names other terms.
+func provedBegun(a *wire.Accord, seal *wire.Seal) uint64 {
+	if seal == nil || a.CheckVersion(seal) != nil {
+		return 1
+	}
+	return seal.Epoch + 1
+}
+
 // renewSeeds cancels the connection's seeds that have expired, and hands out new ones until its window is full. It hands out
 // none while the tap would refuse a client. The caller holds session.mu.
 func (c *conn) renewSeeds() {

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"bytes"
 	"cmp"
 	"container/list"
 	"context"
@@ -153,7 +154,7 @@ func (s *session) admit(x *exchange, request *link.Exchange, profile *wire.Profi
 	if s.ticker != nil && s.ticker.stopped {
 		return s.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
-	c := s.pick()
+	c := s.pick(&request.Profile)
 	if c == nil {
 		if !s.connected && time.Since(s.started) < deadAfter { // The tap is still dialling.
 			return s.turnAway(wire.ByTap, openai.ErrUnavailable)
@@ -186,16 +187,20 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 	c.wake()
 }
 
-// pick returns the connection for a new exchange, or nil. The caller holds s.mu.
+// pick returns the connection for a new exchange with the given profile, or with any if that is nil. It returns nil if
+// there is none. The caller holds s.mu.
 //
 // It takes the first gateway that is neither quiet nor refusing, and does not spread the load. One busy
 // connection has large frames, which is cheaper, because the vaults' and the replicas' costs are per
 // frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
-// quiet one to one that refuses.
-func (s *session) pick() *conn {
+// quiet one to one that refuses. If none has the profile, it takes one that lacks it, whose refusal says who is to blame.
+func (s *session) pick(profile *wire.Hash) *conn {
 	var fallback *conn
 	now := time.Since(s.started)
 	for _, c := range s.conns {
+		if lacks := c.lacks.Load(); lacks != nil && profile != nil && bytes.Contains(*lacks, profile[:]) {
+			continue
+		}
 		quiet := now - time.Duration(c.heard.Load())
 		if quiet < quietAfter && !c.refusing.Load() {
 			return c
@@ -203,6 +208,9 @@ func (s *session) pick() *conn {
 		if quiet < deadAfter && (fallback == nil || fallback.refusing.Load()) {
 			fallback = c
 		}
+	}
+	if fallback == nil && profile != nil {
+		return s.pick(nil)
 	}
 	return fallback
 }
@@ -235,7 +243,7 @@ func (s *session) ready() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.pick(); c == nil || c.refusing.Load() {
+	if c := s.pick(nil); c == nil || c.refusing.Load() {
 		return errNoGateway
 	}
 	if s.ticker != nil {
@@ -301,7 +309,7 @@ func (s *session) countTurnedAway() {
 }
 
 // expire cancels the exchanges that are older than the accord allows. If a gateway has still not ended
-// one after audit.CancelTime, expire closes the connection, which ends all of that connection's
+// one after wire.CancelTime, expire closes the connection, which ends all of that connection's
 // exchanges. The caller holds s.mu.
 func (s *session) expire() {
 	limit := s.self.Accord().Policy.MaxAge.Duration

@@ -77,6 +77,7 @@ type tap struct {
 
 	attestations atomic.Pointer[wire.Attestations] // nil until the ledger has answered
 	lastSeal     atomic.Pointer[wire.Seal]         // the latest that checkSeals has verified, or nil
+	terms        atomic.Pointer[wire.Accord]       // whose models it serves, or nil; see provedTerms
 	catalogue    atomic.Pointer[catalogue]         // a cache; see models.go
 
 	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
@@ -249,7 +250,8 @@ func (t *tap) overloaded() bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.pick(); c != nil && c.capacity > 0 && c.full() { // For a gateway that offers nothing, admit charges the operator.
+	// For a gateway that offers nothing, admit charges the operator. If it lacks a model, the request may be for another gateway.
+	if c := s.pick(nil); c != nil && c.capacity > 0 && c.full() && c.lacks.Load() == nil {
 		t.turnedAway[wire.ByInput].Add(1)
 		return true
 	}
@@ -281,16 +283,16 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	if !t.quota.admitsRequest(now) || s.ticker != nil && !t.limiter.Allow() {
 		return nil, t.turnAway(wire.ByClient, openai.ErrOverloaded)
 	}
-	a, model := models.accord, models.admitted[call.Request.Model]
+	a, model := models.terms, models.admitted[call.Request.Model]
 	if model == nil {
 		return nil, t.turnAway(wire.ByTap, errUnattested)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.MetaSalt[:])
-	_, profile := a.Model(model.Name)
+	_, request.Profile = a.Model(model.Name)
 	x := &exchange{
-		call: call, session: s, profile: profile, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
+		call: call, session: s, profile: request.Profile, input: wire.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: *link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if _, fresh := request.Nonce(); fresh {

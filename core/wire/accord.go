@@ -326,9 +326,9 @@ func (a *Accord) Declares(name string, profile Hash) bool {
 // Profile returns a model whose profile has the given digest, under these terms or any earlier ones. It
 // returns nil if there has never been one.
 func (a *Accord) Profile(digest Hash) *Model {
-	for d, m := range a.Profiles() {
-		if d == digest {
-			return m
+	for ; a != nil; a = a.previous {
+		if i := slices.Index(a.digests, digest); i >= 0 {
+			return &a.Models[i]
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -203,17 +204,13 @@ func (a *Accord) At(epoch uint64) *Accord {
 // After that, the tap closes the connection and records the end of the exchange itself.
 const CancelTime = 30 * time.Second
 
-// Serves reports whether a model name stands for the same profile in the given epoch and under
-// all later terms. A tap serves only such models, because it cannot know in which epoch an answer will
-// fall, and an answer from a profile that is not declared in that epoch is a mismatch.
-func (a *Accord) Serves(name string, epoch uint64) bool {
-	m, digest := a.Model(name)
-	ok := m != nil
-	for oldest := a.At(epoch); ok && a != oldest; {
-		a = a.previous
-		ok = a.Declares(name, digest)
+// Since returns all the terms that are in force in the given epoch or a later one, latest first.
+func (a *Accord) Since(epoch uint64) iter.Seq[*Accord] {
+	return func(yield func(*Accord) bool) {
+		for terms := a; yield(terms) && terms.amendment != nil && terms.amendment.From > epoch; {
+			terms = terms.previous
+		}
 	}
-	return ok
 }
 
 // LastAmendment returns the amendment that introduced these terms, or nil for the first terms. The caller must not change it.

@@ -17,7 +17,8 @@ import (
 // chat template, the engine's build and flags, and even the kind of processor all change its bits. So the
 // accord declares all of them together, as a profile.
 
-// A Model is a declared model: the name that clients ask for, and the profile that must answer them.
+// A Model is a declared model: the name that clients ask for, and the profile that must answer them. An alias
+// is simply another Model with the same profile.
 type Model struct {
 	Name string `toml:"name"`
 	Profile

@@ -55,7 +55,7 @@ func FuzzLoad(f *testing.F) {
 		if err := accord.Update(path, a); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := accord.Load(path); err != nil || again.ID() != a.ID() || len(accord.Changes(a.Terms, again.Terms)) > 0 {
+		if again, err := accord.Load(path); err != nil || again.ID() != a.ID() || len(accord.Describe(a, &audit.Amendment{Terms: again.Terms})) > 0 {
 			t.Errorf("written back, it is %v, %v", again, err)
 		}
 	})

@@ -1,7 +1,9 @@
 package accord
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -10,55 +12,177 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Changes lists the differences between two sets of terms, for a person who is about to sign an
-// amendment. As in a diff, each line starts with "-" for something that is removed, or "+" for
-// something that is added.
-func Changes(before, after audit.Terms) []string {
-	var changes []string
-	only := func(sign string, these, notThose []string) {
-		for _, line := range these {
-			if !slices.Contains(notThose, line) {
-				changes = append(changes, sign+" "+line)
-			}
-		}
+// WithModel returns the models with m in the place of the one of the same name, or else at their end.
+func WithModel(models []audit.Model, m audit.Model) []audit.Model {
+	i := slices.IndexFunc(models, func(old audit.Model) bool { return old.Name == m.Name })
+	if i < 0 {
+		return append(slices.Clip(models), m)
 	}
-	was, is := clauses(before), clauses(after)
-	only("-", was, is)
-	only("+", is, was)
-	return changes
+	return slices.Concat(models[:i], []audit.Model{m}, models[i+1:])
 }
 
-// clauses renders terms as one line for each value. Each line names the node or model that it belongs
-// to, so that it makes sense by itself. A known answer is abridged to one line, but any change to it
-// also shows in the digest of its profile.
-func clauses(t audit.Terms) []string {
-	var lines []string
-	add := func(about string, v any) {
-		text, _ := toml.Marshal(v) // cannot fail on these types
-		for line := range strings.Lines(string(text)) {
-			lines = append(lines, about+strings.TrimSpace(line))
+// Describe says in words what an amendment changes in the terms before it, and what that will interrupt. It is for a person
+// who is about to sign, so it leaves no change out. It returns a few sentences for each change, and none if there is none.
+func Describe(before *audit.Accord, m *audit.Amendment) []string {
+	was, is := before.Terms, m.Terms
+	said := slices.Concat(describeModels(was.Models, is.Models, m.From), describeNodes(was.Nodes, is.Nodes, m.From))
+	for _, part := range []struct {
+		name    string
+		was, is any
+	}{
+		{"the declared compute", was.Policy.Compute, is.Policy.Compute},
+		{"the release schedule", was.Policy.Schedule, is.Policy.Schedule},
+		{"the policy", withoutTables(was.Policy), withoutTables(is.Policy)},
+	} {
+		if d := differences(part.was, part.is); d != "" {
+			said = append(said, fmt.Sprintf("From epoch %d, %s changes: %s. Nothing stops.", m.From, part.name, d))
 		}
 	}
-	for _, m := range t.Models {
-		about := fmt.Sprintf("model %s: ", m.Name)
-		lines = append(lines, about+"profile = "+m.Digest().String())
-		for i, k := range m.KnownAnswers {
-			lines = append(lines, fmt.Sprintf("%sknown answer %d = %d tokens at temperature %v with seed %d and %d bytes of metadata, for %.80q, hashing to %s",
-				about, i+1, k.MaxTokens, k.Temperature, k.Seed, len(k.Metadata), k.Prompt, k.Answer))
+	for _, key := range []struct {
+		name    string
+		was, is audit.Key
+		effect  string
+	}{
+		{"The operator's key", was.Operator, is.Operator, "Later proposals need the new one."},
+		{"The office's draw key", was.DrawKey, is.DrawKey, "Draws wait until the office is restarted with it."},
+		{"The opening key", was.OpeningKey, is.OpeningKey, "Verdicts wait until two checkers are restarted with it."},
+		{"The checkers' draw key", was.CheckersDrawKey, is.CheckersDrawKey, "Draws wait until a checker is restarted with it."},
+	} {
+		if key.was != key.is {
+			said = append(said, fmt.Sprintf("%s becomes %s, from epoch %d. %s", key.name, key.is, m.From, key.effect))
 		}
-		m.KnownAnswers = nil
-		add(about, m)
 	}
-	for _, n := range t.Nodes {
-		add(n.Name+": ", n)
+	if len(said) == 0 && (!reflect.DeepEqual(was.Nodes, is.Nodes) || !slices.EqualFunc(was.Models, is.Models, sameName)) {
+		said = append(said, "Only the order of the nodes or the models changes. Nothing stops.")
 	}
-	if c := t.Policy.Compute; c.Declared() {
-		add("compute: ", c)
+	return said
+}
+
+func sameName(m, other audit.Model) bool { return m.Name == other.Name }
+
+func withoutTables(p audit.Policy) audit.Policy {
+	p.Compute, p.Schedule = audit.Compute{}, audit.Schedule{}
+	return p
+}
+
+func describeModels(was, is []audit.Model, from uint64) (said []string) {
+	for _, m := range is {
+		sameProfile := func(other audit.Model) bool { return other.Digest() == m.Digest() }
+		old := slices.IndexFunc(was, func(other audit.Model) bool { return sameName(m, other) })
+		twin := cmp.Or(firstName(was, sameProfile), firstName(is, sameProfile))
+		var s string
+		switch {
+		case old >= 0 && sameProfile(was[old]):
+			continue
+		case old < 0 && twin != m.Name:
+			s = fmt.Sprintf("From epoch %d, %s is an alias of %s.", from, m.Name, twin)
+		case old < 0:
+			s = fmt.Sprintf("From epoch %d, the model %s is declared, with %s.", from, m.Name, profileDifferences(audit.Profile{}, m.Profile))
+		case twin != m.Name:
+			s = fmt.Sprintf("From epoch %d, %s has a new profile, as an alias of %s.", from, m.Name, twin)
+		default:
+			s = fmt.Sprintf("From epoch %d, %s has a new profile, with %s.", from, m.Name, profileDifferences(was[old].Profile, m.Profile))
+		}
+		if slices.ContainsFunc(was, sameProfile) {
+			s += " That profile is declared already, so nothing stops."
+		} else {
+			s += " Its requests are refused from then on unless a gateway and all three checkers have an engine for it, so start those first."
+		}
+		if old >= 0 {
+			s += " Answers under way finish on the old profile, whose engines must run until those answers have their verdicts."
+			if behind := firstName(is, func(other audit.Model) bool { return other.Digest() == was[old].Digest() }); behind != "" {
+				s += fmt.Sprintf(" %s keeps the old profile.", behind)
+			}
+		}
+		said = append(said, s)
 	}
-	if s := t.Policy.Schedule; s.On() {
-		add("schedule: ", s)
+	for _, m := range was {
+		if !slices.ContainsFunc(is, func(other audit.Model) bool { return sameName(m, other) }) {
+			said = append(said, fmt.Sprintf("From epoch %d, %s is withdrawn, and its requests get 404. Answers under way finish, and are still sampled.", from, m.Name))
+		}
 	}
-	t.Models, t.Nodes, t.Policy.Compute, t.Policy.Schedule = nil, nil, audit.Compute{}, audit.Schedule{}
-	add("", t)
-	return lines
+	return said
+}
+
+// firstName returns the name of the first model that satisfies is, or "".
+func firstName(models []audit.Model, is func(audit.Model) bool) string {
+	if i := slices.IndexFunc(models, is); i >= 0 {
+		return models[i].Name
+	}
+	return ""
+}
+
+// profileDifferences is like differences, but does not spell out the known answers.
+func profileDifferences(was, is audit.Profile) string {
+	sameAnswers := reflect.DeepEqual(was.KnownAnswers, is.KnownAnswers)
+	answers := fmt.Sprintf("%d new known answers", len(is.KnownAnswers))
+	was.KnownAnswers, is.KnownAnswers = nil, nil
+	d := differences(was, is)
+	if d == "" || sameAnswers {
+		return cmp.Or(d, answers)
+	}
+	return d + ", and " + answers
+}
+
+// whileDown says, for each role, what happens until a node whose key or address has changed is started again.
+var whileDown = map[audit.Role]string{
+	audit.Tap:     "its link serves nothing, and the gap counts against its budget",
+	audit.Gateway: "its links use their other gateways, or serve nothing if they have none",
+	audit.Vault:   "the other vaults do its work, and none of them should stop",
+	audit.Replica: "service goes on only if the other replicas are a majority",
+	audit.Checker: "verdicts need both of the other checkers",
+	audit.Office:  "draws and the console wait",
+}
+
+// onceRetired says, for each role that can be retired, when the node stops.
+var onceRetired = map[audit.Role]string{
+	audit.Tap:     "Its link closes then, so move its clients first.",
+	audit.Gateway: "It exits then, so its links must have another gateway running.",
+	audit.Vault:   "It takes no more writes, and exits once no draw can need its data. Nothing stops.",
+}
+
+func describeNodes(was, is []audit.Node, from uint64) (said []string) {
+	named := func(name string) func(audit.Node) bool { return func(n audit.Node) bool { return n.Name == name } }
+	for _, n := range is {
+		i := slices.IndexFunc(was, named(n.Name))
+		if i < 0 {
+			said = append(said, fmt.Sprintf("%s is added, with %s. Nothing stops.", n.Name, differences(audit.Node{Name: n.Name}, n)))
+		} else if d := differences(was[i], n); was[i].Key != n.Key || was[i].Addr != n.Addr || was[i].Public != n.Public {
+			said = append(said, fmt.Sprintf("%s gets %s. It exits as soon as it hears of this. Until it is started again, %s.", n.Name, d, whileDown[n.Role]))
+		} else if d != "" {
+			said = append(said, fmt.Sprintf("%s gets %s. Nothing stops.", n.Name, d))
+		}
+	}
+	for _, n := range was {
+		if !slices.ContainsFunc(is, named(n.Name)) {
+			said = append(said, fmt.Sprintf("%s is retired from epoch %d. %s", n.Name, from, onceRetired[n.Role]))
+		}
+	}
+	return said
+}
+
+// differences lists the fields in which two structs of one type differ, by their names in accord.toml, as in
+// "samples 50 (was 200), probe '1s' (was '2s')". It leaves out an old value that was zero.
+func differences(was, is any) string {
+	var list []string
+	old, now := reflect.ValueOf(was), reflect.ValueOf(is)
+	for field := range now.Type().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		before, after := old.FieldByIndex(field.Index), now.FieldByIndex(field.Index)
+		switch {
+		case inline(before) == inline(after):
+		case before.IsZero():
+			list = append(list, name+" "+inline(after))
+		default:
+			list = append(list, fmt.Sprintf("%s %s (was %s)", name, inline(after), inline(before)))
+		}
+	}
+	return strings.Join(list, ", ")
+}
+
+// inline returns a value as accord.toml would have it, on one line.
+func inline(v reflect.Value) string {
+	var text strings.Builder
+	_ = toml.NewEncoder(&text).SetTablesInline(true).Encode(map[string]any{"v": v.Interface()}) // cannot fail on an accord's types
+	return strings.TrimSpace(strings.TrimPrefix(text.String(), "v = "))
 }

@@ -1,7 +1,7 @@
 package accord
 
 import (
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,8 +22,8 @@ func TestComputeIsSetLineByLineAndAnAmendmentShowsEachChange(t *testing.T) {
 	}
 	after.Policy.Compute = want
 	after.Policy.Compute.Accelerators, after.Policy.Compute.Idle.Steps = 7, 128
-	changes := Changes(before, after)
-	if !slices.Equal(changes, []string{"- compute: accelerators = 8", "- compute: steps = 256", "+ compute: accelerators = 7", "+ compute: steps = 128"}) {
+	changes := Describe(&audit.Accord{Terms: before}, &audit.Amendment{From: 2, Terms: after})
+	if len(changes) != 1 || !strings.Contains(changes[0], "accelerators 7 (was 8)") || !strings.Contains(changes[0], "steps = 128") {
 		t.Errorf("the changes are %q", changes)
 	}
 }

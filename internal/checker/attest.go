@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -61,11 +62,13 @@ func (c *checker) submitAttestation(ctx context.Context, t *audit.Attestation) {
 	}
 }
 
-// servableModels returns the names of the models that taps admit now, as far as this checker knows.
+// servableModels returns the names of the models that taps admit now, as far as this checker knows. A tap may be on the other
+// side of a seal, so they must be servable in the epochs before and after this one too.
 func (c *checker) servableModels() (names []string) {
-	a, known := c.self.Accord(), c.attestations.Load()
-	for _, m := range a.Models {
-		if known != nil && a.Serves(m.Name, c.self.Epoch()) && known.CheckServable(a, m.Name) == nil {
+	a, known, epoch := c.self.Accord(), c.attestations.Load(), c.self.Epoch()
+	for _, m := range a.At(epoch).Models {
+		refused := func(e uint64) bool { return known.CheckServable(a.At(e), m.Name) != nil }
+		if known != nil && !slices.ContainsFunc([]uint64{epoch - 1, epoch, epoch + 1}, refused) {
 			names = append(names, m.Name)
 		}
 	}

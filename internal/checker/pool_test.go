@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,7 +45,7 @@ func (b bench) pool() *pool {
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
 func (b bench) replayer(slots int, work func(context.Context, *inference.Job)) (stop func()) {
-	r := &replayer{self: b.Replayer("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ inference.Replayer, j *inference.Job) (result, error) {
+	r := &replayer{self: b.Replayer("checker-0"), engines: only(model.Replayer), slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ inference.Replayer, j *inference.Job) (result, error) {
 		work(ctx, j)
 		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
@@ -107,9 +108,9 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 		b, engine := newBench(t), new(swappable)
 		engine.Store(model.Named("nano"))
 		p, job := b.pool(), inference.NewJob(alone(byRequest, served(model.Named("nano"))))
-		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) inference.Replayer {
+		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *audit.Model) inference.Replayer {
 			return map[string]inference.Replayer{"nano": engine}[m.Name]
-		}}
+		})}
 		b.run(r)
 		nodetest.Eventually(t, "the pool to see the replayer", p.connected)
 		if _, err := p.replay(t.Context(), &inference.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
@@ -235,9 +236,9 @@ func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.
 		var engines [2]fragile
 		var stops [2]func()
 		for i := range engines {
-			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) inference.Replayer {
+			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *audit.Model) inference.Replayer {
 				return map[string]inference.Replayer{"nano": &engines[i]}[m.Name]
-			}})
+			})})
 		}
 		nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })
 		tryFatal := func() {
@@ -328,4 +329,11 @@ func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// only gives a replayer the one engine that find returns for a model, if any.
+func only(find func(*audit.Model) inference.Replayer) func(*audit.Model) []inference.Replayer {
+	return func(m *audit.Model) []inference.Replayer {
+		return slices.DeleteFunc([]inference.Replayer{find(m)}, func(r inference.Replayer) bool { return r == nil })
+	}
 }

@@ -403,7 +403,7 @@ func (p *prober) models(a *audit.Accord) (names []string) {
 		names = p.servable()
 	}
 	if len(names) == 0 {
-		names = []string{a.Models[0].Name}
+		names = []string{a.At(p.self.Epoch()).Models[0].Name}
 	}
 	return names
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +45,9 @@ const (
 // and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
 // openings in progress also bounds the size of the jobs that its replayers hold.
 //
-// engines returns the engine that replays a declared model, or nil if this replayer has none. worker replays idle work.
-func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) inference.Replayer, worker idle.Worker) error {
+// engines returns the engines that may be able to replay a declared model, such as one with its old weights and one with
+// its new. Their known answers show which can. worker replays idle work.
+func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) []inference.Replayer, worker idle.Worker) error {
 	r := &replayer{self: self, engines: engines, worker: worker, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
 	r.run(ctx)
 	return nil
@@ -54,7 +56,7 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model
 // A replayer offers slots to its checker.
 type replayer struct {
 	self    *node.Self
-	engines func(*audit.Model) inference.Replayer
+	engines func(*audit.Model) []inference.Replayer
 	worker  idle.Worker
 	slots   int // for each profile
 
@@ -74,21 +76,38 @@ func (r *replayer) run(ctx context.Context) {
 	wg.Go(func() { r.keepSlot(ctx, noProfile, nil) })
 	for started := map[audit.Hash]bool{}; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
 		for profile, model := range r.self.Accord().Profiles() {
-			if started[profile] {
-				continue
-			}
-			started[profile] = true
-			if engine := r.engines(model); engine != nil {
-				check := func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, model) }
-				wg.Go(func() { r.serveProfile(ctx, profile, model.Name, engine, check) })
+			if !started[profile] && len(r.engines(model)) > 0 {
+				started[profile] = true
+				wg.Go(func() {
+					r.serveProfile(ctx, profile, model.Name, func() (*trustedEngine, error) { return r.findEngine(ctx, model) })
+				})
 			}
 		}
 		if !started[inference.IdleProfile] && audit.AccountsForCompute(r.self.Accord()) {
 			started[inference.IdleProfile] = true
-			check := func(ctx context.Context) error { return idle.Check(ctx, r.worker) }
-			wg.Go(func() { r.serveProfile(ctx, inference.IdleProfile, "idle work", nil, check) })
+			wg.Go(func() {
+				r.serveProfile(ctx, inference.IdleProfile, "idle work", func() (*trustedEngine, error) {
+					e := &trustedEngine{check: func(ctx context.Context) error { return idle.Check(ctx, r.worker) }}
+					return e, e.check(ctx)
+				})
+			})
 		}
 	}
+}
+
+// findEngine returns the first engine that gives a model's known answers. All the model's jobs go to that one. If they
+// were spread, the known answers that are checked after a difference could come from another engine than the one that differed.
+func (r *replayer) findEngine(ctx context.Context, m *audit.Model) (*trustedEngine, error) {
+	var errs []error
+	for _, engine := range r.engines(m) {
+		e := &trustedEngine{Replayer: engine, check: func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, m) }}
+		err := e.check(ctx)
+		if err == nil {
+			return e, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
 }
 
 // ready returns an error if the replayer has no slots, or abstains on a model that is declared now.
@@ -109,42 +128,37 @@ func (r *replayer) ready() error {
 	return nil
 }
 
-// serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends. check asks
-// for them. Idle work has no engine, since r.worker replays it.
-func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, engine inference.Replayer, check func(context.Context) error) {
-	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile, name)) {
-		err := check(ctx)
+// serveProfile offers slots for one profile whenever find returns an engine that gives the known answers, until ctx ends.
+func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, find func() (*trustedEngine, error)) {
+	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile)) {
+		engine, err := find()
 		if err == nil {
 			r.failures.Delete(profile)
-			r.self.Log.Info("replaying", "model", name)
-			err = r.offerSlots(ctx, profile, engine, check)
+			r.self.Log.Info("replaying", "model", name, "profile", profile)
+			err = r.offerSlots(ctx, profile, engine)
 		}
 		_, knownToFail := r.failures.Swap(profile, err)
 		if !knownToFail && ctx.Err() == nil {
-			r.self.Log.Error("abstaining until the engine gives the known answers", "model", name, "error", err)
+			r.self.Log.Error("abstaining until the engine gives the known answers", "model", name, "profile", profile, "error", err)
 		}
 	}
 }
 
 // recheckAfter returns how long to wait before trying a profile's known answers again.
-func (r *replayer) recheckAfter(profile audit.Hash, name string) time.Duration {
-	if _, declared := r.self.Accord().Model(name); declared != profile && profile != inference.IdleProfile {
-		return recheckRetiredEvery
+func (r *replayer) recheckAfter(profile audit.Hash) time.Duration {
+	recent := slices.Collect(r.self.Accord().Since(0))
+	for _, terms := range recent[:min(len(recent), 2)] { // The latest terms may not apply yet.
+		if profile == inference.IdleProfile || slices.ContainsFunc(terms.Models, func(m audit.Model) bool { return terms.Declares(m.Name, profile) }) {
+			return recheckEvery
+		}
 	}
-	return recheckEvery
+	return recheckRetiredEvery
 }
 
 // offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
-func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine inference.Replayer, check func(context.Context) error) error {
-	ctx, withdraw := context.WithCancelCause(ctx)
-	defer withdraw(nil)
-	e := &trustedEngine{Replayer: engine, check: func() error {
-		err := check(ctx)
-		if err != nil {
-			withdraw(err)
-		}
-		return err
-	}}
+func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, e *trustedEngine) error {
+	ctx, e.withdraw = context.WithCancelCause(ctx)
+	defer e.withdraw(nil)
 	var wg sync.WaitGroup
 	for range r.slots {
 		wg.Go(func() { r.keepSlot(ctx, profile, e) })
@@ -155,16 +169,18 @@ func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine in
 
 // A trustedEngine is an engine that gave the known answers when it was last asked.
 type trustedEngine struct {
-	inference.Replayer
-	check func() error // asks it again, and withdraws its slots if it fails
+	inference.Replayer // nil for idle work, which replayer.worker replays
+
+	check    func(context.Context) error // asks it again
+	withdraw context.CancelCauseFunc     // closes its slots
 
 	mu        sleep.Mutex // held during a check
 	lastBegan time.Time   // of the last check that passed
 }
 
 // recheck returns nil if the engine has passed a check that began after this call did. Callers that wait at the same
-// time share one check.
-func (e *trustedEngine) recheck() error {
+// time share one check. A failure withdraws the engine's slots.
+func (e *trustedEngine) recheck(ctx context.Context) error {
 	called := time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -172,9 +188,11 @@ func (e *trustedEngine) recheck() error {
 		return nil
 	}
 	began := time.Now()
-	err := e.check()
+	err := e.check(ctx)
 	if err == nil {
 		e.lastBegan = began
+	} else if ctx.Err() == nil {
+		e.withdraw(err)
 	}
 	return err
 }
@@ -261,7 +279,7 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 		return result{}, err
 	}
 	if job.Confirm {
-		if err := engine.recheck(); err != nil {
+		if err := engine.recheck(ctx); err != nil {
 			return result{}, err
 		}
 	}
@@ -273,7 +291,7 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 		res, err = r.replay(ctx, r.self.Accord(), engine.Replayer, &j)
 	}
 	if job.Confirm || err != nil && ctx.Err() == nil {
-		err = cmp.Or(engine.recheck(), err)
+		err = cmp.Or(engine.recheck(ctx), err)
 	}
 	return res, err
 }

@@ -19,7 +19,7 @@ import (
 type result struct {
 	impossible bool          // no run of the model could have the job's metadata
 	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
-	trace      audit.Hash    // as link.Replayer returned it
+	trace      audit.Hash    // as inference.Replayer returned it
 }
 
 // A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
@@ -99,7 +99,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	if opening.Answer.Finish == audit.Worked {
 		return judgeIdle(drawn, opening, replay)
 	}
-	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
+	declared := audit.HasDeclared(a.At(epoch), opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
 		replayed, err = replayAndConfirm(inference.NewJob(opening), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })

@@ -23,6 +23,7 @@ type accordCmd struct {
 	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
 	Check    accordCheckCmd    `cmd:"" aliases:"show" help:"Check an accord, and print its models and its identity (its hash) for the parties to compare."`
 	Terms    accordTermsCmd    `cmd:"" help:"Write the accord's current terms to a file, which you can edit to propose an amendment."`
+	Alias    accordAliasCmd    `cmd:"" help:"In such a file, give a model a second name, or move that name to another model."`
 	Propose  accordProposeCmd  `cmd:"" help:"As the operator, agree to new terms from a stated epoch."`
 	Enact    accordEnactCmd    `cmd:"" help:"As the office, sign the operator's proposal and put it in the ledger."`
 	Fetch    accordFetchCmd    `cmd:"" help:"Add the ledger's amendments to your accord.toml."`

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
+	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
@@ -65,12 +66,44 @@ func (c accordTermsCmd) Run(ctx context.Context) error {
 	return accord.Save(c.Out, self.Accord().Terms)
 }
 
+type accordAliasCmd struct {
+	Alias string `arg:"" help:"The name to add, or to move."`
+	Model string `arg:"" help:"The model whose profile it is to have."`
+	Terms string `required:"" type:"existingfile" placeholder:"FILE" help:"The file from \"tapseal accord terms\" to edit."`
+}
+
+func (c accordAliasCmd) Run() error {
+	terms, err := accord.LoadTerms(c.Terms)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(terms.Models, func(m audit.Model) bool { return m.Name == c.Model })
+	if i < 0 {
+		return fmt.Errorf("%s declares no model %q: give the alias first, and then the model", c.Terms, c.Model)
+	}
+	return declare(c.Terms, audit.Model{Name: c.Alias, Profile: terms.Models[i].Profile})
+}
+
+// declare puts a model into a file of terms, where it replaces any model of the same name.
+func declare(path string, m audit.Model) error {
+	terms, err := accord.LoadTerms(path)
+	if err := errors.Join(err, m.Check()); err != nil {
+		return err
+	}
+	terms.Models = accord.WithModel(terms.Models, m)
+	if err := accord.Save(path+".new", terms); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
 type accordProposeCmd struct {
 	ClientFlags
-	Terms string `arg:"" type:"existingfile" help:"A file with all of the new terms: see \"tapseal accord terms\"."`
-	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
-	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
-	Force bool   `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
+	Terms string        `arg:"" type:"existingfile" help:"A file with all of the new terms: see \"tapseal accord terms\"."`
+	From  uint64        `required:"" xor:"when" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
+	In    time.Duration `required:"" xor:"when" placeholder:"TIME" help:"Instead, take the first epoch that begins after this long, as in 24h."`
+	Out   string        `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
+	Force bool          `help:"Take a vault out of service even if the stored data cannot spare it now, as when its key is stolen."`
 }
 
 func (c accordProposeCmd) Run(ctx context.Context) error {
@@ -88,13 +121,16 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
 	}
 	m := &audit.Amendment{Number: status.Amendments + 1, From: c.From}
+	if c.In > 0 {
+		m.From = audit.EarliestEpoch(status.Sealed) + uint64((c.In-1)/a.Policy.Epoch.Duration) + 1
+	}
 	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
 		return err
 	}
 	if err := audit.CheckChange(a, m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
 	}
-	if len(accord.Changes(a.Terms, m.Terms)) == 0 {
+	if len(accord.Describe(a, m)) == 0 {
 		return fmt.Errorf("%s changes nothing: edit it first", c.Terms)
 	}
 	if err := review(a, m, status); err != nil {
@@ -125,7 +161,7 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t au
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
-	earliest := audit.EarliestEpoch(a, &m.Terms, status.Sealed)
+	earliest := audit.EarliestEpoch(status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
@@ -134,7 +170,12 @@ func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
 	if m.From < earliest {
 		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
 	}
-	fmt.Printf("Amendment %d, from epoch %d:\n%s\n", m.Number, m.From, strings.Join(accord.Changes(a.Terms, m.Terms), "\n"))
+	epochs := time.Duration(m.From-status.Sealed-1) * a.Policy.Epoch.Duration
+	fmt.Printf("Amendment %d applies from epoch %d, which begins in about %v at most.\n", m.Number, m.From, epochs)
+	for _, change := range accord.Describe(a, m) {
+		fmt.Println("\n" + change)
+	}
+	fmt.Println()
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -95,21 +94,12 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// save writes the model to its own file, or into a file of terms, where it replaces any model of the same name.
+// save writes the model to its own file, or into a file of terms.
 func (c engineProfileCmd) save(m *audit.Model) error {
 	if c.Out != "" {
 		return accord.SaveModel(c.Out, *m)
 	}
-	terms, err := accord.LoadTerms(c.Terms)
-	if err != nil {
-		return err
-	}
-	terms.Models = append(slices.DeleteFunc(terms.Models, func(old audit.Model) bool { return old.Name == m.Name }), *m)
-	draft := c.Terms + ".new"
-	if err := accord.Save(draft, terms); err != nil {
-		return err
-	}
-	return os.Rename(draft, c.Terms)
+	return declare(c.Terms, *m)
 }
 
 type engineCheckCmd struct {

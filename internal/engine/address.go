@@ -3,8 +3,11 @@ package engine
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // An Address says where a model runs. Its text form, for flags and files, is NAME=URL.
@@ -24,20 +27,31 @@ func (a *Address) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Connect returns clients of the servers at some addresses, by model name. keyFile holds the servers' API key,
+// Servers are clients of inference servers, each with the name of the model that it was given for.
+type Servers []*Server
+
+// For returns the servers that may have a model's profile: those given for any name that has stood for it. So an alias
+// needs no servers of its own, and a name's servers may have its old weights or its new. Known answers tell which.
+func (all Servers) For(a *audit.Accord, m *audit.Model) Servers {
+	profile := m.Digest()
+	return slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return !Serves(&m.Profile) || !audit.HasDeclared(a, s.model, profile) })
+}
+
+// Connect returns clients of the servers at some addresses, in the same order. keyFile holds the servers' API key,
 // and is "" if they have none.
-func Connect(addresses []Address, keyFile string, timeout time.Duration) (map[string][]*Server, error) {
+func Connect(addresses []Address, keyFile string, timeout time.Duration) (Servers, error) {
 	key, err := ReadKey(keyFile)
 	if err != nil {
 		return nil, err
 	}
-	servers := map[string][]*Server{}
+	var servers Servers
 	for _, a := range addresses {
 		s, err := NewServer(a.URL, Options{Key: key, Timeout: timeout})
 		if err != nil {
 			return nil, err
 		}
-		servers[a.Model] = append(servers[a.Model], s)
+		s.model = a.Model
+		servers = append(servers, s)
 	}
 	return servers, nil
 }

@@ -89,7 +89,7 @@ func serve(t *testing.T, m *audit.Model, x *link.Exchange, each func(cancel func
 func newPool(t *testing.T, m *audit.Model, restartTime time.Duration, servers ...*Server) *Pool {
 	return NewPool(t.Context(), PoolConfig{
 		Servers: servers, RestartTime: restartTime, Log: slog.New(slog.DiscardHandler),
-		Model: func() (*audit.Model, audit.Hash) { return m, m.Digest() },
+		Model: m,
 	})
 }
 

@@ -31,12 +31,10 @@ const (
 	maxStartDelay = 20 * time.Second
 )
 
-// PoolConfig describes the servers of one model.
+// PoolConfig describes the servers that may have one profile.
 type PoolConfig struct {
 	Servers []*Server
-	// Model returns the model as it is declared now, and its profile's digest, or nil if it may not be served.
-	// An amendment can change that at any time.
-	Model func() (*audit.Model, audit.Hash)
+	Model   *audit.Model
 	// Unchecked has the pool use servers without comparing them to the profile. The check protects only the
 	// operator, from its own mistakes: the audit does not rely on it.
 	Unchecked bool
@@ -46,14 +44,14 @@ type PoolConfig struct {
 	Log         *slog.Logger
 }
 
-// A Pool is the [inference.Engine] of one model. It gives each exchange to the least busy of its servers that is in
-// service. A server enters service by giving the profile's known answers, and leaves when it stops responding or
-// the profile changes.
+// A Pool is the [inference.Engine] of one profile. It gives each exchange to the least busy of its servers that is in
+// service. A server enters service by giving the profile's known answers, and leaves when it stops responding.
 //
 // An exchange that fails is blamed on the input, unless the server then fails its own check too, and is not excused.
 // The operator could give that finish reason to any exchange, so a cheat gains nothing by this rule.
 type Pool struct {
 	config  PoolConfig
+	digest  audit.Hash // of the profile
 	members []*member
 	turn    atomic.Uint64 // breaks ties between servers
 }
@@ -96,7 +94,7 @@ func (m *member) takeSuspicion() (rechecked chan struct{}) {
 // NewPool returns a pool that watches its servers until ctx ends. It first waits for one check of each, so that
 // a gateway does not begin by refusing requests.
 func NewPool(ctx context.Context, config PoolConfig) *Pool {
-	p := &Pool{config: config}
+	p := &Pool{config: config, digest: config.Model.Digest()}
 	starting, started := context.WithTimeout(ctx, maxStartDelay)
 	defer started()
 	var checks sync.WaitGroup
@@ -136,7 +134,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		if works {
 			lastWorked = time.Now()
 		}
-		misconfigured := errors.Is(err, inference.ErrWrongAnswer) || errors.Is(err, errUndeclared)
+		misconfigured := errors.Is(err, inference.ErrWrongAnswer)
 		m.excused.Store(works || !misconfigured && time.Since(lastWorked) < p.config.RestartTime)
 		if err != nil {
 			m.inService.Store(nil)
@@ -150,7 +148,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		if now := fmt.Sprint(err); now != logged {
 			logged = now
 			if err != nil {
-				p.config.Log.Error("an engine is out of service", "url", m.server.url, "why", err)
+				p.config.Log.Error("an engine is out of service for this profile", "url", m.server.url, "why", err)
 			} else {
 				p.config.Log.Info("an engine is in service", "url", m.server.url)
 			}
@@ -167,24 +165,19 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	}
 }
 
-var errUndeclared = errors.New("the accord does not declare its model, or is about to replace its profile; check the name in --engine, and the accord's amendments")
-
 // poll returns an error if a server must be out of service. Otherwise it puts the server into service.
 //
 // A server whose model has hung can still report its status. So one that is suspect, because it has failed an
 // exchange, must give the known answers again. It stays in service meanwhile. Otherwise, any client that can make an
 // exchange fail could take the server away from the other clients.
 func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
-	model, digest := p.config.Model()
-	if model == nil {
-		return errUndeclared
-	}
+	model := p.config.Model
 	st, err := m.server.status(ctx, model.Name)
 	if err != nil {
 		return err
 	}
 	old := m.inService.Load()
-	unchanged := old != nil && old.digest == digest && old.modelID == st.modelID && (p.config.Unchecked || st.check(model) == nil)
+	unchanged := old != nil && old.modelID == st.modelID && (p.config.Unchecked || st.check(model) == nil)
 	if !unchanged {
 		m.inService.Store(nil)
 	} else if !suspect {
@@ -195,18 +188,17 @@ func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 			return Explain(err)
 		}
 	}
-	m.inService.Store(&target{Server: m.server, model: model, digest: digest, modelID: st.modelID})
+	m.inService.Store(&target{Server: m.server, model: model, digest: p.digest, modelID: st.modelID})
 	return nil
 }
 
-// pick returns the least busy server that is in service with the declared profile, or nil.
+// pick returns the least busy server that is in service, or nil.
 func (p *Pool) pick(except []*member) (best *member, t *target) {
-	_, digest := p.config.Model()
 	turn := p.turn.Add(1)
 	for i := range p.members {
 		m := p.members[(turn+uint64(i))%uint64(len(p.members))]
 		candidate := m.inService.Load()
-		if !slices.Contains(except, m) && candidate != nil && candidate.digest == digest && (best == nil || m.running.Load() < best.running.Load()) {
+		if !slices.Contains(except, m) && candidate != nil && (best == nil || m.running.Load() < best.running.Load()) {
 			best, t = m, candidate
 		}
 	}

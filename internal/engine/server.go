@@ -12,6 +12,7 @@ package engine
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ type Options struct {
 // A Server is a client of one inference server. It is safe for concurrent use.
 type Server struct {
 	url           string // without the /v1
+	model         string // the name that it was given for, if any
 	local         bool   // it is on this machine
 	authorization string // for our own requests
 	timeout       time.Duration
@@ -178,7 +180,7 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 	}
 	m := list.Data[0]
 	for _, other := range list.Data {
-		if other.ID == name {
+		if other.ID == cmp.Or(s.model, name) {
 			m = other
 		}
 	}

@@ -67,7 +67,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 	switch role {
 	case audit.Replayer:
-		engines, err := f.replayers(hooks.Replayer)
+		engines, err := f.replayers(self, hooks.Replayer)
 		if err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	engines := gateway.Engines{Requests: engine, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
+	engines := gateway.Engines{Requests: engine, Lacks: engine.Lacks, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, hooks.IdleWorkers))}
 	if hooks.WrapEngines != nil {
 		engines = hooks.WrapEngines(engines)
 	}

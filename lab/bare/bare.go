@@ -17,12 +17,17 @@ import (
 
 // Serve answers clients on l from the engine, which has the given models, until ctx ends.
 func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*audit.Model, o api.Options) error {
-	return api.Serve(ctx, l, &backend{engine: engine, models: models}, o)
+	b := &backend{engine: engine, models: models, profiles: map[string]audit.Hash{}}
+	for _, m := range models {
+		b.profiles[m.Name] = m.Digest()
+	}
+	return api.Serve(ctx, l, b, o)
 }
 
 type backend struct {
 	engine    inference.Engine
 	models    []*audit.Model
+	profiles  map[string]audit.Hash // by name
 	exchanges atomic.Uint64
 }
 
@@ -30,6 +35,7 @@ func (b *backend) Models() []*audit.Model { return b.models }
 
 func (b *backend) Start(call *api.Call) (func(audit.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Authorization: call.Authorization}
+	x.Profile = b.profiles[x.Model]
 	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })
 	return func(audit.FinishReason) { cancel() }, nil

@@ -1,6 +1,7 @@
 package cheat
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -123,7 +124,7 @@ func (e *engine) next(x *link.Exchange) (answer answerer) {
 
 // deliver emits a finished answer to x as if it were being generated.
 func (e *engine) deliver(ctx context.Context, x *link.Exchange, pieces []link.Piece, emit func(*link.Piece)) {
-	began, next := time.Now(), link.Piece{Exchange: x.Number, Profile: e.profiles[x.Model]}
+	began, next := time.Now(), link.Piece{Exchange: x.Number, Profile: cmp.Or(x.Profile, e.profiles[x.Model])}
 	for n := range pieces {
 		next.Extend(&pieces[n])
 		if e.pace == 0 || n == len(pieces)-1 {

@@ -20,7 +20,7 @@ import (
 type Engines struct {
 	Serve         []engine.Address `json:"serve"` // every gateway uses all of them
 	ServeKeyFile  string           `json:"serve_key_file"`
-	Replay        []engine.Address `json:"replay"` // each model's are dealt to the replayers in turn
+	Replay        []engine.Address `json:"replay"` // each model's are dealt to the replayers in turn, or shared if there are too few
 	ReplayKeyFile string           `json:"replay_key_file"`
 
 	// TokenWork is what a token earns in each model that a new cluster declares from a replay engine. Such an engine does not
@@ -37,16 +37,17 @@ func (e Engines) declare(ctx context.Context, models []audit.Model) ([]audit.Mod
 	}
 	for _, at := range slices.Concat(e.Replay, e.Serve) {
 		i := slices.IndexFunc(models, func(m audit.Model) bool { return m.Name == at.Model })
+		first := slices.IndexFunc(e.Replay, func(other engine.Address) bool { return other.Model == at.Model })
 		switch {
 		case i >= 0 && !engine.Serves(&models[i].Profile):
 			return nil, fmt.Errorf("%s is the name of a stand-in model; give the engine's model another", at.Model)
 		case i >= 0:
-		case servers[at.Model] == nil:
+		case first < 0:
 			return nil, fmt.Errorf("--engine %s needs --replay-engine %s=URL, a server on which the checkers replay it", at, at.Model)
 		default:
-			m, err := servers[at.Model][0].Describe(ctx, at.Model)
+			m, err := servers[first].Describe(ctx, at.Model)
 			if err == nil && e.TokenWork > 0 {
-				err = servers[at.Model][0].DeclareWork(ctx, m, e.TokenWork, 0)
+				err = servers[first].DeclareWork(ctx, m, e.TokenWork, 0)
 			}
 			if err != nil {
 				return nil, err
@@ -89,8 +90,11 @@ func (e Engines) flags(name string) (flags []string) {
 	case site.Replayer:
 		for _, at := range e.Replay {
 			peers := slices.DeleteFunc(slices.Clone(e.Replay), func(other engine.Address) bool { return other.Model != at.Model })
-			if flag := "--replay-engine=" + peers[number%len(peers)].String(); !slices.Contains(flags, flag) {
-				flags = append(flags, flag)
+			for i := range peers {
+				flag := "--replay-engine=" + peers[(number+i)%len(peers)].String()
+				if (len(peers) < audit.Checkers || (number+i)%len(peers)%audit.Checkers == number) && !slices.Contains(flags, flag) {
+					flags = append(flags, flag)
+				}
 			}
 		}
 		if e.ReplayKeyFile != "" {

@@ -40,7 +40,7 @@ const (
 
 // Options configure an Engine. The zero value serves the declared models as fast as it can.
 type Options struct {
-	Models     []*Model // default: Declared()
+	Models     []*Model // default: Declared() and Retrained()
 	Pace       float64  // tokens a second for each stream, which is an exchange in progress; 0 for no limit
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
 	Links      int      // how many links share the engine, each of which may have MaxStreams; default 1
@@ -51,14 +51,15 @@ type Options struct {
 	Hardware *hardware.Pool
 }
 
-// An Engine is a link.Engine that serves models with continuous batching: exchanges can join and leave a
+// An Engine is a inference.Engine that serves models with continuous batching: exchanges can join and leave a
 // batch between any two steps. It is safe for concurrent use.
 //
 // A streamed answer's first token is emitted at once, and later tokens are emitted several at a time. An
 // unstreamed answer is emitted as one piece. Every exchange gets a last piece, which has a finish reason.
 // [Model.Replay] can reproduce any prefix of an exchange's pieces.
 type Engine struct {
-	pools      map[string][]*worker // by model name
+	pools      map[audit.Hash][]*worker // by profile
+	profiles   map[string]audit.Hash    // by name, for an exchange that did not come through a tap
 	hardware   *hardware.Pool
 	maxStreams int64 // of all links together
 	links      int64
@@ -83,7 +84,8 @@ func NewEngine(o Options) *Engine {
 	}
 	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
 	e := &Engine{
-		pools:      map[string][]*worker{},
+		pools:      map[audit.Hash][]*worker{},
+		profiles:   map[string]audit.Hash{},
 		hardware:   o.Hardware,
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
 		fill:       4,
@@ -108,15 +110,16 @@ func NewEngine(o Options) *Engine {
 		func() float64 { return float64(e.unread.Load()) })
 
 	if o.Models == nil {
-		o.Models = Declared()
+		o.Models = builtIn()
 	}
 	origin := time.Now()
 	for _, m := range o.Models {
 		profile := m.profile()
 		digest := profile.Digest()
+		e.profiles[m.name] = digest
 		for range workers {
 			w := &worker{engine: e, model: m, profile: digest, wake: make(chan struct{}, 1)}
-			e.pools[m.name] = append(e.pools[m.name], w)
+			e.pools[digest] = append(e.pools[digest], w)
 			if o.Pace > 0 {
 				go w.runPaced(newSchedule(o.Pace, origin))
 			} else {
@@ -130,9 +133,12 @@ func NewEngine(o Options) *Engine {
 // Capacity returns how many exchanges each link may have in the engine at once.
 func (e *Engine) Capacity() int { return int(e.maxStreams / e.links) }
 
-// Start implements link.Engine. The exchange must not change afterwards.
+// Start implements inference.Engine. The exchange must not change afterwards.
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	pool := e.pools[x.Model]
+	pool := e.pools[x.Profile]
+	if x.Profile == (audit.Hash{}) {
+		pool = e.pools[e.profiles[x.Model]]
+	}
 	refusal, unread := audit.Unavailable, 0
 	if len(x.Prompt) > longPrompt || !link.PlainPrompt(x.Prompt) {
 		unread = len(x.Prompt)

@@ -58,6 +58,12 @@ var declared = sync.OnceValue(func() []*Model {
 	return []*Model{seeded("nano", 16, 11), seeded("small", 64, 3)}
 })
 
+// Retrained returns nano with other weights, which an amendment can declare in its place.
+var Retrained = sync.OnceValue(func() *Model { return seeded("nano", 16, 12) })
+
+// builtIn returns every model that engines and replayers have.
+func builtIn() []*Model { return append([]*Model{Retrained()}, declared()...) }
+
 // Named returns the declared model of that name, or nil.
 func Named(name string) *Model {
 	for _, m := range declared() {

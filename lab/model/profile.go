@@ -42,7 +42,7 @@ func (m *Model) Declaration() audit.Model {
 // Replayer returns the replayer for a declared model, or nil unless it is a stand-in whose weights this
 // build has. The caller must still check the known answers.
 func Replayer(m *audit.Model) inference.Replayer {
-	for _, ours := range declared() {
+	for _, ours := range builtIn() {
 		if m.Engine == EngineName && m.Weights == ours.digest {
 			return ours
 		}

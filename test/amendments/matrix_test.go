@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -67,6 +68,8 @@ var kinds = []kind{
 	{name: "rekey-replica", changes: func(c *bubble.Cluster) changes { return changes{c.NewKey("replica-1")} }},
 	{name: "rekey-checkers-and-openings", changes: func(c *bubble.Cluster) changes { return changes{c.NewOpeningKey()} }},
 	{name: "rekey-office-and-operator", changes: func(c *bubble.Cluster) changes { return changes{c.NewKey("office-0", "operator")} }},
+
+	{name: "new-weights", changes: func(c *bubble.Cluster) changes { return changes{c.Declare("nano", model.Retrained())} }},
 }
 
 // victims has, for each role, the node that an amendment is about and one that it is not.

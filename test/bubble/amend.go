@@ -75,7 +75,7 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 		return 0, fmt.Errorf("the ledger did not take the amendment: %w", err)
 	}
 	from = c.Accord().Amendments()[len(earlier)].From
-	c.Note("amendment %d applies from epoch %d: %.300s", len(earlier)+1, from, strings.Join(accord.Changes(a.Terms, terms), "; "))
+	c.Note("amendment %d applies from epoch %d: %.300s", len(earlier)+1, from, strings.Join(accord.Describe(a, &c.Accord().Amendments()[len(earlier)]), " "))
 	time.AfterFunc(administratorDelay, c.replaceStale)
 	for _, n := range terms.Nodes {
 		if _, existed := a.Node(n.Name); !existed {
@@ -94,7 +94,7 @@ func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
 	if err != nil {
 		return err
 	}
-	m := &audit.Amendment{Number: 1, From: audit.EarliestEpoch(a, &terms, status.Sealed), Terms: terms}
+	m := &audit.Amendment{Number: 1, From: audit.EarliestEpoch(status.Sealed), Terms: terms}
 	for _, earlier := range a.Amendments() {
 		m.Number, m.From = earlier.Number+1, max(m.From, earlier.From+1)
 	}
@@ -214,6 +214,13 @@ func (c *Cluster) SetModels(names ...string) Change {
 		for _, name := range names {
 			t.Models = append(t.Models, model.Named(name).Declaration())
 		}
+	}
+}
+
+// Declare makes a name stand for a built-in model's profile. So it gives a model new weights, or adds or moves an alias.
+func (c *Cluster) Declare(name string, m *model.Model) Change {
+	return func(t *audit.Terms) {
+		t.Models = accord.WithModel(t.Models, audit.Model{Name: name, Profile: m.Declaration().Profile})
 	}
 }
 

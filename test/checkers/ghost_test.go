@@ -48,7 +48,9 @@ func (c *testCluster) replaceEngine(n int, fails engineFault) {
 	name := fmt.Sprint("replayer-", n)
 	c.Wrap(name, func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
-			return checker.RunReplayer(ctx, self, func(m *audit.Model) inference.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
+			return checker.RunReplayer(ctx, self, func(m *audit.Model) []inference.Replayer {
+				return []inference.Replayer{faultyEngine{model.Replayer(m), fails}}
+			}, idle.CPU{})
 		}
 	})
 	c.Restart(name)

@@ -60,11 +60,11 @@ func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
 // terms. If that epoch is sealed too soon for the amendment, amend tries again with a later one.
 func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 	c.t.Helper()
-	file, terms := c.editTerms(edit)
-	proposal, a, slack := filepath.Join(c.t.TempDir(), "proposal"), must(accord.Load(c.desk.Accord())), 0
+	file, _ := c.editTerms(edit)
+	proposal, slack := filepath.Join(c.t.TempDir(), "proposal"), 0
 	harness.Eventually(c.t, "the amendment to come in time", func() bool {
 		slack++
-		from = int(audit.EarliestEpoch(a, terms, uint64(len(c.Epochs())))) + slack
+		from = int(audit.EarliestEpoch(uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
 			result = c.accord("enact", proposal, "--sign")
@@ -291,7 +291,7 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	}
 	harness.Must(t, "accord", "propose", file, "--from=1000", "--out", proposal, "--dir", desk)
 
-	if shown := c.accord("enact", proposal); !strings.Contains(shown.Stdout, "- samples = 20\n+ samples = 2\n") {
+	if shown := c.accord("enact", proposal); !strings.Contains(shown.Stdout, "the policy changes: samples 2 (was 20). Nothing stops.") {
 		t.Errorf("the office is shown %+v", shown)
 	}
 	wantFailure(t, 2, "as [office]", "accord", "enact", proposal, "--sign", "--as=gateway-0", "--dir", desk)

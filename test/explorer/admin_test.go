@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -129,10 +130,14 @@ func (a *action) retireNode() {
 	a.amend("retire "+name, []string{name}, a.Retire(name))
 }
 
-// changeModels declares or withdraws the second model, which some clients ask for in any case.
+// changeModels declares or withdraws the second model, which some clients ask for in any case. It also gives the first
+// model, which all the others ask for, the weights that it does not have now.
 func (a *action) changeModels() {
-	models := []string{"nano", "small"}[:3-len(a.Accord().Models)]
-	a.amend("declare only "+strings.Join(models, " and "), nil, a.SetModels(models...))
+	models, weights := []string{"nano", "small"}[:3-len(a.Accord().Models)], model.Retrained()
+	if nano, _ := a.Accord().Model("nano"); nano.Weights == weights.Declaration().Weights {
+		weights = model.Named("nano")
+	}
+	a.amend("declare only "+strings.Join(models, " and ")+", with other weights for nano", nil, a.SetModels(models...), a.Declare("nano", weights))
 }
 
 func (a *action) changePolicy() {

@@ -409,8 +409,8 @@ func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	})
 }
 
-// A tap starts with the first accord, so it must read the amendments before it serves. Otherwise it could admit a
-// request for a retired model, which would be a mismatch for an honest operator (P7).
+// A tap starts with the first accord, so it must read the amendments before it serves. Otherwise a restart would
+// bring retired models back.
 func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
@@ -431,8 +431,8 @@ func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 		r.run("tap-0", runTap)
 		self := r.nodes["tap-0"]
 		nodetest.Eventually(t, "the tap to serve", func() bool { return self.Ready() == nil })
-		if self.Accord().Serves("nano", self.Epoch()) {
-			t.Error("the tap serves a model that is retired")
+		if self.Accord().AmendmentCount() == 0 {
+			t.Error("the tap serves without having heard that a model is to be retired")
 		}
 	})
 }

@@ -123,6 +123,13 @@ func (r *Relay) statement() wire.Standby {
 	return wire.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
 }
 
+// Published returns the last epoch that a majority of the replicas has called published, and whether that is up to date.
+func (r *Relay) Published() (epoch uint64, inTouch bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status.Published, r.inTouch()
+}
+
 // offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
 func (r *Relay) offered() uint64 {
 	epoch := r.status.Settled

@@ -92,10 +92,9 @@ func (r Report) Passed() bool { return r.Count("")[Replayed] > 0 && len(r.Proble
 func Run(ctx context.Context, c Config) (Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	digest := c.Model.Digest()
 	pool := engine.NewPool(ctx, engine.PoolConfig{
 		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		Model: func() (*audit.Model, audit.Hash) { return c.Model, digest },
+		Model: c.Model,
 	})
 	if pool.InService() == 0 {
 		return nil, fmt.Errorf("no engine answers at %s; check the URL, and the key if it needs one", c.Serve)

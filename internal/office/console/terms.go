@@ -61,7 +61,7 @@ type Amendment struct {
 	From    uint64    `json:"from_epoch"`
 	InForce bool      `json:"in_force"`
 	Since   time.Time `json:"since,omitzero"`
-	Changes []string  `json:"changes"` // as [accord.Changes] gives them
+	Changes []string  `json:"changes"` // as [accord.Describe] gives them
 }
 
 var parties = []Party{
@@ -95,7 +95,7 @@ func (q *query) terms() (any, error) {
 	}
 	for _, m := range slices.Backward(q.accord.Amendments()) {
 		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= q.snapshot.Last()+1}
-		shown.Changes = append([]string{}, accord.Changes(q.accord.At(m.From-1).Terms, m.Terms)...)
+		shown.Changes = append([]string{}, accord.Describe(q.accord.At(m.From-1), &m)...)
 		if before, err := q.snapshot.epoch(m.From - 1); err == nil {
 			shown.Since = before.Time.UTC()
 		}

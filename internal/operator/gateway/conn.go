@@ -159,7 +159,7 @@ func (c *conn) paceOf(x *link.Exchange) time.Duration {
 	if !a.Policy.Schedule.On() || !x.Stream || !link.PlainPrompt(x.Prompt) || c.engines.HideDelays {
 		return 0
 	}
-	m, _ := a.Model(x.Model)
+	m := a.Profile(x.Profile)
 	if m == nil {
 		return 0
 	}
@@ -320,7 +320,7 @@ func (c *conn) send(ctx context.Context) error {
 	var noteTold sync.Once
 	for data, behind := []byte(nil), false; ; {
 		refusing := c.ready() != nil
-		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity, Behind: behind}); err != nil {
+		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity, Behind: behind, Lacks: c.engines.lacks()}); err != nil {
 			return err
 		}
 		if !refusing {
@@ -363,7 +363,7 @@ func (c *conn) awaitVaults(ctx context.Context, write *retention.Confirmation) e
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(link.SilenceLimit / 3):
-			if err := c.stream.Send(&linkpb.Message{Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {
+			if err := c.stream.Send(&linkpb.Message{Refusing: c.ready() != nil, Capacity: c.capacity, Lacks: c.engines.lacks()}); err != nil {
 				return err
 			}
 		}

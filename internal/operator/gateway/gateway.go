@@ -34,8 +34,19 @@ type Engines struct {
 	Requests inference.Engine // for those of clients
 	Seeds    inference.Engine // for seeds of idle work, usually an [Idler]; if it is nil, they are refused
 
+	// Lacks, if set, returns the digests of the profiles that Requests cannot serve now, one after another. Taps send
+	// those requests to another gateway.
+	Lacks func() []byte
+
 	// HideDelays keeps taps from being told that streams are behind the pace. Only a cheat sets it.
 	HideDelays bool
+}
+
+func (e *Engines) lacks() []byte {
+	if e.Lacks == nil {
+		return nil
+	}
+	return e.Lacks()
 }
 
 // gateway is the state that all connections from taps share.

@@ -222,7 +222,7 @@ func (s State) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
 	if err := audit.CheckChange(s.Accord, m.Terms); err != nil {
 		return nil, err
 	}
-	earliest := audit.EarliestEpoch(s.Accord, &m.Terms, s.LastSealed())
+	earliest := audit.EarliestEpoch(s.LastSealed())
 	if m.From < earliest {
 		return nil, fmt.Errorf("these terms can start at epoch %d or later", earliest)
 	}

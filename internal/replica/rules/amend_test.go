@@ -15,7 +15,7 @@ import (
 func withdrawal(w *rulestest.World, from func(earliest uint64) uint64) (*audit.Amendment, *audit.Accord) {
 	m := &audit.Amendment{Number: 1, Terms: w.Accord.Terms}
 	m.Terms.Models = []audit.Model{nodetest.Model("successor")}
-	m.From = from(audit.EarliestEpoch(w.Accord, &m.Terms, w.State().LastSealed()))
+	m.From = from(audit.EarliestEpoch(w.State().LastSealed()))
 	m.Agree(w.Accord, w.Keys[accord.OperatorName])
 	w.SignAs(m, "office-0")
 	amended, err := w.Accord.Amend(m)

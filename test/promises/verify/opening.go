@@ -15,7 +15,7 @@ type Opening struct {
 	Salt          Hash
 	Request, Text []byte   // the request in canonical form, and the answer as far as the challenge reaches
 	Ending        Ending   // zero unless the challenge reaches it
-	Declared      bool     // whether it names the profile that its epoch's terms give the model
+	Declared      bool     // whether it names a profile that the terms of its epoch, or an earlier one, give the model
 	Sizes         []uint32 // of the frame's leaves, for a sample by byte
 	Results       []byte   // of idle work, if the exchange is a seed
 
@@ -55,8 +55,10 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 		profile = r.hash()
 		r.require(profile != Hash{}, "piece: its profile is zero")
 	}
-	declared, known := a.at(b.Epoch).models[model]
-	o.Declared = known && profile == declared
+	o.Declared = slices.ContainsFunc(a.since(0), func(t terms) bool {
+		declared, known := t.models[model]
+		return t.from <= b.Epoch && known && profile == declared
+	})
 	text, metadata, ending := r.bytes(), r.bytes(), r.ending()
 	if ending.Finish == worked {
 		n := len(metadata)

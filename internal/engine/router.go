@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
+)
+
+// followInterval is how often a router looks for amendments.
+const followInterval = 50 * time.Millisecond
+
+// RouterConfig describes a gateway's servers.
+type RouterConfig struct {
+	Servers Servers
+	// Terms returns the accord and the open epoch, as far as the gateway knows them.
+	Terms func() (*audit.Accord, uint64)
+	// BuiltIn serves the profiles that are not for an outside server. It may be nil.
+	BuiltIn inference.Engine
+
+	// These are as in [PoolConfig].
+	Unchecked   bool
+	RestartTime time.Duration
+	Log         *slog.Logger
+}
+
+// A Router is the [inference.Engine] of a gateway. It has a [Pool] for each profile that a tap may ask for, now or under an
+// amendment that is still to apply. So a model's old and new weights are in service together, and the gateway need
+// not know when each tap changes over.
+type Router struct {
+	config RouterConfig
+	routes atomic.Pointer[map[audit.Hash]route] // by profile; a stored map is never changed
+}
+
+type route struct {
+	pool *Pool              // nil if the profile has no servers, or they have not been checked yet
+	stop context.CancelFunc // stops the pool
+}
+
+// NewRouter returns a router that follows the accord and watches the servers until ctx ends. Like [NewPool], it first
+// waits for one check of each.
+func NewRouter(ctx context.Context, config RouterConfig) *Router {
+	r := &Router{config: config}
+	r.routes.Store(new(map[audit.Hash]route))
+	a, epoch := config.Terms()
+	r.follow(ctx, a, epoch)
+	go func() {
+		for sleep.For(ctx, followInterval) {
+			if latest, open := config.Terms(); latest != a || open != epoch {
+				a, epoch = latest, open
+				r.follow(ctx, a, epoch)
+			}
+		}
+	}()
+	return r
+}
+
+// follow starts and stops pools, so that they are those of the given epoch.
+func (r *Router) follow(ctx context.Context, a *audit.Accord, epoch uint64) {
+	// A tap goes by the last seal that it has verified, and stops if that is older than this.
+	lag := 3 + uint64(a.Policy.Overdue.Duration/a.Policy.Epoch.Duration)
+	old, routes := *r.routes.Load(), map[audit.Hash]route{}
+	for terms := range a.Since(epoch - min(lag, epoch)) {
+		for i := range terms.Models {
+			if m, profile := terms.Model(terms.Models[i].Name); Serves(&m.Profile) || r.config.BuiltIn == nil {
+				routes[profile] = old[profile]
+			}
+		}
+	}
+	r.routes.Store(new(maps.Clone(routes))) // Checks take time, and meanwhile taps must hear that the new profiles are lacking.
+
+	var mu sync.Mutex
+	var starting sync.WaitGroup
+	for profile, was := range maps.Clone(routes) {
+		m := a.Profile(profile)
+		servers := r.config.Servers.For(a, m)
+		if len(servers) == 0 || was.pool != nil && len(was.pool.members) == len(servers) {
+			continue
+		}
+		starting.Go(func() {
+			watching, stop := context.WithCancel(ctx)
+			pool := NewPool(watching, PoolConfig{
+				Servers: servers, Model: m, Unchecked: r.config.Unchecked, RestartTime: r.config.RestartTime,
+				Log: r.config.Log.With("model", m.Name, "profile", profile),
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			routes[profile] = route{pool, stop}
+		})
+	}
+	starting.Wait()
+	r.routes.Store(&routes)
+	for profile, was := range old {
+		if was.pool != nil && was.pool != routes[profile].pool {
+			was.stop() // Its exchanges run on.
+		}
+	}
+}
+
+// Start implements [inference.Engine].
+func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	to, routed := (*r.routes.Load())[x.Profile]
+	switch {
+	case to.pool != nil:
+		return to.pool.Start(x, emit)
+	case !routed && r.config.BuiltIn != nil:
+		return r.config.BuiltIn.Start(x, emit)
+	case !routed: // A tap that has been paused may ask for a profile that is long gone. That is not the operator's fault.
+		emit(&link.Piece{Exchange: x.Number, Finish: audit.Overloaded})
+	default:
+		emit(&link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
+	}
+	return func() {}
+}
+
+// Lacks returns the digests of the profiles that have no server in service, one after another.
+func (r *Router) Lacks() (digests []byte) {
+	for profile, to := range *r.routes.Load() {
+		if to.pool == nil || to.pool.InService() == 0 {
+			digests = append(digests, profile[:]...)
+		}
+	}
+	return digests
+}
+
+// InService returns how many servers are taking exchanges, for any profile.
+func (r *Router) InService() int {
+	var servers []*Server
+	for _, to := range *r.routes.Load() {
+		if to.pool == nil {
+			continue
+		}
+		for _, m := range to.pool.members {
+			if m.inService.Load() != nil && !slices.Contains(servers, m.server) {
+				servers = append(servers, m.server)
+			}
+		}
+	}
+	return len(servers)
+}

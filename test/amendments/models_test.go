@@ -1,0 +1,145 @@
+package amendments
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// seeded is a request that always gets the same text from the same weights.
+func seeded(name string) string {
+	return fmt.Sprintf(`{"model":%q,"max_tokens":20,"seed":1,"ignore_eos":true,"messages":[{"role":"user","content":"Hello"}]}`, name)
+}
+
+// textOf returns what a model answers to that request.
+func textOf(t *testing.T, c *bubble.Cluster, name string) string {
+	t.Helper()
+	a := c.Post("tap-0", seeded(name))
+	_, text, found := strings.Cut(string(a.Response), `"content":`)
+	if !a.Whole() || !found {
+		t.Fatalf("%s answers with status %d and %s", name, a.Status, a.Response)
+	}
+	return text
+}
+
+// Streams last four epochs, so many begin on the old weights and are drawn under the new terms.
+func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--models=nano", "--policy=max_age=1h")
+		old := textOf(t, c, "nano")
+		stop := c.StartLoad(bubble.Load{Rate: 20, Body: func(n int) string { return bubble.Request(fmt.Sprint(n), 10+n%5/4*400, n%2 == 0) }})
+		time.Sleep(3 * time.Second)
+		from := c.Amend(c.Declare("nano", model.Retrained()), c.Declare("previous", model.Named("nano")), c.Declare("latest", model.Retrained()))
+		if textOf(t, c, "nano") != old {
+			t.Error("the weights changed before their epoch")
+		}
+		c.WaitSealed(from)
+		if now := textOf(t, c, "nano"); now == old || textOf(t, c, "latest") != now || textOf(t, c, "previous") != old {
+			t.Error("nano and its alias should have the new weights, and the other name the old")
+		}
+		c.WaitSealed(from + 5)
+		history := stop()
+		if failed := history.Failed(); len(failed) > 0 {
+			t.Errorf("%d of %d requests failed, the first with status %d and %s", len(failed), len(history), failed[0].Status, failed[0].Response)
+		}
+		c.WantClean()
+		c.WantSealed(history...)
+		if s, findings := c.Standing(), c.Findings(); s.Overall != audit.Compliant || len(findings) > 0 {
+			t.Errorf("the standing is %s (%s), with %d findings", s.Overall, s.Because, len(findings))
+		}
+	})
+}
+
+// An engineFunc is a [inference.Engine].
+type engineFunc func(*link.Exchange, func(*link.Piece)) func()
+
+func (f engineFunc) Start(x *link.Exchange, emit func(*link.Piece)) func() { return f(x, emit) }
+
+// runGateway restarts a gateway with the engines that wrap makes of the stand-in.
+func runGateway(c *bubble.Cluster, name string, wrap func(standIn inference.Engine) gateway.Engines) {
+	c.Stop(name)
+	c.Wrap(name, func(daemon.Role) daemon.Role {
+		return func(ctx context.Context, self *node.Self) error {
+			standIn := model.NewEngine(model.Options{})
+			defer standIn.Close()
+			return gateway.Run(ctx, self, wrap(standIn), standIn.Capacity())
+		}
+	})
+	c.Restart(name)
+	c.WaitReady(name)
+}
+
+// Checkers accept any profile that the name has had, so only the tap keeps the operator from choosing.
+func TestTheOperatorCannotKeepTheOldWeights(t *testing.T) {
+	old := model.Named("nano").Declaration()
+	for _, admitsIt := range []bool{true, false} {
+		t.Run(fmt.Sprint("names the old profile: ", admitsIt), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := start(t, "--models=nano", "--taps=1")
+				runGateway(c, "gateway-0", func(standIn inference.Engine) gateway.Engines {
+					return gateway.Engines{Requests: engineFunc(func(x *link.Exchange, emit func(*link.Piece)) func() {
+						kept := *x
+						kept.Profile = old.Digest()
+						return standIn.Start(&kept, func(p *link.Piece) {
+							if p.Profile != (audit.Hash{}) && !admitsIt {
+								p.Profile = x.Profile
+							}
+							emit(p)
+						})
+					})}
+				})
+				c.WaitAnswer("tap-0", seeded("nano"))
+				c.WaitSealed(c.Amend(c.Declare("nano", model.Retrained())))
+				a := c.Post("tap-0", seeded("nano"))
+				if a.Whole() == admitsIt {
+					t.Errorf("the old weights' answer has the status %d", a.Status)
+				}
+				if sum := c.Settle(); (sum.Mismatch == 0) != admitsIt {
+					t.Errorf("the verdicts are %+v", sum)
+				}
+			})
+		})
+	}
+}
+
+func TestAGatewayNeedNotServeEveryModel(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t)
+		names := []string{"nano", "small"}
+		var misdirected atomic.Int32
+		for i, name := range c.Names("gateway") {
+			_, lacked := c.Accord().Model(names[i])
+			runGateway(c, name, func(standIn inference.Engine) gateway.Engines {
+				return gateway.Engines{Lacks: func() []byte { return lacked[:] }, Requests: engineFunc(func(x *link.Exchange, emit func(*link.Piece)) func() {
+					if x.Profile == lacked {
+						misdirected.Add(1)
+					}
+					return standIn.Start(x, emit)
+				})}
+			})
+		}
+		time.Sleep(time.Second)
+		misdirected.Store(0) // Probes came while only one gateway ran.
+		for _, tap := range c.Names("tap") {
+			if slices.ContainsFunc(names, func(name string) bool { return !c.Post(tap, seeded(name)).Whole() }) {
+				t.Errorf("%s does not serve both models", tap)
+			}
+		}
+		if n := misdirected.Load(); n > 0 {
+			t.Errorf("%d requests went to a gateway that lacks their model", n)
+		}
+	})
+}
