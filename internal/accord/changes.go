@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -19,6 +20,32 @@ func WithModel(models []audit.Model, m audit.Model) []audit.Model {
 		return append(slices.Clip(models), m)
 	}
 	return slices.Concat(models[:i], []audit.Model{m}, models[i+1:])
+}
+
+// attestingTime is ample for checkers whose engines are running to hear of a profile, try its known answers and attest it.
+const attestingTime = 10 * time.Second
+
+// Earliest returns the first epoch from which the parties should let the terms t apply, given the last sealed epoch. The
+// ledger would take the epoch after the open one, but that may begin at any moment, and taps refuse a profile until it is attested.
+func Earliest(a *audit.Accord, t *audit.Terms, sealed uint64) uint64 {
+	if slices.ContainsFunc(t.Models, func(m audit.Model) bool { return !slices.ContainsFunc(a.Models, sameProfile(m)) }) {
+		return EpochAfter(a, sealed, attestingTime)
+	}
+	return audit.EarliestEpoch(sealed)
+}
+
+// EpochAfter returns the first epoch that is sure not to begin within the given time.
+func EpochAfter(a *audit.Accord, sealed uint64, wait time.Duration) uint64 {
+	epoch := audit.EarliestEpoch(sealed)
+	for ; wait > 0; epoch++ {
+		wait -= a.At(epoch).Policy.Epoch.Duration
+	}
+	return epoch
+}
+
+func sameProfile(m audit.Model) func(audit.Model) bool {
+	profile := m.Digest()
+	return func(other audit.Model) bool { return other.Digest() == profile }
 }
 
 // Describe says in words what an amendment changes in the terms before it, and what that will interrupt. It is for a person
@@ -49,7 +76,7 @@ func Describe(before *audit.Accord, m *audit.Amendment) []string {
 		{"The checkers' draw key", was.CheckersDrawKey, is.CheckersDrawKey, "Draws wait until a checker is restarted with it."},
 	} {
 		if key.was != key.is {
-			said = append(said, fmt.Sprintf("%s becomes %s, from epoch %d. %s", key.name, key.is, m.From, key.effect))
+			said = append(said, fmt.Sprintf("%s becomes %x, from epoch %d. %s", key.name, key.is[:], m.From, key.effect))
 		}
 	}
 	if len(said) == 0 && (!reflect.DeepEqual(was.Nodes, is.Nodes) || !slices.EqualFunc(was.Models, is.Models, sameName)) {
@@ -67,12 +94,12 @@ func withoutTables(p audit.Policy) audit.Policy {
 
 func describeModels(was, is []audit.Model, from uint64) (said []string) {
 	for _, m := range is {
-		sameProfile := func(other audit.Model) bool { return other.Digest() == m.Digest() }
+		same := sameProfile(m)
 		old := slices.IndexFunc(was, func(other audit.Model) bool { return sameName(m, other) })
-		twin := cmp.Or(firstName(was, sameProfile), firstName(is, sameProfile))
+		twin := cmp.Or(firstName(was, same), firstName(is, same))
 		var s string
 		switch {
-		case old >= 0 && sameProfile(was[old]):
+		case old >= 0 && same(was[old]):
 			continue
 		case old < 0 && twin != m.Name:
 			s = fmt.Sprintf("From epoch %d, %s is an alias of %s.", from, m.Name, twin)
@@ -83,14 +110,14 @@ func describeModels(was, is []audit.Model, from uint64) (said []string) {
 		default:
 			s = fmt.Sprintf("From epoch %d, %s has a new profile, with %s.", from, m.Name, profileDifferences(was[old].Profile, m.Profile))
 		}
-		if slices.ContainsFunc(was, sameProfile) {
+		if slices.ContainsFunc(was, same) {
 			s += " That profile is declared already, so nothing stops."
 		} else {
 			s += " Its requests are refused from then on unless a gateway and all three checkers have an engine for it, so start those first."
 		}
 		if old >= 0 {
 			s += " Answers under way finish on the old profile, whose engines must run until those answers have their verdicts."
-			if behind := firstName(is, func(other audit.Model) bool { return other.Digest() == was[old].Digest() }); behind != "" {
+			if behind := firstName(is, sameProfile(was[old])); behind != "" {
 				s += fmt.Sprintf(" %s keeps the old profile.", behind)
 			}
 		}

@@ -122,7 +122,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	}
 	m := &audit.Amendment{Number: status.Amendments + 1, From: c.From}
 	if c.In > 0 {
-		m.From = audit.EarliestEpoch(status.Sealed) + uint64((c.In-1)/a.Policy.Epoch.Duration) + 1
+		m.From = accord.EpochAfter(a, status.Sealed, c.In)
 	}
 	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t au
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
-	earliest := audit.EarliestEpoch(status.Sealed)
+	earliest := accord.Earliest(a, &m.Terms, status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
 			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)

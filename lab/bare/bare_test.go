@@ -22,7 +22,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go bare.Serve(t.Context(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, api.Options{})
+	go bare.Serve(t.Context(), l, engine, []*audit.Model{new(model.Named("nano").Declaration())}, api.Options{})
 	ask := func(members string) string {
 		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
 			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))

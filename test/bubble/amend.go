@@ -94,7 +94,7 @@ func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
 	if err != nil {
 		return err
 	}
-	m := &audit.Amendment{Number: 1, From: audit.EarliestEpoch(status.Sealed), Terms: terms}
+	m := &audit.Amendment{Number: 1, From: accord.Earliest(a, &terms, status.Sealed), Terms: terms}
 	for _, earlier := range a.Amendments() {
 		m.Number, m.From = earlier.Number+1, max(m.From, earlier.From+1)
 	}
