@@ -32,7 +32,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -126,7 +125,7 @@ type Exchange struct {
 
 	// Profile is the digest of the profile that must answer. The tap chooses it, since only the tap knows on which side of an
 	// amendment it admitted the request. [Exchange.Code] leaves it out, because the answer's first piece repeats it.
-	Profile audit.Hash
+	Profile wire.Hash
 
 	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
 	// leaves it out, so it is never hashed, stored in the vaults or shown to the checkers.

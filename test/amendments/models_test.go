@@ -19,15 +19,15 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// seeded is a request that always gets the same text from the same weights.
-func seeded(name string) string {
-	return fmt.Sprintf(`{"model":%q,"max_tokens":20,"seed":1,"ignore_eos":true,"messages":[{"role":"user","content":"Hello"}]}`, name)
+// greedy is a request whose answer is too short to depend on anything but the weights.
+func greedy(name string) string {
+	return fmt.Sprintf(`{"model":%q,"max_tokens":4,"temperature":0,"ignore_eos":true,"messages":[{"role":"user","content":"Hello"}]}`, name)
 }
 
 // textOf returns what a model answers to that request.
 func textOf(t *testing.T, c *bubble.Cluster, name string) string {
 	t.Helper()
-	a := c.Post("tap-0", seeded(name))
+	a := c.Post("tap-0", greedy(name))
 	_, text, found := strings.Cut(string(a.Response), `"content":`)
 	if !a.Whole() || !found {
 		t.Fatalf("%s answers with status %d and %s", name, a.Status, a.Response)
@@ -89,6 +89,7 @@ func TestTheOperatorCannotKeepTheOldWeights(t *testing.T) {
 		t.Run(fmt.Sprint("names the old profile: ", admitsIt), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, "--models=nano", "--taps=1")
+				c.Stop(c.Names("gateway")[1:]...)
 				runGateway(c, "gateway-0", func(standIn inference.Engine) gateway.Engines {
 					return gateway.Engines{Requests: engineFunc(func(x *link.Exchange, emit func(*link.Piece)) func() {
 						kept := *x
@@ -101,9 +102,9 @@ func TestTheOperatorCannotKeepTheOldWeights(t *testing.T) {
 						})
 					})}
 				})
-				c.WaitAnswer("tap-0", seeded("nano"))
+				c.WaitAnswer("tap-0", greedy("nano"))
 				c.WaitSealed(c.Amend(c.Declare("nano", model.Retrained())))
-				a := c.Post("tap-0", seeded("nano"))
+				a := c.Post("tap-0", greedy("nano"))
 				if a.Whole() == admitsIt {
 					t.Errorf("the old weights' answer has the status %d", a.Status)
 				}
@@ -134,7 +135,7 @@ func TestAGatewayNeedNotServeEveryModel(t *testing.T) {
 		time.Sleep(time.Second)
 		misdirected.Store(0) // Probes came while only one gateway ran.
 		for _, tap := range c.Names("tap") {
-			if slices.ContainsFunc(names, func(name string) bool { return !c.Post(tap, seeded(name)).Whole() }) {
+			if slices.ContainsFunc(names, func(name string) bool { return !c.Post(tap, greedy(name)).Whole() }) {
 				t.Errorf("%s does not serve both models", tap)
 			}
 		}
