@@ -2,6 +2,7 @@ package console
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,8 +41,8 @@ func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
 		t.Errorf("in epoch 11, the models are %v and the rules %v", terms.Models, terms.Rules)
 	}
 	second, first := terms.Amendments[0], terms.Amendments[1]
-	if !first.InForce || !first.Since.Equal(w.epochs[9].Time) || second.InForce || !slices.Equal(second.Changes, []string{"- samples = 20", "+ samples = 77"}) {
+	if !first.InForce || !first.Since.Equal(w.epochs[9].Time) || second.InForce || len(second.Changes) != 1 || !strings.Contains(second.Changes[0], "samples 77 (was 20)") {
 		t.Errorf("the amendments are %+v", terms.Amendments)
 	}
-	c.wantOnPage(t, "/accord", "Not yet in force", "samples = 77", "which began on "+date(w.epochs[9].Time), "64 taps")
+	c.wantOnPage(t, "/accord", "Not yet in force", "samples 77", "which began on "+date(w.epochs[9].Time), "64 taps")
 }
