@@ -24,6 +24,7 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(ProbeReport) },
 	func() Fact { return new(Watch) },
 	func() Fact { return new(Measurement) },
+	func() Fact { return new(Incident) },
 	func() Fact { return new(Exhibit) },
 	func() Fact { return new(Summary) },
 	func() Fact { return new(Attestation) },

@@ -162,7 +162,7 @@ type Finding struct {
 	Count      uint64
 	Unanswered [Parties]uint64 // padded bytes, by the Party that ended the exchanges
 
-	Measurements []Measurement // in the order of their signers' names
+	Measurements []Measurement // those of its [Incident]
 	Exhibit      *Exhibit
 	Seals        []Published // of Epoch, after the one before if that is needed
 	Votes        []Vote

@@ -131,6 +131,7 @@ func TestALiarKeepsAFindingWithinTheHonestRangeAndMoreFactsTakeNothingBack(t *te
 		honest := map[string]time.Duration{}
 		for range 8 {
 			m := &audit.Measurement{Topic: topic, Epoch: 1, Length: time.Duration(random.IntN(100)), Signed: audit.Signed{Signer: fmt.Sprint("replica-", random.IntN(4))}}
+			m.Count, m.Epoch, m.Time = random.Uint64N(100), 1+random.Uint64N(100), time.UnixMilli(random.Int64N(100))
 			if m.Signer == "replica-0" {
 				m.Length *= time.Duration(random.IntN(3))
 			} else {
@@ -144,6 +145,8 @@ func TestALiarKeepsAFindingWithinTheHonestRangeAndMoreFactsTakeNothingBack(t *te
 			case len(found) == 0:
 			case n == 0 || found[0].Length > lengths[n-1] || n >= 2 && found[0].Length < lengths[n-2] || last != nil && found[0].Length < last.Length:
 				t.Fatalf("seed %d: the length is %v, with honest measurements of %v", seed, found[0].Length, lengths)
+			case last != nil && (found[0].Count < last.Count || found[0].Epoch > last.Epoch || found[0].Time.After(last.Time)):
+				t.Fatalf("seed %d: %+v became %+v", seed, last, found[0])
 			default:
 				last = found[0]
 			}
@@ -158,6 +161,7 @@ func FuzzFindings(f *testing.F) {
 		if finding.Exhibit != nil {
 			f.Add(audit.Marshal(finding.Exhibit))
 			f.Add(audit.Marshal(&finding.Measurements[0]))
+			f.Add(audit.Marshal(&audit.Incident{Measurement: finding.Measurements[0], Others: finding.Measurements[1:]}))
 		}
 	}
 	f.Add(audit.Marshal(&audit.Summary{Cosignatures: p.publish().Cosignatures, Participation: []audit.Participation{{Checker: "checker-0"}}}))

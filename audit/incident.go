@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 // what they amount to. The replicas do not agree on these facts, and one replica's word shows nothing.
 
 // A Measurement is what one replica saw of a topic by its own clocks: when it began, and for how long the next move was
-// the subject's. The replica replaces it with a fuller version while the wait goes on. A measurement of a topic that
+// the subject's. The replica signs a fuller version while the wait goes on. A measurement of a topic that
 // needs an [Exhibit] only says when the replica first held that exhibit.
 type Measurement struct {
 	Topic
@@ -29,7 +30,7 @@ type Measurement struct {
 }
 
 func (*Measurement) Kind() string  { return "measurement" }
-func (m *Measurement) Key() string { return "measurement/" + m.Topic.String() + "/" + m.Signer }
+func (m *Measurement) Key() string { return "measurement/" + m.Topic.String() }
 
 func (m *Measurement) Body(c *canon.Coder) {
 	m.Topic.code(c)
@@ -43,13 +44,106 @@ func (m *Measurement) Verify(a *Accord) error {
 	if causes[m.Cause].basis == fromEpoch || strings.Contains(m.Subject, "/") || m.Epoch == 0 || !m.Cause.isAboutLane() && m.Epoch != m.Number {
 		return fmt.Errorf("%s cannot be measured in epoch %d", m.Topic, m.Epoch)
 	}
+	if m.Cause.isAboutLane() { // The signer chose the epoch. Were it to choose the key too, an amendment could make m invalid.
+		return a.CheckSigned(m, wire.AnyEpoch, Replica)
+	}
 	return a.CheckSigned(m, m.Epoch, Replica)
 }
 
-// Replaces reports whether m is fuller than other, a version of the same measurement. The order is total, so that every
-// reader keeps the same version. A replica cannot shorten what it has said, though a longer version may have any count and date.
-func (m *Measurement) Replaces(other *Measurement) bool {
-	return cmp.Or(cmp.Compare(m.Length, other.Length), cmp.Compare(m.Count, other.Count), cmp.Compare(other.Epoch, m.Epoch), other.Time.Compare(m.Time)) > 0
+// figures has an order for each figure of a measurement. The first is the longest, the largest, or the earliest.
+var figures = [...]func(x, y Measurement) int{
+	func(x, y Measurement) int { return cmp.Compare(y.Length, x.Length) },
+	func(x, y Measurement) int { return cmp.Compare(y.Count, x.Count) },
+	func(x, y Measurement) int { return cmp.Compare(x.Epoch, y.Epoch) },
+	func(x, y Measurement) int { return x.Time.Compare(y.Time) },
+}
+
+// compareMeasurements is a total order: by signer, and then by each figure in turn.
+func compareMeasurements(x, y Measurement) int {
+	order := strings.Compare(x.Signer, y.Signer)
+	for _, figure := range figures {
+		order = cmp.Or(order, figure(x, y))
+	}
+	return cmp.Or(order, bytes.Compare(x.Signature[:], y.Signature[:]))
+}
+
+// firstOfEach returns each signer's first measurement by one figure, ordered by that figure.
+func firstOfEach(all []Measurement, figure func(x, y Measurement) int) (first []Measurement) {
+	for _, m := range slices.SortedFunc(slices.Values(all), func(x, y Measurement) int { return cmp.Or(figure(x, y), compareMeasurements(x, y)) }) {
+		if !slices.ContainsFunc(first, func(f Measurement) bool { return f.Signer == m.Signer }) {
+			first = append(first, m)
+		}
+	}
+	return first
+}
+
+// An Incident is what the replicas have measured of one topic. They keep it and pass it on as one fact, which has the key of
+// its measurements, and no signature but theirs.
+//
+// It has each signer's first measurement by each figure, so that nobody can take back one figure by raising another. An honest
+// replica's latest measurement is its first by all four.
+type Incident struct {
+	Measurement
+	Others []Measurement
+}
+
+func (*Incident) Kind() string { return "incident" }
+
+func (in *Incident) Body(c *canon.Coder) {
+	canon.List(c, &in.Others, wire.CodeSigned)
+	in.Measurement.Body(c)
+}
+
+func (in *Incident) Verify(a *Accord) error {
+	if len(in.Others) >= len(figures)*len(a.Names(Replica)) {
+		return fmt.Errorf("%s has too many measurements", in.Topic)
+	}
+	for _, m := range in.Measurements() {
+		if m.Topic != in.Topic {
+			return fmt.Errorf("%s has a measurement of %s", in.Topic, m.Topic)
+		}
+		if err := m.Verify(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IncidentOf returns a fact that is an incident or a measurement as an incident, and nil for any other.
+func IncidentOf(f Fact) *Incident {
+	if m, ok := f.(*Measurement); ok {
+		return &Incident{Measurement: *m}
+	}
+	in, _ := f.(*Incident)
+	return in
+}
+
+// Measurements returns all of the incident's. A nil incident has none.
+func (in *Incident) Measurements() []Measurement {
+	if in == nil {
+		return nil
+	}
+	return append([]Measurement{in.Measurement}, in.Others...)
+}
+
+// Corroborated reports whether two replicas have measured the topic, of which at least one is honest.
+func (in *Incident) Corroborated() bool {
+	return in != nil && slices.ContainsFunc(in.Others, func(m Measurement) bool { return m.Signer != in.Signer })
+}
+
+// With returns the union of in, which may be nil, and another incident of the same topic. That is in itself if the other
+// adds nothing. The order of the unions makes no difference.
+func (in *Incident) With(other *Incident) *Incident {
+	var kept []Measurement
+	for _, figure := range figures {
+		kept = append(kept, firstOfEach(append(in.Measurements(), other.Measurements()...), figure)...)
+	}
+	same := func(x, y Measurement) bool { return compareMeasurements(x, y) == 0 }
+	slices.SortFunc(kept, compareMeasurements)
+	if kept = slices.CompactFunc(kept, same); slices.EqualFunc(kept, in.Measurements(), same) {
+		return in
+	}
+	return &Incident{kept[0], kept[1:]}
 }
 
 // An Exhibit is proof of misbehaviour, made of other nodes' signed statements. The topic's cause says which fields are
@@ -124,11 +218,11 @@ func (e *Exhibit) checkProof(a *Accord) error {
 	return errors.New("no exhibit can prove that")
 }
 
-// Incidents is a set of verified measurements and exhibits. Nothing ever leaves it. The zero value is empty, and a
+// Incidents is a set of verified incidents and exhibits. Nothing ever leaves it. The zero value is empty, and a
 // value is never changed, so copies can be shared.
 type Incidents struct{ byKey map[string]Fact }
 
-// With returns the union of the set and some more verified facts, of which it takes only measurements and exhibits.
+// With returns the union of the set and some more verified facts, of which it takes only measurements, incidents and exhibits.
 func (in Incidents) With(facts ...Fact) Incidents {
 	if len(facts) == 0 {
 		return in
@@ -137,38 +231,34 @@ func (in Incidents) With(facts ...Fact) Incidents {
 	maps.Copy(union.byKey, in.byKey)
 	for _, f := range facts {
 		held := union.byKey[f.Key()]
-		switch f := f.(type) {
-		case *Measurement:
-			if held == nil || f.Replaces(held.(*Measurement)) {
-				union.byKey[f.Key()] = f
-			}
-		case *Exhibit:
-			if held == nil {
-				union.byKey[f.Key()] = f
-			}
+		if more := IncidentOf(f); more != nil {
+			union.byKey[f.Key()] = IncidentOf(held).With(more)
+		} else if _, isExhibit := f.(*Exhibit); isExhibit && held == nil {
+			union.byKey[f.Key()] = f
 		}
 	}
 	return union
 }
 
+// Get returns the incident or the exhibit that has a key, or nil. It is the same value in any union that adds nothing to it.
+func (in Incidents) Get(key string) Fact { return in.byKey[key] }
+
 // Findings returns every finding that the incidents and the epochs give, oldest first. The epochs may be any
 // that the reader has verified, and each brings its own [Summary.Findings].
 //
 // A topic becomes a finding once two replicas have measured it, and it has an exhibit if it needs one. Each of the finding's
-// figures is the second highest that was measured, and its date the second earliest. So one liar can neither make a
+// figures is the second highest that a replica has given, and its date the second earliest. So one liar can neither make a
 // finding, nor charge anybody more than an honest replica did, nor less than two did. More facts never remove a finding,
 // but they can raise its figures and make its date earlier.
 func Findings(in Incidents, epochs []*Summary) (found []*Finding) {
-	measured := map[Topic][]Measurement{}
-	for _, key := range slices.Sorted(maps.Keys(in.byKey)) {
-		if m, ok := in.byKey[key].(*Measurement); ok {
-			measured[m.Topic] = append(measured[m.Topic], *m)
+	for _, f := range in.byKey {
+		incident := IncidentOf(f)
+		if !incident.Corroborated() {
+			continue
 		}
-	}
-	for topic, own := range measured {
-		exhibit, _ := in.byKey[(&Exhibit{Topic: topic}).Key()].(*Exhibit)
-		if len(own) >= 2 && (exhibit != nil || causes[topic.Cause].basis != fromExhibit) {
-			found = append(found, combine(own, exhibit))
+		exhibit, _ := in.byKey[(&Exhibit{Topic: incident.Topic}).Key()].(*Exhibit)
+		if exhibit != nil || causes[incident.Cause].basis != fromExhibit {
+			found = append(found, combine(incident.Measurements(), exhibit))
 		}
 	}
 	for _, e := range epochs {
@@ -182,15 +272,13 @@ func Findings(in Incidents, epochs []*Summary) (found []*Finding) {
 
 // combine returns the finding that two or more replicas' measurements of one topic give.
 func combine(own []Measurement, exhibit *Exhibit) *Finding {
-	second := func(order func(x, y Measurement) int) Measurement {
-		return slices.SortedFunc(slices.Values(own), order)[1]
+	var second [len(figures)]Measurement
+	for i, figure := range figures {
+		second[i] = firstOfEach(own, figure)[1]
 	}
 	f := &Finding{
 		Cause: own[0].Cause, Subject: own[0].Subject, Measurements: own, Exhibit: exhibit,
-		Epoch:  second(func(x, y Measurement) int { return cmp.Compare(x.Epoch, y.Epoch) }).Epoch,
-		Time:   second(func(x, y Measurement) int { return x.Time.Compare(y.Time) }).Time,
-		Length: second(func(x, y Measurement) int { return cmp.Compare(y.Length, x.Length) }).Length,
-		Count:  second(func(x, y Measurement) int { return cmp.Compare(y.Count, x.Count) }).Count,
+		Length: second[0].Length, Count: second[1].Count, Epoch: second[2].Epoch, Time: second[3].Time,
 	}
 	if f.Cause.isAboutLane() {
 		f.Lane = own[0].Number

@@ -52,13 +52,12 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
-// Incidents returns the measurements and exhibits that a replica saved after a cursor, and the cursor for the next call.
+// Incidents returns the incidents and exhibits that a replica saved after a cursor, and the cursor for the next call.
 // Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists everything again.
 func (c *Client) Incidents(ctx context.Context, after uint64) (facts []audit.Fact, cursor uint64, err error) {
 	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f audit.Fact) bool {
-		_, measurement := f.(*audit.Measurement)
 		_, exhibit := f.(*audit.Exhibit)
-		return measurement || exhibit
+		return exhibit || audit.IncidentOf(f) != nil
 	})
 	return all.Facts, all.Cursor, err
 }

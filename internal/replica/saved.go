@@ -136,15 +136,15 @@ func (r *replica) addVerified(facts ...audit.Fact) error {
 	if err != nil {
 		return err
 	}
-	state := r.local()
+	state := r.forListing()
 	var added []audit.Fact
 	store.Update(func(draft *kv.View) {
 		state.Saved = draft
 		for _, f := range facts {
-			if f == nil || !state.Lacks(f) || r.options.Forget != nil && r.options.Forget(f) {
+			if f == nil || !state.Lacks(f) || state.OverQuota(f, r.self.Name) || r.options.Forget != nil && r.options.Forget(f) {
 				continue
 			}
-			draft.Apply(rules.Save(f))
+			draft.Apply(state.Save(f))
 			added = append(added, f)
 		}
 	})

@@ -380,7 +380,9 @@ func otherNumber(rng *rand.Rand, n int64) int64 {
 // trySigning signs a statement, unless it has been changed into something that has no encoding.
 func (l *Liar) trySigning(s audit.Statement) {
 	defer func() { _ = recover() }()
-	l.sign(s)
+	if _, isIncident := s.(*audit.Incident); !isIncident { // Only its parts have signatures.
+		l.sign(s)
+	}
 }
 
 // encode returns the encoding of a statement that has been changed, or the original if it now has none. One that does not bear
@@ -393,7 +395,7 @@ func (l *Liar) encode(s audit.Statement, original []byte) (data []byte) {
 	}()
 	data = audit.Marshal(s)
 	if !slices.Equal(data, original) && bytes.HasSuffix(original, data[len(data)-ed25519.SignatureSize:]) {
-		l.sign(s)
+		l.trySigning(s)
 	}
 	return audit.Marshal(s)
 }

@@ -81,12 +81,18 @@ func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, erro
 	var news ledger.Observations
 	for _, l := range listings { // in the order in which they were finished
 		o.cursors[l.replica], o.At, fresh.ledger = l.cursor, l.at, max(fresh.ledger, l.observations.Time)
-		news.Watches = append(news.Watches, l.observations.Watches...)
+		news.Watches = append(news.Watches, r.othersWatches(l)...)
 		news.Reports = append(news.Reports, l.observations.Reports...)
 	}
 	o.merge(news)
 	o.compareClocks(r.self.Accord(), fresh)
 	return o, nil
+}
+
+// othersWatches returns a listing's watches, less those of its own replica. The other replicas list those too, but only up to
+// a quota, which a liar would not keep to.
+func (r *Reader) othersWatches(l *listing) []*audit.Watch {
+	return slices.DeleteFunc(l.observations.Watches, func(w *audit.Watch) bool { return w.Signer == l.replica && len(r.replicas) > 1 })
 }
 
 // merge adds observations. It makes new lists, because earlier readings share the old ones.

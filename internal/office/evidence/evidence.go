@@ -46,6 +46,7 @@ type Reading struct {
 	Salvaged map[uint64]*audit.Summary
 
 	incidents audit.Incidents
+	scarce    map[string]bool   // the keys of those incidents and exhibits that a majority of replicas may lack
 	cursors   map[string]uint64 // for each replica, where the next listing of incidents resumes
 }
 
@@ -161,7 +162,10 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err := next.completeEpochs(r.self.Accord()); err != nil {
 		return nil, err
 	}
-	next.deriveFindings(last, listings)
+	next.deriveFindings(last, listings, r.quorum())
+	if trouble == nil && len(listings) >= r.quorum() {
+		trouble = r.spread(ctx, next)
+	}
 
 	switch {
 	case trouble != nil:
@@ -187,17 +191,6 @@ func (r *Reading) completeEpochs(a *audit.Accord) error {
 		r.Archived++
 	}
 	return nil
-}
-
-// deriveFindings gives r the incidents of the last reading and all that any replica listed, and then the findings that
-// follow from those and from its epochs.
-func (r *Reading) deriveFindings(last *Reading, listings []*listing) {
-	r.incidents, r.cursors = last.incidents, map[string]uint64{}
-	maps.Copy(r.cursors, last.cursors)
-	for _, l := range listings {
-		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
-	}
-	r.Findings = audit.Findings(r.incidents, slices.AppendSeq(slices.Clone(r.Epochs), maps.Values(r.Salvaged)))
 }
 
 // Doubt returns a sentence that says why the reading cannot support a claim at the given time, or "" if it can.

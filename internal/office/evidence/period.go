@@ -36,7 +36,7 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		return r.Next(ctx, new(Reading))
 	}
 	start, frozen := new(Reading), lastFrozen(listings)
-	start.deriveFindings(new(Reading), listings) // An early finding can have a date in the period, and then needs its watches.
+	start.deriveFindings(new(Reading), listings, r.quorum()) // An early finding can have a date in the period, and then needs its watches.
 
 	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
 	a := r.self.Accord()
@@ -92,7 +92,7 @@ func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Readi
 	}
 	next.Epochs, next.Archived = slices.Concat(earlier, last.Epochs), 0
 	err = next.completeEpochs(r.self.Accord())
-	next.deriveFindings(last, nil)
+	next.deriveFindings(last, nil, r.quorum())
 	return &next, err
 }
 
@@ -111,7 +111,7 @@ func (r *Reader) observeEarlier(ctx context.Context, o Observed, n uint64) (Obse
 	}
 	var earlier ledger.Observations
 	for _, l := range listings {
-		earlier.Watches = append(earlier.Watches, l.observations.Watches...)
+		earlier.Watches = append(earlier.Watches, r.othersWatches(l)...)
 		earlier.Reports = append(earlier.Reports, l.observations.Reports...)
 	}
 	later := o.Observations

@@ -260,12 +260,19 @@ func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
 }
 
 func TestAMeasurementThatOneReplicaSkipsIsStillRead(t *testing.T) {
-	measured := func(lane uint64, replica string) audit.Fact {
-		return &audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Number: lane}, Signed: audit.Signed{Signer: replica}}
+	measured := func(lane uint64, replicas ...string) audit.Fact {
+		var in *audit.Incident
+		for _, name := range replicas {
+			in = in.With(audit.IncidentOf(&audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Number: lane}, Signed: audit.Signed{Signer: name}}))
+		}
+		return in
 	}
 	var before, after Reading
-	before.deriveFindings(new(Reading), []*listing{{replica: "liar", incidents: []audit.Fact{measured(1, "liar"), measured(1, "honest"), measured(2, "liar")}, cursor: 99}})
-	after.deriveFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", incidents: []audit.Fact{measured(2, "honest")}, cursor: 2}})
+	before.deriveFindings(new(Reading), []*listing{{replica: "liar", incidents: []audit.Fact{measured(1, "liar", "honest"), measured(2, "liar")}, cursor: 99}}, 2)
+	if lone := before.incidents.Get(measured(2, "liar").Key()); lone != nil {
+		t.Errorf("the reader keeps %+v", lone)
+	}
+	after.deriveFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", incidents: []audit.Fact{measured(2, "liar", "honest")}, cursor: 2}}, 2)
 	if len(before.Findings) != 1 || len(after.Findings) != 2 || before.cursors["honest"] != 0 || after.cursors["honest"] != 2 {
 		t.Errorf("got %+v, and then %+v", before, after)
 	}

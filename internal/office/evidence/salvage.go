@@ -28,7 +28,8 @@ func (r *Reader) Salvage(ctx context.Context, last *Reading) *Reading {
 		l.incidents, l.cursor, err = r.ledger.Pinned(l.replica).Incidents(ctx, last.cursors[l.replica])
 		return err
 	})
-	next.deriveFindings(last, listings)
+	next.deriveFindings(last, listings, r.quorum())
+	_ = r.spread(ctx, &next) // The reading is in doubt already.
 	return &next
 }
 

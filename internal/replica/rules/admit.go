@@ -94,8 +94,8 @@ func (s State) Admit(o Offer) (audit.Fact, *kv.Txn, error) {
 	return f, t, err
 }
 
-// AdmitToSave decides on a probe, a probe report or a note, and returns it verified. It bounds how many of them a caller
-// can have saved.
+// AdmitToSave decides on a probe, a probe report, a note, an incident or an exhibit, and returns it verified. It bounds
+// how many of its own facts a caller can have saved.
 func (s State) AdmitToSave(o Offer) (audit.Fact, error) {
 	f, err := audit.ParseFact(o.Data)
 	if err != nil {
@@ -119,6 +119,11 @@ func (s State) AdmitToSave(o Offer) (audit.Fact, error) {
 		signer = f.Signer
 		if !s.HasSaved(f.Key()) && notes.count(s.saved()) >= audit.MaxNotes {
 			err = fmt.Errorf("this replica holds %d notes, which is the limit", audit.MaxNotes)
+		}
+	case *audit.Incident, *audit.Exhibit: // A reader passes on what it is about to show.
+		signer = o.Caller
+		if len(o.Data) > audit.MaxPageBytes {
+			err = errors.New("the fact is larger than a page")
 		}
 	default:
 		return nil, errors.New("replicas save no such fact for a caller")

@@ -13,8 +13,8 @@ import (
 
 // These keys are in the saved evidence, for ever.
 var (
-	// measurement/CAUSE/SUBJECT/NUMBER/REPLICA holds the fullest version of a replica's measurement.
-	measurements = prefix[*audit.Measurement]{"measurement/", statement[audit.Measurement]()}
+	// measurement/CAUSE/SUBJECT/NUMBER holds the replicas' measurements of a topic.
+	measurements = prefix[*audit.Incident]{"measurement/", statement[audit.Incident]()}
 
 	// exhibit/CAUSE/SUBJECT/NUMBER holds the first exhibit on a topic.
 	exhibits = prefix[*audit.Exhibit]{"exhibit/", statement[audit.Exhibit]()}
@@ -31,15 +31,23 @@ func laneTopic(cause audit.Cause, id audit.LaneID) audit.Topic {
 	return audit.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
 }
 
-// measured returns a replica's saved measurement of a topic, or nil.
+// incident returns the saved measurements of a topic, or nil.
+func (s State) incident(topic audit.Topic) *audit.Incident {
+	return keyOf(&audit.Incident{Measurement: audit.Measurement{Topic: topic}}).get(s.saved())
+}
+
+// measured returns a replica's longest saved measurement of a topic, or nil.
 func (s State) measured(topic audit.Topic, replica string) *audit.Measurement {
-	return keyOf(&audit.Measurement{Topic: topic, Signed: audit.Signed{Signer: replica}}).get(s.saved())
+	for _, m := range s.incident(topic).Measurements() {
+		if m.Signer == replica {
+			return &m
+		}
+	}
+	return nil
 }
 
 // isFound reports whether two replicas have measured a topic, as a finding needs.
-func (s State) isFound(topic audit.Topic) bool {
-	return measurements.under(topic.String()).count(s.saved()) >= 2
-}
+func (s State) isFound(topic audit.Topic) bool { return s.incident(topic).Corroborated() }
 
 // exhibit returns the saved exhibit on a topic, or nil.
 func (s State) exhibit(topic audit.Topic) *audit.Exhibit {

@@ -231,7 +231,7 @@ func (o *Observer) measure(s State, m audit.Measurement, over bool) {
 	m.Epoch, m.Time = cmp.Or(m.Epoch, o.published+1), cmp.Or(m.Time, s.Wall)
 	if held := s.measured(m.Topic, o.Name); held != nil {
 		m.Epoch, m.Time, m.Length, m.Count = held.Epoch, held.Time, max(m.Length, held.Length), max(m.Count, held.Count)
-		if !m.Replaces(held) || !over && m.Length < 2*held.Length {
+		if m.Length == held.Length && m.Count == held.Count || !over && m.Length < 2*held.Length {
 			return
 		}
 	}

@@ -89,8 +89,10 @@ func (s State) Lacks(f audit.Fact) bool {
 		return !has && !s.hasWholeBundle(f.Epoch)
 	case *audit.Reveal:
 		return !has && !s.hasWholeBundle(f.Epoch)
-	case *audit.Measurement:
-		return !has || f.Replaces(keyOf(f).get(s.saved()))
+	case *audit.Measurement, *audit.Incident:
+		more := audit.IncidentOf(f)
+		held := s.incident(more.Topic)
+		return held.With(more) != held
 	case *audit.Watch:
 		return !has || f.To > keyOf(f).get(s.saved()).To
 	case *audit.ProbeReport:
@@ -119,7 +121,12 @@ func (s State) hasWholeBundle(epoch uint64) bool {
 }
 
 // Save returns the transaction that adds a verified fact to the saved evidence.
-func Save(f audit.Fact) kv.Txn { return put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)}) }
+func (s State) Save(f audit.Fact) kv.Txn {
+	if more := audit.IncidentOf(f); more != nil {
+		f = s.incident(more.Topic).With(more)
+	}
+	return put(kv.Entry{Key: savedKey(f), Value: audit.Marshal(f)})
+}
 
 // SavedPage returns up to limit encoded facts that were saved after a revision, oldest first, and the revision from which
 // to ask for the next page.

@@ -74,16 +74,25 @@ func (a *Accord) Finding(data []byte) error {
 	return r.err
 }
 
-// measurements reads a list of different replicas' measurements of one topic.
+// measurements reads a list of measurements of one topic, in the order of their signers. For each signer it returns the
+// earliest epoch and time that it gave, and the highest length and count.
 func (a *Accord) measurements(r *reader, cause uint8, topic Lane) (measured []figures) {
 	var last string
 	r.each(func() {
 		body := r.at
 		r.require(r.u8() == cause && r.lane() == topic, "a measurement is of another topic")
 		m := figures{epoch: r.u64(), time: r.u64(), length: r.u64(), count: r.u64()}
-		signer := a.signed(r, body, m.epoch, "measurement", "replica")
-		r.require(signer > last && m.epoch > 0 && m.length < 1<<63, "the measurements are repeated, out of order or malformed")
-		measured, last = append(measured, m), signer
+		keysSince := m.epoch
+		if cause == tapReturned || cause == tapSilent || cause == tapRetired {
+			keysSince = 0
+		}
+		signer := a.signed(r, body, keysSince, "measurement", "replica")
+		r.require(signer >= last && m.epoch > 0 && m.length < 1<<63, "the measurements are out of order or malformed")
+		if len(measured) == 0 || signer != last {
+			measured, last = append(measured, m), signer
+		}
+		own := &measured[len(measured)-1]
+		*own = figures{epoch: min(own.epoch, m.epoch), time: uint64(min(int64(own.time), int64(m.time))), length: max(own.length, m.length), count: max(own.count, m.count)}
 	})
 	return measured
 }

@@ -41,7 +41,7 @@ func (w *World) Save(f audit.Fact, name string) {
 		w.SignAs(f, name)
 	}
 	if w.State().Lacks(f) {
-		w.Saved, _ = w.Saved.After(rules.Save(f))
+		w.Saved, _ = w.Saved.After(w.State().Save(f))
 	}
 }
 
@@ -138,7 +138,7 @@ func (w *World) offerToSave(f audit.Fact, name string) error {
 func CopyLedger(state rules.State, revision uint64) *kv.View {
 	for _, data := range state.NewEvidence(revision) {
 		if f := state.Wanted(data); f != nil {
-			state.Saved, _ = state.Saved.After(rules.Save(f))
+			state.Saved, _ = state.Saved.After(state.Save(f))
 		}
 	}
 	return state.Saved

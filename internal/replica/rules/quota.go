@@ -1,0 +1,60 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Nothing leaves the saved evidence, and readers must verify what is in it. So a lying replica must not be able to add much
+// more than an honest one does. A fixed quota would not do, since honest replicas sign a lot when a lot goes wrong. But they
+// all see much the same, so each one's quota follows from what the others have signed.
+//
+// Exhibits need no quota, because each takes another party's signed misdeed, and only one is kept for each lane.
+const (
+	// A replica may have twice as many watches as any other that begin in one watchPeriod of ledger time, and spareWatches more.
+	watchPeriod  = time.Hour
+	spareWatches = 64
+)
+
+// OverQuota reports whether the named replica should refuse a verified fact that it lacks.
+//
+// It refuses another's measurement of a topic that nobody else has measured. That loses nothing: the signer has kept it, and
+// will pass it on again together with the second.
+func (s State) OverQuota(f audit.Fact, self string) bool {
+	if more := audit.IncidentOf(f); more != nil {
+		return more.Signer != self && !s.incident(more.Topic).With(more).Corroborated()
+	}
+	w, isWatch := f.(*audit.Watch)
+	if !isWatch || w.Signer == self {
+		return false
+	}
+	taps := s.Accord.NamesSince(audit.Tap, 0)
+	for _, names := range [][]string{w.Silent, w.Heard} {
+		if len(names) > len(taps) || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(taps, name) }) {
+			return true
+		}
+	}
+	if s.HasSaved(w.Key()) {
+		return false
+	}
+	own := s.watchesBeside(w, w.Signer)
+	return own >= spareWatches && !slices.ContainsFunc(s.Accord.Names(audit.Replica), func(other string) bool {
+		return other != w.Signer && own < 2*s.watchesBeside(w, other)+spareWatches
+	})
+}
+
+// watchesBeside counts a replica's saved watches that begin in the same period as w. All of the future belongs to the
+// present period.
+func (s State) watchesBeside(w *audit.Watch, replica string) (n int) {
+	start := min(w.From, s.Now()).Truncate(watchPeriod)
+	from, to := (&audit.Watch{From: start, Signed: audit.Signed{Signer: replica}}).Key(), (&audit.Watch{From: start + watchPeriod, Signed: audit.Signed{Signer: replica}}).Key()
+	for e := range s.saved().View.Range(watches.under(replica).name, from) {
+		if e.Key >= to && start+watchPeriod <= s.Now() {
+			break
+		}
+		n++
+	}
+	return n
+}

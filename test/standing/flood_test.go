@@ -1,0 +1,101 @@
+package standing
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/test/bubble"
+	"github.com/tapseal/tapseal/test/liar"
+)
+
+// inventing makes a replica save the facts that invent returns, once it has restarted.
+func inventing(c *bubble.Cluster, name string, invent func() []audit.Fact) {
+	lying := replica.Options{Invent: func(rules.State) []audit.Fact { return invent() }}
+	c.Wrap(name, func(daemon.Role) daemon.Role {
+		return func(ctx context.Context, self *node.Self) error { return lying.Run(ctx, self) }
+	})
+}
+
+// A liar signs watches and measurements without end. The honest replicas and the readers keep few of them (P9).
+func TestAFloodOfALiarsFactsFillsNoStoreAndHidesNoConcealment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const flooder, flood = "replica-0", 600
+		c := bubble.New(t, "--replicas=4", "--taps=1", "--vaults=3", "--policy=probe=100ms", "--cheat=split=0.5")
+		self := c.As(flooder)
+		var signed atomic.Int64
+		inventing(c, flooder, func() (facts []audit.Fact) {
+			for i := 0; i < 50 && signed.Load() < flood; i++ {
+				n := signed.Add(1)
+				from := time.Duration(n) * []time.Duration{1, 2 * time.Hour}[n%2]
+				m := &audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Subject: "tap-0", Number: uint64(1000 + n)}, Epoch: 1}
+				w := &audit.Watch{Epoch: 1, From: from, To: from + 1}
+				self.Sign(m)
+				self.Sign(w)
+				facts = append(facts, m, w)
+			}
+			return facts
+		})
+		c.Restart(c.Names()...)
+		bubble.Eventually(t, "the flood", func() bool { return signed.Load() == flood })
+		awaitFinding(t, c, audit.Bypassed, "tap-0")
+		time.Sleep(3 * time.Second)
+
+		wantFew := func(holder string, watches []*audit.Watch) {
+			t.Helper()
+			others := slices.DeleteFunc(slices.Clone(watches), func(w *audit.Watch) bool { return w.Signer == flooder })
+			if n := len(watches) - len(others); n < 64 || n > 64+len(others) {
+				t.Errorf("%s has %d of the liar's watches, and %d others", holder, n, len(others))
+			}
+		}
+		wantFew("a reader", c.Reading().Observed.Watches)
+		for _, name := range c.Names("replica")[1:] {
+			o, _, err := c.Ledger().Pinned(name).Observations(t.Context(), ledger.EpochRange{}, 0)
+			facts, _, err2 := c.Ledger().Pinned(name).Incidents(t.Context(), 0)
+			if err != nil || err2 != nil || len(facts) > 10 {
+				t.Errorf("%s lists %d incidents and exhibits: %v, %v", name, len(facts), err, err2)
+			}
+			wantFew(name, o.Watches)
+		}
+		if s := c.Standing(); s.Claims.Coverage.State != audit.Violated {
+			t.Errorf("the coverage is %s: %s", s.Claims.Coverage.State, s.Because)
+		}
+	})
+}
+
+// A liar seconds a measurement that only one honest replica has made. It shows the two to one reader, and to nobody else (P9).
+func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const secretive = "replica-0"
+		c := bubble.New(t, "--replicas=4", "--taps=1", "--vaults=3")
+		var both []audit.Measurement
+		for _, name := range []string{secretive, "replica-1"} {
+			m := audit.Measurement{Topic: audit.Topic{Cause: audit.SealOverdue, Subject: "replicas", Number: 1}, Epoch: 1, Length: time.Minute}
+			c.As(name).Sign(&m)
+			both = append(both, m)
+		}
+		inventing(c, secretive, func() []audit.Fact { return []audit.Fact{&audit.Incident{Measurement: both[0], Others: both[1:]}} })
+		l := liar.New(c.Accord(), nil, 0)
+		l.Follow(liar.Plan{Tactics: []liar.Tactic{liar.Drop}, Share: 1, Targets: func(_, method string) bool { return method == "Replica/Saved" }})
+		c.SetHooks(secretive, l.Hooks())
+		c.Restart(c.Names()...)
+		c.WaitSealed(1)
+
+		// The reader's majority includes the liar, and the next reader's does not.
+		heal := c.Partition([]string{"office-0"}, []string{"replica-3"})
+		awaitFinding(t, c, audit.SealOverdue, "replicas")
+		heal()
+		c.Kill(secretive)
+		if !slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Cause == audit.SealOverdue && f.Length == time.Minute }) {
+			t.Error("the finding has gone")
+		}
+	})
+}
