@@ -12,10 +12,12 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,7 @@ type office struct {
 
 	accepted, published, drawn atomic.Uint64         // the last epoch known to have reached each stage
 	lastErr                    atomic.Pointer[error] // why the last step failed; it points to a nil error if all is well
+	reminded                   sync.Map              // from a replica's name to the time at which it last took a reminder
 }
 
 // Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
@@ -63,7 +66,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 		o.accept(last)
 	}
 	o.lastErr.Store(new(errors.New("waiting for the replicas")))
-	self.SetReady(func() error { return *o.lastErr.Load() })
+	self.SetReady(func() error { return cmp.Or(*o.lastErr.Load(), o.checkInTouch()) })
 	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
 		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
 	}

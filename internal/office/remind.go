@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
@@ -25,10 +28,30 @@ func (o *office) remind(ctx context.Context, replica string) {
 	for ctx.Err() == nil {
 		accepted := o.last.Load()
 		err := client.Remind(ctx, accepted)
+		if err == nil {
+			o.reminded.Store(replica, time.Now())
+		}
 		if errors.Is(err, ledger.ErrHistoryLost) && accepted != nil && o.alarm() == nil {
 			o.self.Log.Error("the replicas have stopped", "accepted", accepted.Epoch, "error", err)
 			o.setErr(fmt.Errorf("%w: %w", errRewritten, ledger.ErrHistoryLost))
 		}
 		sleep.For(ctx, remindEvery)
 	}
+}
+
+// cutOffAfter is how long a replica may take no reminder before it counts as out of reach.
+const cutOffAfter = 5 * time.Second
+
+// checkInTouch returns an error unless a majority of the replicas has lately taken a reminder.
+func (o *office) checkInTouch() error {
+	a := o.self.Accord()
+	replicas := a.Names(audit.Replica)
+	silent := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
+		at, ever := o.reminded.Load(name)
+		return ever && time.Since(at.(time.Time)) <= cutOffAfter
+	})
+	if len(replicas)-len(silent) < a.Majority() {
+		return fmt.Errorf("cannot reach a majority of the replicas, and so cannot draw: see to %s, and the network to them", strings.Join(silent, ", "))
+	}
+	return nil
 }

@@ -173,7 +173,9 @@ func (c *cluster) finding(cause audit.Cause, subject string) (found *audit.Findi
 // hasFinding reports whether a replica's own evidence gives a finding about a lane.
 func (c *cluster) hasFinding(replica string, cause audit.Cause, id audit.LaneID) bool {
 	topic := audit.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
-	return c.replicas[replica].evidence.view().Count("measurement/"+topic.String()) >= 2
+	saved, _ := c.replicas[replica].evidence.view().Get((&audit.Measurement{Topic: topic}).Key())
+	f, err := audit.ParseFact(saved.Value)
+	return err == nil && audit.IncidentOf(f).Corroborated()
 }
 
 // A tap plays a real tap's part: it writes made-up records to one lane.

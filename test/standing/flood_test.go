@@ -90,7 +90,7 @@ func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
 		c.WaitSealed(1)
 
 		// The reader's majority includes the liar, and the next reader's does not.
-		heal := c.Partition([]string{"office-0"}, []string{"replica-3"})
+		heal := c.Partition([]string{"desk"}, []string{"replica-3"})
 		awaitFinding(t, c, audit.SealOverdue, "replicas")
 		heal()
 		c.Kill(secretive)
