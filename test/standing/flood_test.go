@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -85,7 +86,7 @@ func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
 		inventing(c, secretive, func() []audit.Fact { return []audit.Fact{&audit.Incident{Measurement: both[0], Others: both[1:]}} })
 		l := liar.New(c.Accord(), nil, 0)
 		l.Follow(liar.Plan{Tactics: []liar.Tactic{liar.Drop}, Share: 1, Targets: func(_, method string) bool { return method == "Replica/Saved" }})
-		c.SetHooks(secretive, l.Hooks())
+		c.SetHooks(secretive, rpc.Hooks{Service: l.Hooks().Service})
 		c.Restart(c.Names()...)
 		c.WaitSealed(1)
 
