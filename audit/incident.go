@@ -140,7 +140,8 @@ func (in *Incident) With(other *Incident) *Incident {
 	}
 	same := func(x, y Measurement) bool { return compareMeasurements(x, y) == 0 }
 	slices.SortFunc(kept, compareMeasurements)
-	if kept = slices.CompactFunc(kept, same); slices.EqualFunc(kept, in.Measurements(), same) {
+	kept = slices.CompactFunc(kept, same)
+	if slices.EqualFunc(kept, in.Measurements(), same) {
 		return in
 	}
 	return &Incident{kept[0], kept[1:]}
