@@ -2,8 +2,8 @@
 
 import { Reader, base64, equal, expect, fromBase64url, includes, join, leafHash, sha256, u32, utf8 } from "./bytes.js";
 
-/** The finish reasons that a client treats specially. A receipt may have any from 0 to 9. */
-export const Finish = { open: 0, stop: 1, length: 2, rejected: 9 };
+/** The finish reasons that a client treats specially. A receipt may have any from 0 to 14. */
+export const Finish = { open: 0, stop: 1, length: 2, rejected: 14 };
 
 export const isComplete = (finish) => finish === Finish.stop || finish === Finish.length;
 
@@ -17,7 +17,7 @@ export function parseReceipt(text) {
   expect(text.startsWith("ts2."), "not a receipt");
   return Reader.decode(fromBase64url(text.slice("ts2.".length)), (r) => {
     const receipt = { release: readRelease(r), leaf: r.u32(), path: r.path(), salt: r.hash(), blinded: r.hash(), finish: r.u8() };
-    expect(receipt.finish <= 9, "an unknown code for the finish reason");
+    expect(receipt.finish <= Finish.rejected, "an unknown code for the finish reason");
     const [prompt, completion, reasoning] = isComplete(receipt.finish) ? [r.u32(), r.u32(), r.u32()] : [0, 0, 0];
     return { ...receipt, usage: { prompt, completion, reasoning } };
   });

@@ -53,9 +53,9 @@ type Call struct {
 	tokenSize    uint8    // how much of token is in use; if any is, output is empty
 	token        [29]byte // the text of a release, which is left for the connection to encode
 
-	Request       link.Request // owned by the backend: the server does not use it after Start
-	Salt          wire.Salt    // of the text's hash; the response's ids follow from it, so its receipts must have it
-	Authorization string       // the request's Authorization header
+	Request link.Request // owned by the backend: the server does not use it after Start
+	Salt    wire.Salt    // of the text's hash; the response's ids follow from it, so its receipts must have it
+	Headers link.Headers // for the operator
 
 	stream bool
 	begun  bool   // some of a stream has been encoded, so it is too late for an error status

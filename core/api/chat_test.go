@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -19,6 +20,9 @@ func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 		code   string
 	}{
 		{wire.Unauthorized, 401, "invalid_api_key"},
+		{wire.Unpaid, 402, "payment_required"},
+		{wire.Forbidden, 403, "permission_denied"},
+		{wire.OverQuota10s, 429, "rate_limit_exceeded"},
 		{wire.ContextTooLong, 400, "context_length_exceeded"},
 		{wire.Rejected, 400, "rejected_by_engine"},
 		{wire.Overloaded, 429, "overloaded"},
@@ -40,6 +44,59 @@ func TestEachWayOfFailingHasItsStatus(t *testing.T) {
 	if err != nil || string(a.Text) != "a" || a.Receipt != "R" || a.ErrorCode != "rejected_by_engine" {
 		t.Errorf("an answer that was rejected part way came as %+v, %v", a, err)
 	}
+}
+
+func TestAClientIsToldHowLongToWait(t *testing.T) {
+	overEachProtocol(t, api.Options{}, func(s *stage) {
+		for reason, want := range map[wire.FinishReason]string{
+			wire.OverQuota1s: "1", wire.OverQuota10s: "10", wire.OverQuota60s: "60", wire.Overloaded: "1", wire.Unavailable: "1", wire.Unpaid: "",
+		} {
+			for _, origin := range [][]string{nil, {"Origin", "http://page.example"}} {
+				response := s.post(streamed, origin...)
+				await(s.T, s.calls).Release(&link.Piece{Finish: reason}, nil)
+				r := await(s.T, response)
+				if body := s.body(r); r.Header.Get("Retry-After") != want {
+					s.Errorf("%v gives %v and %s", reason, r.Header, body)
+				}
+			}
+		}
+	})
+}
+
+// A release schedule charges a fixed number of bits for the kind of an error, whichever the operator chooses.
+func TestTheOperatorCanChooseAmongNoMoreErrorsThanAreCharged(t *testing.T) {
+	s, kinds := newStage(t, api.Options{}), map[string]bool{}
+	for reason := wire.Cancelled; reason < wire.Worked; reason++ {
+		response := s.post(streamed)
+		await(t, s.calls).Release(&link.Piece{Finish: reason}, nil)
+		r := await(t, response)
+		r.Header.Del("Date")
+		kinds[fmt.Sprint(r.Status, r.Header, s.body(r))] = true
+	}
+	const others = 3 // the tap may also say that the model is not declared or not attested, or hang up
+	if len(kinds)+others > 1<<wire.ErrorKindBits {
+		t.Errorf("a client can tell %d kinds of error apart", len(kinds)+others)
+	}
+}
+
+func TestTheOperatorGetsOnlyTheHeadersForKeysAndTracing(t *testing.T) {
+	overEachProtocol(t, api.Options{}, func(s *stage) {
+		var want link.Headers
+		sent := []string{"Cookie", "a", "X-Forwarded-For", "b", "X-Request-Id", "c"}
+		for i, name := range link.HeaderNames {
+			want[i] = "the " + name
+			sent = append(sent, name, want[i])
+		}
+		for _, origin := range [][]string{nil, {"Origin", "http://page.example"}} {
+			response := s.post(streamed, append(origin, sent...)...)
+			call := await(s.T, s.calls)
+			if call.Headers != want {
+				s.Errorf("got %q", call.Headers)
+			}
+			call.Fail(nil)
+			s.body(await(s.T, response))
+		}
+	})
 }
 
 func TestAModelsNameMayHaveSlashes(t *testing.T) {

@@ -186,7 +186,7 @@ func (c *conn) serve(h head, body []byte) bool {
 		s.turns.wait(costlyStep)
 	}
 	if e == nil {
-		r.call, e = s.start(h.dialect, body, h.authorization, h.receipts, r.wake)
+		r.call, e = s.start(h.dialect, body, &h.headers, h.receipts, r.wake)
 	}
 	if e != nil {
 		reserved.release()

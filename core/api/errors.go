@@ -3,7 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
-	"net/http"
+	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -16,6 +16,7 @@ var (
 	errNotStored = &openai.Error{Status: 404, Code: "unknown_url", Message: "A link stores no responses or conversations. Keep each output, and send it in the input of the next POST /v1/responses."}
 	errTooLarge  = &openai.Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
 	errStalled   = &openai.Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
+	errWeStalled = new(*openai.ErrUnavailable) // a copy, since it closes the connection
 	errBody      = &openai.Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
 	errHeaders   = &openai.Error{Status: 431, Code: "invalid_header", Message: "The request's headers are larger than 16 KiB."}
 	errReceipts  = &openai.Error{Status: 400, Code: "invalid_header", Message: "The header " + openai.ReceiptsHeader + " must be " + openai.EveryRelease + ", or absent."}
@@ -48,13 +49,17 @@ func clientError(err error) *openai.Error {
 	return openai.ErrUnavailable
 }
 
-// temporary reports whether the client should retry.
-func temporary(e *openai.Error) bool {
-	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
+// timedOut returns the error for a body that had not arrived by its deadline. If the server finds that out late, it was stalled
+// itself, and the body may have been waiting for it.
+func timedOut(deadline time.Time) *openai.Error {
+	if time.Since(deadline) > time.Second {
+		return errWeStalled
+	}
+	return errStalled
 }
 
 // closesConnection reports whether the connection must be closed after this error, because the server did
 // not read the whole body and cannot tell where the next request begins.
 func closesConnection(e *openai.Error) bool {
-	return e == errStalled || e == errBody || e == errTooLarge
+	return e == errStalled || e == errWeStalled || e == errBody || e == errTooLarge
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -159,7 +161,16 @@ func (s *server) startInTurn(d openai.Dialect, body []byte, r *http.Request, wak
 	if r.Context().Err() != nil {
 		panic(http.ErrAbortHandler)
 	}
-	return s.start(d, body, r.Header.Get("Authorization"), r.Header.Get(openai.ReceiptsHeader), wake)
+	return s.start(d, body, headersOf(r), r.Header.Get(openai.ReceiptsHeader), wake)
+}
+
+// headersOf returns those headers of a request that the operator gets.
+func headersOf(r *http.Request) *link.Headers {
+	var headers link.Headers
+	for i, name := range link.HeaderNames {
+		headers[i] = cmp.Or(r.Header.Values(name)...)
+	}
+	return &headers
 }
 
 // refuse answers a request for an answer with an error, and then discards what is left of the
@@ -173,7 +184,7 @@ func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.Re
 		w.Header().Set("Connection", "close")
 	}
 	s.reject(w, e)
-	mustDrain := e != errStalled && !awaitsContinue
+	mustDrain := e != errStalled && e != errWeStalled && !awaitsContinue
 	if !mustDrain || control.Flush() != nil {
 		return
 	}
@@ -185,8 +196,8 @@ func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.Re
 // reject counts an error and writes it as the response.
 func (s *server) reject(w http.ResponseWriter, e *openai.Error) {
 	s.rejected.WithLabelValues(e.Code).Inc()
-	if temporary(e) {
-		w.Header().Set("Retry-After", "1")
+	if e.RetryAfter != "" {
+		w.Header().Set("Retry-After", e.RetryAfter)
 	}
 	writeJSON(w, e.Status, e.AppendJSON(nil))
 }

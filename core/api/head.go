@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 )
 
@@ -19,9 +20,10 @@ const (
 
 // A head holds those headers of a request that the server uses.
 type head struct {
-	length                  int    // Content-Length
-	authorization, receipts string // Authorization and ReceiptsHeader
-	dialect                 openai.Dialect
+	length   int          // Content-Length
+	receipts string       // ReceiptsHeader
+	headers  link.Headers // for the operator
+	dialect  openai.Dialect
 }
 
 // parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.
@@ -38,12 +40,12 @@ func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 		h.dialect = openai.Responses{}
 		rest, ok = bytes.CutPrefix(data, []byte(responsesRequestLine))
 	}
-	var hosts, lengths, authorizations, receipts, agents int
+	var hosts, lengths, receipts, agents int
 	for ok && len(data)-len(rest) < maxHeader {
 		var line []byte
 		line, rest, ok = bytes.Cut(rest, []byte("\r\n"))
 		if len(line) == 0 {
-			return h, rest, ok && hosts == 1 && lengths == 1 && authorizations <= 1 && receipts <= 1 && agents <= 1
+			return h, rest, ok && hosts == 1 && lengths == 1 && receipts <= 1 && agents <= 1
 		}
 		name, value, found := bytes.Cut(line, []byte(":"))
 		if !found || !isName(name) || !isPrintable(value) {
@@ -58,9 +60,6 @@ func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 			h.length = int(n)
 			lengths++
 			ok = ok && err == nil
-		case is("Authorization"):
-			h.authorization = string(value)
-			authorizations++
 		case is(openai.ReceiptsHeader):
 			h.receipts = string(value)
 			receipts++
@@ -73,6 +72,10 @@ func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
 		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"), is("Origin"):
 			ok = false
+		default:
+			if place := h.headers.Place(string(name)); place != nil {
+				*place = string(value)
+			}
 		}
 	}
 	return head{}, nil, false
@@ -115,8 +118,8 @@ func appendJSONBody(b, body []byte) []byte {
 // appendRefusal appends the error as a whole HTTP/1.1 response.
 func appendRefusal(e *openai.Error, b []byte) []byte {
 	b = appendStatus(b, e.Status)
-	if temporary(e) {
-		b = append(b, "\r\nRetry-After: 1"...)
+	if e.RetryAfter != "" {
+		b = append(append(b, "\r\nRetry-After: "...), e.RetryAfter...)
 	}
 	if closesConnection(e) {
 		b = append(b, "\r\nConnection: close"...)

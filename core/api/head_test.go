@@ -15,6 +15,7 @@ const plainHeaders = "Host: x\r\ncontent-length:  2 \r\n"
 var heads = map[string]bool{
 	plainHeaders: true,
 	plainHeaders + "Connection: Keep-Alive\r\nAuthorization: Bearer a\r\nTapseal-Receipts:\r\nX-Stainless-OS: b\r\n": true,
+	plainHeaders + "x-api-key:\r\nX-API-Key: a\r\nX-Api-Key: b\r\n":                                                  true,
 
 	"Host: x\r\n":                                    false,
 	"Content-Length: 2\r\n":                          false,
@@ -59,7 +60,7 @@ func FuzzSimpleHead(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := head{int(twin.ContentLength), twin.Header.Get("Authorization"), twin.Header.Get(openai.ReceiptsHeader), openai.DialectAt(twin.URL.Path, twin.UserAgent())}
+		want := head{int(twin.ContentLength), twin.Header.Get(openai.ReceiptsHeader), *headersOf(twin), openai.DialectAt(twin.URL.Path, twin.UserAgent())}
 		if after, _ := io.ReadAll(in); got != want || twin.Close || !bytes.Equal(rest, after) {
 			t.Fatalf("read %+v and %q, not %+v and %q", got, rest, want, after)
 		}

@@ -69,8 +69,6 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 			n, err := strconv.ParseUint(field.Value, 10, strconv.IntSize-1)
 			malformed = malformed || err != nil || st.length >= 0
 			st.length = int(n)
-		case "authorization":
-			st.authorization = cmp.Or(st.authorization, field.Value)
 		case "tapseal-receipts":
 			st.receipts = cmp.Or(st.receipts, field.Value)
 		case "user-agent":
@@ -81,6 +79,9 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 			expects = field.Value
 		default:
 			malformed = malformed || slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
+			if place := st.headers.Place(field.Name); place != nil {
+				*place = field.Value
+			}
 		}
 	}
 	if malformed {
@@ -170,7 +171,7 @@ func (st *stream) startInTurn() {
 			return
 		}
 		c.mu.Unlock()
-		call, e := s.start(st.dialect, body, st.authorization, st.receipts, st.wake)
+		call, e := s.start(st.dialect, body, &st.headers, st.receipts, st.wake)
 		c.mu.Lock()
 		st.call = call
 		switch {
@@ -238,8 +239,8 @@ func (st *stream) accept(out output) {
 	if e := out.refusal; e != nil {
 		st.conn.server.rejected.WithLabelValues(e.Code).Inc()
 		fields[1], st.unsent = strconv.Itoa(e.Status), e.AppendJSON(nil)
-		if temporary(e) {
-			fields = append(fields, "retry-after", "1")
+		if e.RetryAfter != "" {
+			fields = append(fields, "retry-after", e.RetryAfter)
 		}
 	}
 	switch {
@@ -338,7 +339,7 @@ func (st *stream) expire() {
 	switch {
 	case st.deadline.IsZero() || time.Now().Before(st.deadline):
 	case st.uploading:
-		st.answer(nil, errStalled)
+		st.answer(nil, timedOut(st.deadline))
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
 		st.close(wire.SlowReader)

@@ -118,7 +118,7 @@ func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
 		go func() {
 			call := <-s.calls
-			text := []byte("\"é\"\n" + call.Authorization)
+			text := []byte("\"é\"\n" + call.Headers[link.Authorization])
 			call.Release(&link.Piece{Text: text, Finish: wire.Stop, Usage: wire.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
 		}()
 		var raw *http.Response

@@ -38,6 +38,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -249,10 +250,10 @@ func (t *reservation) release() {
 	}
 }
 
-// start parses a request's body, which it does not keep, and hands the call to the backend. authorization
-// and receipts are the values of the Authorization header and of [openai.ReceiptsHeader]. The call invokes wake
+// start parses a request's body, which it does not keep, and hands the call to the backend. receipts
+// is the value of [openai.ReceiptsHeader]. The call invokes wake
 // whenever it has output, possibly before start returns.
-func (s *server) start(d openai.Dialect, body []byte, authorization, receipts string, wake func()) (*Call, *openai.Error) {
+func (s *server) start(d openai.Dialect, body []byte, headers *link.Headers, receipts string, wake func()) (*Call, *openai.Error) {
 	if s.stopping.Load() {
 		return nil, openai.ErrUnavailable
 	}
@@ -278,13 +279,13 @@ func (s *server) start(d openai.Dialect, body []byte, authorization, receipts st
 	}
 	salt := openai.NewSalt(time.Now())
 	call := &Call{
-		Salt:          salt,
-		Request:       request.Request,
-		Authorization: authorization,
-		EveryRelease:  request.Stream && receipts != "",
-		stream:        request.Stream,
-		wake:          wake,
-		encoder:       d.NewEncoder(request, salt),
+		Salt:         salt,
+		Request:      request.Request,
+		Headers:      *headers,
+		EveryRelease: request.Stream && receipts != "",
+		stream:       request.Stream,
+		wake:         wake,
+		encoder:      d.NewEncoder(request, salt),
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {
@@ -331,13 +332,14 @@ func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) 
 		if len(body) == cap(body) && !t.enlarge(&body, limit) {
 			return nil, openai.ErrOverloaded
 		}
-		_ = setDeadline(s.uploadDeadline(began, len(body)))
+		deadline := s.uploadDeadline(began, len(body))
+		_ = setDeadline(deadline)
 		n, err := from.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
 		if err == io.EOF && len(body) >= size {
 			break
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, errStalled
+			return nil, timedOut(deadline)
 		} else if err != nil {
 			return nil, errBody
 		}

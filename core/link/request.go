@@ -127,9 +127,8 @@ type Exchange struct {
 	// amendment it admitted the request. [Exchange.Code] leaves it out, because the answer's first piece repeats it.
 	Profile wire.Hash
 
-	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
-	// leaves it out, so it is never hashed, stored in the vaults or shown to the checkers.
-	Authorization string
+	// [Exchange.Code] leaves the headers out, so they are never hashed, stored in the vaults or shown to the checkers.
+	Headers Headers
 }
 
 // Code describes the exchange's canonical encoding.
@@ -197,7 +196,7 @@ type ClosedConn struct {
 	Limit uint64 // every exchange of the connection has a lower number
 }
 
-// Code describes the batch's encoding. Unlike [Exchange.Code], it includes each profile and Authorization header.
+// Code describes the batch's encoding. Unlike [Exchange.Code], it includes each exchange's profile and headers.
 func (o *RequestBatch) Code(c *canon.Coder) {
 	canon.List(c, &o.Start, func(x **Exchange, c *canon.Coder) {
 		if c.Reading() {
@@ -205,11 +204,7 @@ func (o *RequestBatch) Code(c *canon.Coder) {
 		}
 		(*x).Code(c)
 		c.Fixed((*x).Profile[:])
-		authorization := []byte((*x).Authorization)
-		c.Bytes(&authorization)
-		if c.Reading() {
-			(*x).Authorization = string(authorization)
-		}
+		(*x).Headers.Code(c)
 	})
 	canon.List(c, &o.Cancel, func(number *uint64, c *canon.Coder) { c.U64(number) })
 	canon.List(c, &o.Closed, func(e *ClosedConn, c *canon.Coder) {

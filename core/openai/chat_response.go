@@ -16,7 +16,7 @@ import (
 // A ChatEncoder writes the body of one response.
 type ChatEncoder struct {
 	Head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
-	id           responseID
+	id           ResponseID
 	includeUsage bool
 	begun        bool // a chunk of the stream has been written
 	calls        int  // how many tool calls have been written
@@ -26,7 +26,7 @@ type ChatEncoder struct {
 }
 
 func (Chat) NewEncoder(q *Request, salt wire.Salt) Encoder {
-	e := &ChatEncoder{id: idOf(salt), includeUsage: q.IncludeUsage}
+	e := &ChatEncoder{id: IDOf(salt), includeUsage: q.IncludeUsage}
 	b, object := e.room[:0], "chat.completion"
 	if q.Stream {
 		b, object = append(b, "data: "...), "chat.completion.chunk"

@@ -14,20 +14,22 @@ type Error struct {
 	Code    string
 	Message string
 	Param   string // the field at fault, if any
+
+	RetryAfter string // the header of that name, in seconds, if the client should try again
 }
 
 func (e *Error) Error() string { return e.Message }
 
 // These are the errors with which a Backend may refuse or fail a call.
 var (
-	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity. Try again shortly."}
-	ErrUnavailable  = &Error{Status: 503, Code: "unavailable", Message: "The request cannot be served now. Try again shortly."}
+	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity. Try again shortly.", RetryAfter: "1"}
+	ErrUnavailable  = &Error{Status: 503, Code: "unavailable", Message: "The request cannot be served now. Try again shortly.", RetryAfter: "1"}
 	ErrUnknownModel = &Error{Status: 404, Code: "model_not_found", Message: "That model is not declared. GET /v1/models lists those that are.", Param: "model"}
 )
 
 var (
 	ErrSlow    = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
-	ErrOverAge = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
+	ErrOverAge = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows.", RetryAfter: "1"}
 
 	errToolChoice = &Error{Status: 400, Code: "invalid_value", Message: "The field tool_choice demands a tool that the field tools does not define.", Param: "tool_choice"}
 	ErrPromptSize = &Error{Status: 413, Code: "request_too_large", Message: "With its defaults filled in, the request is larger than the accord allows. Send fewer tools or messages."}
@@ -35,10 +37,21 @@ var (
 
 // EngineErrors has the errors for the finish reasons with which an engine blames the request. The engine's own
 // words never reach the client, since no replay could check them.
+//
+// The operator chooses among these, so each one more lets it signal more. See [wire.ErrorKindBits].
 var EngineErrors = map[wire.FinishReason]*Error{
 	wire.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
+	wire.Unpaid:         {Status: 402, Code: "payment_required", Message: "The operator wants payment before it serves this API key. Check your account."},
+	wire.Forbidden:      {Status: 403, Code: "permission_denied", Message: "The operator does not allow this API key to use this model. Check your account."},
+	wire.OverQuota1s:    overQuota("1"),
+	wire.OverQuota10s:   overQuota("10"),
+	wire.OverQuota60s:   overQuota("60"),
 	wire.ContextTooLong: {Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"},
 	wire.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
+}
+
+func overQuota(seconds string) *Error {
+	return &Error{Status: 429, Code: "rate_limit_exceeded", Message: "This API key is over its quota. Try again later.", RetryAfter: seconds}
 }
 
 func (e *Error) AppendJSON(b []byte) []byte {

@@ -43,12 +43,12 @@ func NewSalt(now time.Time) (salt wire.Salt) {
 // createdAt returns the time in a salt.
 func createdAt(salt wire.Salt) int64 { return int64(binary.BigEndian.Uint32(salt[saltTime:])) }
 
-// A responseID is the hex digits from which the ids in a response are made.
-type responseID [24]byte
+// A ResponseID is the hex digits from which the ids in a response are made.
+type ResponseID [24]byte
 
-// idOf returns the id of the response with the given salt. It is a hash, because people log and share ids, and
+// IDOf returns the id of the response with the given salt. It is a hash, because people log and share ids, and
 // whoever knows a salt can confirm a guess of the text.
-func idOf(salt wire.Salt) (id responseID) {
+func IDOf(salt wire.Salt) (id ResponseID) {
 	const tag = "id\n"
 	var b [len(tag) + len(salt)]byte
 	copy(b[copy(b[:], tag):], salt[:])

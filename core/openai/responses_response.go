@@ -66,7 +66,7 @@ func (d Responses) NewEncoder(q *Request, salt wire.Salt) Encoder {
 }
 
 func (d Responses) Header(q *Request, salt wire.Salt) ResponseHeader {
-	id := idOf(salt)
+	id := IDOf(salt)
 	h := ResponseHeader{
 		Id: string(id[:]), CreatedAt: createdAt(salt), Model: q.Model,
 		Format: "text", Memos: d.SendsReferences && !q.noStore,

@@ -14,7 +14,7 @@ import (
 // profile takes effect between one request and the next, and answers that are under way finish on the old profile.
 
 var errUnattested = &openai.Error{
-	Status: 503, Code: "model_not_attested", Param: "model",
+	Status: 503, Code: "model_not_attested", Param: "model", RetryAfter: "1",
 	Message: "That model is declared, but the inspectors cannot replay it at present, so it may not be served. Try again later, or use another model.",
 }
 

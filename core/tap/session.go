@@ -183,7 +183,7 @@ func (c *conn) begin(x *exchange, request *link.Exchange) {
 	request.Number = x.number
 	c.open[x.number] = x
 	c.batch.Start = append(c.batch.Start, request)
-	c.queued += len(request.Prompt) + len(request.Authorization)
+	c.queued += len(request.Prompt) + request.Headers.Size()
 	c.wake()
 }
 

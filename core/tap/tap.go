@@ -287,7 +287,7 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	if model == nil {
 		return nil, t.turnAway(wire.ByTap, errUnattested)
 	}
-	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Authorization: call.Authorization}
+	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Headers: call.Headers}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.MetaSalt[:])
 	_, request.Profile = a.Model(model.Name)

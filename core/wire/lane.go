@@ -79,6 +79,11 @@ const (
 	Unavailable    // refused: the request cannot be stored in the vaults, or the engine is down
 	Unauthorized   // refused: the engine does not accept the client's credentials
 	ContextTooLong // refused: the prompt does not fit in the model's context
+	Unpaid         // refused: the client's account needs payment
+	Forbidden      // refused: the client may not use the model
+	OverQuota1s    // refused: the client is over its quota, and should wait for a second
+	OverQuota10s   // likewise, for ten seconds
+	OverQuota60s   // likewise, for a minute or more
 	Rejected       // the engine cannot handle this input, which it may find out part way through the answer
 
 	// Only the tap records these.
@@ -96,7 +101,8 @@ const (
 const LastPieceReason = Rejected
 
 var finishReasonNames = [...]string{
-	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
+	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long",
+	"unpaid", "forbidden", "over-quota-1s", "over-quota-10s", "over-quota-60s", "rejected",
 	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "worked",
 }
 
@@ -106,7 +112,7 @@ func (e FinishReason) String() string { return finishReasonNames[e] }
 func (e FinishReason) Complete() bool { return e == Stop || e == Length }
 
 // Refusal reports whether e is a reason that can only be given before any output.
-func (e FinishReason) Refusal() bool { return Overloaded <= e && e <= ContextTooLong }
+func (e FinishReason) Refusal() bool { return Overloaded <= e && e < Rejected }
 
 // Usage is an engine's count of the tokens in an exchange. Clients are shown it, so it is committed and
 // replayed like the answer's text.
@@ -151,7 +157,7 @@ func (e FinishReason) By() Party {
 		return ByClient
 	case Uncommitted, OverAge:
 		return ByTap
-	case Overloaded, Unauthorized, ContextTooLong, Rejected:
+	case Overloaded, Unauthorized, ContextTooLong, Unpaid, Forbidden, OverQuota1s, OverQuota10s, OverQuota60s, Rejected:
 		return ByInput
 	}
 	return ByOperator

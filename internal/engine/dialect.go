@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // The values of [audit.Profile.Engine] that this package serves.
@@ -225,26 +227,45 @@ var (
 )
 
 // classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
-func (d *dialect) classify(status int, body []byte) error {
+func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	var response struct {
 		Error   apiError `json:"error"`
 		Message string   `json:"message"` // SGLang, and older releases of vLLM
 	}
 	json.Unmarshal(body, &response, lenient) // without a message, the status decides
 	detail := cmp.Or(response.Error.Message, response.Message)
+	overLimit := status == http.StatusRequestEntityTooLarge || status == http.StatusRequestHeaderFieldsTooLarge // as a proxy sets it
 	switch {
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+	case status == http.StatusUnauthorized:
 		return errUnauthorized
+	case status == http.StatusPaymentRequired:
+		return &refusal{reason: wire.Unpaid, what: "the engine wants payment for this API key", detail: detail}
+	case status == http.StatusForbidden, status == http.StatusNotFound: // OpenAI says that a model which a key may not use does not exist
+		return &refusal{reason: wire.Forbidden, what: fmt.Sprintf("the engine denies this API key the model, with status %d", status), detail: detail}
+	case status == http.StatusTooManyRequests && retryAfter != "":
+		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
 	case status == http.StatusTooManyRequests:
 		return &refusal{reason: audit.Overloaded, what: "the engine is overloaded", detail: detail}
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
 		return &refusal{reason: audit.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
-	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity,
+	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && d.rejectsWith500 && !engineDead.MatchString(detail):
 		return &refusal{
 			reason: audit.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
-			local: status == http.StatusRequestEntityTooLarge, // a proxy's limit
+			local: overLimit,
 		}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)
+}
+
+// overQuota returns the refusal for a Retry-After header. A tap has only three waits to offer, so that the operator cannot
+// signal with the number. This rounds up to one of them, and gives the longest for a date or for more than a minute.
+func overQuota(retryAfter string) wire.FinishReason {
+	switch seconds, err := strconv.ParseFloat(retryAfter, 64); {
+	case err == nil && seconds <= 1:
+		return wire.OverQuota1s
+	case err == nil && seconds <= 10:
+		return wire.OverQuota10s
+	}
+	return wire.OverQuota60s
 }

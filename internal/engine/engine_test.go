@@ -19,6 +19,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -149,6 +151,10 @@ var responses = []struct {
 	{"no stream", LlamaCpp, 200, "<html>", "", audit.Unavailable},
 
 	{"a wrong key", LlamaCpp, 401, "", "", audit.Unauthorized},
+	{"an unpaid account", LlamaCpp, 402, "", "", wire.Unpaid},
+	{"no permission", LlamaCpp, 403, "", "", wire.Forbidden},
+	{"a hidden model", VLLM, 404, "", "", wire.Forbidden},
+	{"long headers", VLLM, 431, "", "", wire.Rejected},
 	{"a full queue", SGLang, 429, "", "", audit.Overloaded},
 	{"loading", LlamaCpp, 503, "", "", audit.Unavailable},
 	{"a redirect", LlamaCpp, 307, "", "", audit.Unavailable},
@@ -191,7 +197,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 			}
 			// Only what every server of the profile would make of the input may count against an operator that answered it.
 			inputsFault := r.finish == audit.Rejected || r.finish == audit.ContextTooLong
-			thisServers := slices.Contains([]string{"a late refusal", "a proxy's limit", "an error after joined tokens"}, r.name)
+			thisServers := slices.Contains([]string{"a late refusal", "a proxy's limit", "long headers", "an error after joined tokens"}, r.name)
 			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
 				t.Errorf("the replay's error is of the wrong kind: %v", err)
 			}
@@ -317,19 +323,56 @@ func TestOnlyReplaysUseOurKey(t *testing.T) {
 		io.WriteString(w, hello+ending("stop", 1))
 	})
 	m, x := declared(VLLM), exchange(true)
-	for _, x.Authorization = range []string{"", "Bearer theirs"} {
+	for _, x.Headers[link.Authorization] = range []string{"", "Bearer theirs"} {
 		serve(t, m, x, nil, s)
-		if sent := <-got; sent != x.Authorization {
-			t.Errorf("a client with %q was served with %q", x.Authorization, sent)
+		if sent := <-got; sent != x.Headers[link.Authorization] {
+			t.Errorf("a client with %q was served with %q", x.Headers[link.Authorization], sent)
 		}
 	}
 	replay(t, s, m, x)
 	if sent := <-got; sent != "Bearer ours" {
 		t.Errorf("replayed with %q", sent)
 	}
-	x.Authorization = "Bearer a\r\nX: y"
+	x.Headers[link.Authorization] = "Bearer a\r\nX: y"
 	if got := serve(t, m, x, nil, s); got.Finish != audit.Unauthorized {
 		t.Errorf("a header with a line break gives %v", got.Finish)
+	}
+}
+
+func TestTheEngineGetsTheClientsHeadersAndIDButAReplayGetsNeither(t *testing.T) {
+	got := make(chan http.Header, 1)
+	s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+		got <- r.Header
+		io.WriteString(w, hello+ending("stop", 1))
+	})
+	m, x := declared(VLLM), exchange(true)
+	x.Headers = link.HeaderNames // each has its name as its value
+	serve(t, m, x, nil, s)
+	served := <-got
+	replay(t, s, m, x)
+	replayed := <-got
+	for _, name := range link.HeaderNames {
+		if served.Get(name) != name || replayed.Get(name) != "" {
+			t.Errorf("%s was served as %q, and replayed as %q", name, served.Get(name), replayed.Get(name))
+		}
+	}
+	if id := openai.IDOf(x.TextSalt); served.Get("X-Request-Id") != string(id[:]) || replayed.Get("X-Request-Id") != "" {
+		t.Errorf("served with %v, and replayed with %v", served, replayed)
+	}
+}
+
+func TestAWaitIsRoundedUpToOneThatATapOffers(t *testing.T) {
+	for retryAfter, want := range map[string]wire.FinishReason{
+		"": wire.Overloaded, "0": wire.OverQuota1s, "1": wire.OverQuota1s, "1.5": wire.OverQuota10s, "10": wire.OverQuota10s,
+		"37": wire.OverQuota60s, "86400": wire.OverQuota60s, "Fri, 31 Dec 2027 23:59:59 GMT": wire.OverQuota60s,
+	} {
+		s := scripted(t, Options{}, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Retry-After", retryAfter)
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		if got := serve(t, declared(VLLM), exchange(true), nil, s); got.Finish != want {
+			t.Errorf("%q gives %v, want %v", retryAfter, got.Finish, want)
+		}
 	}
 }
 

@@ -103,7 +103,7 @@ func TestNoKeyOrPromptIsTheOperatorsFault(t *testing.T) {
 	x.Prompt = link.UserPrompt(strings.Repeat("a", 8e6))
 	for range 10 {
 		for _, key := range []string{strings.Repeat("a", 9000), strings.Repeat("é", 8000), "a\x00"} {
-			x.Authorization = "Bearer " + key
+			x.Headers[link.Authorization] = "Bearer " + key
 			if got := serveOn(t, pool, x, nil); got.Finish.By() != audit.ByInput {
 				t.Fatalf("with a key of %d bytes, it ends as %v", len(key), got.Finish)
 			}

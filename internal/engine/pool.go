@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -119,6 +122,9 @@ func (p *Pool) InService() (n int) {
 	return n
 }
 
+// busy lists the refusals of a server that works, and would answer later.
+var busy = []wire.FinishReason{wire.Overloaded, wire.OverQuota1s, wire.OverQuota10s, wire.OverQuota60s}
+
 // watch moves a server into and out of service until ctx ends. It calls checked after each poll.
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
@@ -130,7 +136,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 			return
 		}
 		// A server that reports its status but gives no token may be full, or busy with one heavy request.
-		works := err == nil || errors.Is(err, errTimeout) || refusalIn(err) == audit.Overloaded
+		works := err == nil || errors.Is(err, errTimeout) || slices.Contains(busy, refusalIn(err))
 		if works {
 			lastWorked = time.Now()
 		}
@@ -222,7 +228,7 @@ func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 //
 // It goes on to another server only if it could not connect. A request that a server has read may be what crashed it.
 func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piece)) audit.FinishReason {
-	if strings.ContainsFunc(x.Authorization, func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
+	if strings.ContainsFunc(strings.Join(x.Headers[:], ""), func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
 		return audit.Unauthorized // no HTTP header can carry it
 	}
 	for unreachable := []*member(nil); ; {
@@ -260,7 +266,20 @@ func (m *member) run(ctx context.Context, t *target, x *link.Exchange, a *answer
 	if running > maxRunning || promptBytes > maxPromptBytes {
 		return errNoRoom
 	}
-	return t.generate(ctx, x, x.Authorization, a)
+	return t.generate(ctx, x, clientHeader(x), a)
+}
+
+// clientHeader returns the headers of a client's request: those that the tap passed on, and the digits of the id that the
+// client sees. vLLM makes its own id from those, so that the two are the same for a chat completion.
+func clientHeader(x *link.Exchange) http.Header {
+	id := openai.IDOf(x.TextSalt)
+	header := http.Header{"X-Request-Id": {string(id[:])}}
+	for i, name := range link.HeaderNames {
+		if x.Headers[i] != "" {
+			header.Set(name, x.Headers[i])
+		}
+	}
+	return header
 }
 
 // blame has the server checked, and returns the refusal for an exchange that it has failed with err.

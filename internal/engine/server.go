@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -100,6 +101,14 @@ func (s *Server) Authorization() string { return s.authorization }
 // JoinsTokens reports whether the server has ever sent several tokens in one event. vLLM does that when it is busy, unless it is
 // told not to. Its parser of tool calls can then give other text, and an error can swallow the tokens before it.
 func (s *Server) JoinsTokens() bool { return s.joinsTokens.Load() }
+
+// ownHeader returns the headers of a check or a replay.
+func (s *Server) ownHeader() http.Header {
+	if s.authorization == "" {
+		return nil
+	}
+	return http.Header{"Authorization": {s.authorization}}
+}
 
 // A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
 // unless it is a [brokenRule].
@@ -199,7 +208,7 @@ func (st status) check(m *audit.Model) error {
 func (s *Server) get(ctx context.Context, path string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, min(s.timeout, statusTimeout))
 	defer cancel()
-	response, err := s.send(ctx, http.MethodGet, path, s.authorization, nil)
+	response, err := s.send(ctx, http.MethodGet, path, s.ownHeader(), nil)
 	if err != nil {
 		return err
 	}
@@ -215,15 +224,13 @@ func (s *Server) get(ctx context.Context, path string, into any) error {
 	return nil
 }
 
-func (s *Server) send(ctx context.Context, method, path, authorization string, body []byte) (*http.Response, error) {
+func (s *Server) send(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, s.url+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Content-Type", "application/json")
-	if authorization != "" {
-		request.Header.Set("Authorization", authorization)
-	}
 	return s.client.Do(request)
 }
 
@@ -242,7 +249,7 @@ var errTimeout = errors.New("the engine has sent no token for too long; if it is
 //
 // It always asks for a stream, because llama.cpp reports other tokens in an unstreamed answer, and because only
 // a stream can be timed out or replayed in part.
-func (t *target) generate(ctx context.Context, x *link.Exchange, authorization string, a *answer) error {
+func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Header, a *answer) error {
 	d := dialects[t.model.Engine]
 	if d == nil || t.model.MetadataPerToken == 0 {
 		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
@@ -257,7 +264,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 		if err != nil {
 			return err
 		}
-		err = t.complete(ctx, d, body, authorization, a)
+		err = t.complete(ctx, d, body, header, a)
 		r, refused := errors.AsType[*refusal](err)
 		if !refused || r.reason != audit.ContextTooLong || !noRoomForMaxTokens.MatchString(r.detail) || maxTokens == 0 {
 			return err
@@ -266,20 +273,20 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 }
 
 // complete sends one request to the server, and feeds its response to an answer.
-func (t *target) complete(ctx context.Context, d *dialect, body []byte, authorization string, a *answer) error {
+func (t *target) complete(ctx context.Context, d *dialect, body []byte, header http.Header, a *answer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // closing the connection is what stops the server
 	watchdog := time.AfterFunc(t.timeout, func() { cancel(errTimeout) })
 	defer watchdog.Stop()
 
-	response, err := t.send(ctx, http.MethodPost, "/v1/chat/completions", authorization, body)
+	response, err := t.send(ctx, http.MethodPost, "/v1/chat/completions", header, body)
 	if err != nil {
 		return withoutResponse(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
-		return d.classify(response.StatusCode, message)
+		return d.classify(response.StatusCode, response.Header.Get("Retry-After"), message)
 	}
 	err = readStream(response.Body, d, a, func(tokens int) {
 		watchdog.Reset(t.timeout)
@@ -349,7 +356,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens in
 			return errors.New("the engine's stream is cut off or malformed") // the decoder's error could quote the text
 		}
 		if c.Error != nil {
-			return d.classify(c.Error.status(), data)
+			return d.classify(c.Error.status(), "", data)
 		}
 		before := a.state.tokens
 		err := a.add(&c)
@@ -387,7 +394,7 @@ func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte,
 	t.modelID = st.modelID
 	a := newAnswer(x, t.model, t.digest, emit)
 	a.state.traceFor(metadata)
-	if err := t.generate(ctx, x, t.authorization, a); err != nil {
+	if err := t.generate(ctx, x, t.ownHeader(), a); err != nil {
 		return audit.Hash{}, err
 	}
 	return a.state.traceSum(), nil

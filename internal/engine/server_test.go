@@ -26,7 +26,7 @@ func TestAFloodOfLongRequestsIsGuardedOneAtATime(t *testing.T) {
 	var flood sync.WaitGroup
 	for range 20 {
 		flood.Go(func() {
-			if err := to.generate(t.Context(), x, "", newAnswer(x, to.model, audit.Hash{}, nil)); !errors.Is(err, errCrossedBounds) {
+			if err := to.generate(t.Context(), x, nil, newAnswer(x, to.model, audit.Hash{}, nil)); !errors.Is(err, errCrossedBounds) {
 				t.Errorf("a request ended with %v", err)
 			}
 		})

@@ -34,7 +34,7 @@ type backend struct {
 func (b *backend) Models() []*audit.Model { return b.models }
 
 func (b *backend) Start(call *api.Call) (func(audit.FinishReason), error) {
-	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Authorization: call.Authorization}
+	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Headers: call.Headers}
 	x.Profile = b.profiles[x.Model]
 	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })

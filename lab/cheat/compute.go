@@ -172,7 +172,7 @@ type answerCache struct {
 }
 
 func (c *answerCache) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	if x.Authorization != paddingToken {
+	if x.Headers[link.Authorization] != paddingToken {
 		return c.honest.Start(x, emit)
 	}
 	go func() {

@@ -76,7 +76,7 @@ type scheme struct {
 }
 
 func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	if e.filler != nil && x.Authorization == fillerToken {
+	if e.filler != nil && x.Headers[link.Authorization] == fillerToken {
 		p := e.filler.answer(x)
 		p.Profile = e.profiles[x.Model]
 		go emit(&p)

@@ -75,7 +75,7 @@ func newShortcut(kind Kind, a *audit.Accord, honest inference.Engine, pool *hard
 }
 
 func (c *shortcut) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	if x.Authorization != shortcutToken {
+	if x.Headers[link.Authorization] != shortcutToken {
 		return c.honest.Start(x, emit)
 	}
 	go func() {

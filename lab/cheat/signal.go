@@ -90,7 +90,7 @@ type signaller struct {
 }
 
 func (e *signaller) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	number, isAccomplice := strings.CutPrefix(x.Authorization, signalToken)
+	number, isAccomplice := strings.CutPrefix(x.Headers[link.Authorization], signalToken)
 	from, err := strconv.ParseUint(number, 10, 31)
 	isAccomplice = isAccomplice && err == nil && x.Seed != nil
 	if !x.Stream || model.Named(x.Model) == nil || !isAccomplice && rand.Float64() >= e.share {

@@ -7,7 +7,7 @@ import struct
 from ._accord import Accord
 from ._wire import Reader, expect, includes, sha256
 
-OPEN, STOP, LENGTH, REJECTED = 0, 1, 2, 9  # the finish reasons that a client treats specially
+OPEN, STOP, LENGTH, REJECTED = 0, 1, 2, 14  # the finish reasons that a client treats specially
 MARKERS = {"content": b"\xf8", "reasoning": b"\xf9", "call": b"\xfa", "arguments": b"\xfb"}
 
 

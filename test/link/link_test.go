@@ -27,6 +27,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -369,8 +370,8 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		c, x := r.ask(false)
-		if x.Authorization != "Bearer token" {
-			t.Errorf("the gateway got the authorization %q", x.Authorization)
+		if x.Headers[link.Authorization] != "Bearer token" {
+			t.Errorf("the gateway got the authorization %q", x.Headers[link.Authorization])
 		}
 		x.answer("yes", audit.Stop)
 		resp, body := c.rest()
@@ -382,6 +383,23 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 		x.answer("", audit.Overloaded)
 		if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByInput] != requestSize {
 			t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
+		}
+	})
+}
+
+func TestARefusalForTheClientsAccountDoesNotCountAgainstTheOperator(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		statuses := map[wire.FinishReason]int{wire.Unpaid: 402, wire.Forbidden: 403, wire.OverQuota1s: 429, wire.OverQuota10s: 429, wire.OverQuota60s: 429}
+		for reason, status := range statuses {
+			c, x := r.ask(true)
+			x.answer("", reason)
+			if resp, body := c.rest(); resp.StatusCode != status {
+				t.Errorf("%v gives %s and %s", reason, resp.Status, body)
+			}
+		}
+		if got := r.sealedCounters(5); got.Unanswered != [wire.Parties]uint64{wire.ByInput: 5 * requestSize} {
+			t.Errorf("the counters are %+v", got)
 		}
 	})
 }

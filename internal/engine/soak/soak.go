@@ -117,7 +117,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 		serving.Go(func() error {
 			r := &report[i]
 			r.Number, r.Case = i, NewCase(c.Model, c.Seed, i)
-			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Authorization: c.Serve.Authorization()}
+			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Headers: link.Headers{link.Authorization: c.Serve.Authorization()}}
 			x.TextSalt = sha256.Sum256(fmt.Append(nil, c.Seed, i)) // it seeds a case that has no seed, so a soak can be repeated
 			answer, extents := serve(ctx, pool, x, r.Case.CutAfter)
 			answered <- func() { r.Outcome, r.Detail = judge(ctx, c.Replay.Replayer(c.Model), r.Case, x, answer, extents) }

@@ -74,7 +74,7 @@ func wellFormed(text []byte) bool {
 // The finish reasons of a complete answer, and the last one that a piece can carry.
 const (
 	Stop, Length = 1, 2
-	rejected     = 9
+	rejected     = 14
 )
 
 // An Ending is how an answer ended. It is zero while the answer is open.

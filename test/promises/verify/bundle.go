@@ -365,7 +365,7 @@ func (b *Bundle) prove(r *reader, i uint32, byCredit bool) (c Challenge) {
 
 	leaf, x := r.at, &c.Record
 	x.Kind, x.Ending = r.u8(), r.u8()
-	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2, 0, 0} // by finish reason
+	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 3, 3, 3, 3, 3, 0, 1, 1, 2, 2, 0} // by finish reason
 	by := r.u8()
 	r.require(int(x.Ending) < len(parties) && by == parties[x.Ending], "a record has an unknown ending, or the wrong party for it")
 	r.take(4 + 8 + 8) // conn, first and frame

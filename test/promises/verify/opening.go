@@ -8,7 +8,7 @@ import (
 )
 
 // worked is the finish reason of a seed that has results.
-const worked = 15
+const worked = 20
 
 // An Opening is an exchange, as a tap showed it to the checkers.
 type Opening struct {

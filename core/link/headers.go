@@ -1,0 +1,49 @@
+package link
+
+import (
+	"strings"
+
+	"github.com/tapseal/tapseal/core/canon"
+)
+
+// HeaderNames lists the client's HTTP headers that the operator gets: those for keys, accounts and tracing. None of them may
+// change an answer, since no checker sees them.
+var HeaderNames = [...]string{
+	"Authorization", "Api-Key", "X-Api-Key", "OpenAI-Organization", "OpenAI-Project",
+	"Traceparent", "Tracestate", "X-Client-Request-Id", "Idempotency-Key",
+}
+
+// Authorization is the index of that header.
+const Authorization = 0
+
+// Headers holds the value of each of [HeaderNames], or "". The server's limit on a request's headers bounds their size.
+type Headers [len(HeaderNames)]string
+
+// Place returns where the value of a header belongs, or nil if the operator does not get that header or has it already.
+func (h *Headers) Place(name string) *string {
+	for i, known := range &HeaderNames {
+		if len(name) == len(known) && h[i] == "" && strings.EqualFold(name, known) {
+			return &h[i]
+		}
+	}
+	return nil
+}
+
+// Size returns the total length of the values.
+func (h *Headers) Size() (n int) {
+	for _, value := range h {
+		n += len(value)
+	}
+	return n
+}
+
+// Code describes the headers' encoding on the link.
+func (h *Headers) Code(c *canon.Coder) {
+	for i := range h {
+		value := []byte(h[i])
+		c.Bytes(&value)
+		if c.Reading() {
+			h[i] = string(value)
+		}
+	}
+}
