@@ -60,6 +60,7 @@ func (r *reader) terms() terms {
 		n := node{r.name(), r.name()}
 		t.keys[n], _, _ = r.take(32), r.name(), r.name()
 		r.each(func() { r.name() })
+		r.name() // party
 		if n.role == "tap" {
 			t.taps = append(t.taps, n.name)
 		}
