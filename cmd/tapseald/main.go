@@ -9,13 +9,13 @@ import (
 	"github.com/alecthomas/kong"
 	_ "golang.org/x/crypto/x509roots/fallback" // public certificate authorities, for a container that has none
 
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/roles"
 )
 
 type command struct {
-	Node    daemon.Flags     `embed:""`
+	Node    process.Flags    `embed:""`
 	Role    roles.Flags      `embed:""`
 	Version kong.VersionFlag `help:"Print the version of this binary."`
 }
@@ -27,5 +27,5 @@ func (c *command) Run(ctx context.Context) error {
 }
 
 func main() {
-	daemon.Main("tapseald", "Run one node of a Tapseal cluster.", new(command))
+	process.Main("tapseald", "Run one node of a Tapseal cluster.", new(command))
 }

@@ -200,7 +200,7 @@ func (c *conn) serve(h head, body []byte) bool {
 // refuse sends an error response, and discards the bytes of the request's body that are still missing. It
 // reports whether the connection can carry another request.
 func (c *conn) refuse(e *openai.Error, missing int64) bool {
-	c.server.rejected.WithLabelValues(e.Code).Inc()
+	c.server.rejected(e.Code)
 	c.server.awaitTick()
 	_ = c.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
 	c.deadlineSet = time.Time{}

@@ -17,25 +17,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/test/support/metrictest"
 	"github.com/tapseal/tapseal/test/support/openaitest"
 )
 
 // metric returns the value of a gauge or a counter that has no labels.
-func metric(t *testing.T, registry *prometheus.Registry, name string) float64 {
-	families, _ := registry.Gather()
-	for _, f := range families {
-		if f.GetName() == name {
-			return f.Metric[0].GetGauge().GetValue() + f.Metric[0].GetCounter().GetValue()
-		}
+func metric(t *testing.T, registry *monitor.Metrics, name string) float64 {
+	value, ok := metrictest.Value(registry, name)
+	if !ok {
+		t.Fatal("there is no ", name)
 	}
-	t.Fatal("there is no ", name)
-	return 0
+	return value
 }
 
 func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
@@ -64,7 +61,7 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 }
 
 func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Config) {
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	address := openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
 		echo := func() {
 			text := bytes.Split(c.Request.Prompt, []byte(`"`))[9] // the message's content

@@ -72,7 +72,7 @@ func (d *demuxListener) route(accepted net.Conn) {
 }
 
 func (d *demuxListener) handOver(conn net.Conn) {
-	d.server.handedOver.Inc()
+	d.server.handedOver.Add(1)
 	select {
 	case d.general <- conn:
 	case <-d.ctx.Done():

@@ -195,7 +195,7 @@ func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.Re
 
 // reject counts an error and writes it as the response.
 func (s *server) reject(w http.ResponseWriter, e *openai.Error) {
-	s.rejected.WithLabelValues(e.Code).Inc()
+	s.rejected(e.Code)
 	if e.RetryAfter != "" {
 		w.Header().Set("Retry-After", e.RetryAfter)
 	}

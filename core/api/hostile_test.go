@@ -13,10 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/lineartest"
@@ -30,7 +29,7 @@ const (
 
 var chunked = fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(unstreamed), unstreamed)
 
-func awaitMetric(t *testing.T, registry *prometheus.Registry, name string, want float64) {
+func awaitMetric(t *testing.T, registry *monitor.Metrics, name string, want float64) {
 	t.Helper()
 	for limit := time.Now().Add(30 * time.Second); metric(t, registry, name) != want; time.Sleep(time.Millisecond) {
 		if time.Now().After(limit) {
@@ -175,7 +174,7 @@ func TestLargeRequestsHoldUpNoSmallOneAndCostNothingOnceTheirClientsHaveLeft(t *
 	large := strings.Replace(unstreamed, "hi", strings.Repeat("x", 1<<20), 1)
 	var started atomic.Int64
 	entered, proceed := make(chan struct{}, 1+left), make(chan struct{})
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	s := &stage{T: t, address: openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
 		if len(c.Request.Prompt) > 1<<20 {
 			started.Add(1)
@@ -206,7 +205,7 @@ func TestLargeRequestsHoldUpNoSmallOneAndCostNothingOnceTheirClientsHaveLeft(t *
 }
 
 func TestClientsCannotTakeEveryFileDescriptor(t *testing.T) {
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	s := newStage(t, api.Options{MaxConns: 2, Metrics: registry})
 	general, in := s.dial(listModels)
 	s.body(s.read(in))

@@ -237,7 +237,7 @@ func (st *stream) accept(out output) {
 	st.begun = true
 	fields := append(make([]string, 0, 20), ":status", "200", "date", time.Now().UTC().Format(http.TimeFormat))
 	if e := out.refusal; e != nil {
-		st.conn.server.rejected.WithLabelValues(e.Code).Inc()
+		st.conn.server.rejected(e.Code)
 		fields[1], st.unsent = strconv.Itoa(e.Status), e.AppendJSON(nil)
 		if e.RetryAfter != "" {
 			fields = append(fields, "retry-after", e.RetryAfter)

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -173,7 +173,7 @@ func TestAStreamKeepsToItsWindowAndHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAStreamWhoseWindowStaysShutIsASlowReader(t *testing.T) {
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	s := newStage(t, api.Options{ClientTimeout: time.Second, Metrics: registry})
 	c := s.dialHTTP2(window(0))
 	c.post(1, streamed)
@@ -203,7 +203,7 @@ func TestAStalledUploadIsTimedOutButAWaitingStreamIsNot(t *testing.T) {
 }
 
 func TestAMalformedRequestCostsOnlyItsOwnStream(t *testing.T) {
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	s := newStage(t, api.Options{Metrics: registry})
 	c, id := s.dialHTTP2(), uint32(1)
 	length := func(off int) string { return strconv.Itoa(len(streamed) + off) }
@@ -338,7 +338,7 @@ func TestAcknowledgementsDoNotPileUp(t *testing.T) {
 
 func TestALargeRequestHoldsUpNoOtherStreamAndCostsNothingOnceCancelled(t *testing.T) {
 	entered, proceed := make(chan struct{}, 1000), make(chan struct{})
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	s := &stage{T: t, address: openaitest.Serve(t, func(c *api.Call) (func(wire.FinishReason), error) {
 		if len(c.Request.Prompt) > 300<<10 {
 			entered <- struct{}{}
@@ -430,7 +430,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(http2Frame(4, 0, 0, "\x00\x04\x00\x00\x00\x01") + framedRequest(1) + http2Frame(1, 5, 3, "\x82\x86\x84") + http2Frame(1, 5, 1, ""))
 	f.Add(http2Frame(1, 4, 1, "\x83\x86\x04\x0d/v1/responses\x5c\x012") + http2Frame(0, 8, 1, "\x01{ ") + http2Frame(6, 0, 0, "12345678"))
 	var open atomic.Int64
-	registry := prometheus.NewRegistry()
+	registry := new(monitor.Metrics)
 	address := openaitest.Serve(f, func(c *api.Call) (func(wire.FinishReason), error) {
 		open.Add(1)
 		c.Release(&link.Piece{Text: []byte("a")}, nil)

@@ -60,7 +60,7 @@ func (r *reply) flush(w *writer) {
 	out := r.call.take(w.body)
 	w.body = out.body
 	if out.refusal != nil {
-		r.conn.server.rejected.WithLabelValues(out.refusal.Code).Inc()
+		r.conn.server.rejected(out.refusal.Code)
 	}
 	w.wire = out.appendHTTP(w.wire[:0], r.call.stream, !r.begun)
 	r.begun = r.begun || len(w.wire) > 0

@@ -11,10 +11,10 @@ import (
 	sdk "github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 	"github.com/openai/openai-go/v3/responses"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -86,7 +86,7 @@ func accumulate(t *testing.T, client *sdk.Client, p sdk.ChatCompletionNewParams,
 
 func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
 	for _, start := range []func(*testing.T, api.Options) *stage{newStage, newTLSStage} {
-		registry := prometheus.NewRegistry()
+		registry := new(monitor.Metrics)
 		s := start(t, api.Options{Metrics: registry})
 		client := s.sdk()
 		go func() {

@@ -35,10 +35,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -55,7 +53,7 @@ const (
 // Options are a server's settings. Any of them may be left zero.
 type Options struct {
 	TLS     *tls.Config // if set, the server speaks TLS
-	Metrics prometheus.Registerer
+	Metrics *monitor.Metrics
 
 	// UntilTick, if it is set, returns the time until the next tick of the backend's release schedule. Every response that the
 	// backend does not make then waits for one. A prompt refusal would tell a client how busy the process is, which the
@@ -90,9 +88,9 @@ type server struct {
 	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	stopping     atomic.Bool
-	rejected     *prometheus.CounterVec
-	abandoned    *prometheus.CounterVec
-	handedOver   prometheus.Counter
+	handedOver   atomic.Int64
+
+	rejected, abandoned func(why string) // each adds one to a metric
 }
 
 func newServer(backend Backend, o Options) *server {
@@ -110,21 +108,14 @@ func newServer(backend Backend, o Options) *server {
 	s := &server{Options: o, backend: backend}
 	s.large.first = make(chan struct{}, 1)
 
-	metrics := promauto.With(o.Metrics)
-	gauge := func(name, help string, value func() int64) {
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
-	}
-	gauge("tapseal_http_connections", "Open connections of clients.", s.conns.Load)
-	gauge("tapseal_http_waiting_steps", "Clients' work that is held back because the process is behind.", s.turns.queued)
-	gauge("tapseal_http_calls", "Requests being uploaded or answered.", s.calls.Load)
-	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
-	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
-	s.handedOver = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tapseal_http_general_connections_total", Help: "Connections that left the short path."})
-	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
-	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "tapseal_http_cancelled_total", Help: "Calls cancelled because their client left or read too slowly."}, []string{"finish_reason"})
+	o.Metrics.Gauge("http_connections", "Open connections of clients.", monitor.Of(s.conns.Load))
+	o.Metrics.Gauge("http_waiting_steps", "Clients' work that is held back because the process is behind.", monitor.Of(s.turns.queued))
+	o.Metrics.Gauge("http_calls", "Requests being uploaded or answered.", monitor.Of(s.calls.Load))
+	o.Metrics.Gauge("http_large_body_bytes", "Bytes that large requests hold.", monitor.Of(s.bytes.Load))
+	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.writers.waiting))
+	o.Metrics.Counter("http_general_connections_total", "Connections that left the short path.", monitor.Of(s.handedOver.Load))
+	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.")
+	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total", "Calls cancelled because their client left or read too slowly.")
 	return s
 }
 
@@ -292,7 +283,7 @@ func (s *server) start(d openai.Dialect, body []byte, headers *link.Headers, rec
 		return nil, clientError(err)
 	}
 	call.started(func(why wire.FinishReason) {
-		s.abandoned.WithLabelValues(why.String()).Inc()
+		s.abandoned(why.String())
 		cancel(why)
 	})
 	return call, nil

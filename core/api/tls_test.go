@@ -11,10 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -32,7 +31,7 @@ func (d dribbler) Write(b []byte) (n int, err error) {
 
 func TestRecordsThatArriveInPartsStayOnTheShortPath(t *testing.T) {
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-		registry := prometheus.NewRegistry()
+		registry := new(monitor.Metrics)
 		s := newTLSStage(t, api.Options{Metrics: registry, ClientTimeout: time.Minute})
 		config := s.tls
 		config.MaxVersion, s.tls = version, nil

@@ -15,9 +15,9 @@ func (s Secrets) Identify(a *wire.Accord) (wire.Node, error) {
 	if s.IsReplayer() {
 		return s.identifyReplayer(a)
 	}
-	n, ok := a.NodeWithKey(s.Public())
-	if !ok {
-		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)
+	n, err := s.Node(a)
+	if err != nil {
+		return n, err
 	}
 	switch n.Role {
 	case wire.Gateway, wire.Vault:

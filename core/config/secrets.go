@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -80,4 +81,13 @@ func PublicOpeningKey(secret wire.Key) wire.Key {
 		panic(err) // any 32 bytes are a key
 	}
 	return wire.Key(k.PublicKey().Bytes())
+}
+
+// Node returns the accord's node whose key is in s.
+func (s Secrets) Node(a *wire.Accord) (wire.Node, error) {
+	n, ok := a.NodeWithKey(s.Public())
+	if !ok {
+		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)
+	}
+	return n, nil
 }

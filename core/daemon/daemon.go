@@ -9,12 +9,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	_ "net/http/pprof" // served only under --profile
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
@@ -30,12 +32,11 @@ type Files struct {
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The folder for all of the node's state."`
 }
 
-// Flags are the command-line flags that every node takes.
+// Flags are the command-line flags that every node takes. The tags are for package process: the tap has its own, simpler, parser.
 type Flags struct {
 	Files
 	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
-	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
 	Threads  int           `help:"The most threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
@@ -45,19 +46,8 @@ type Flags struct {
 // A Role does one node's work until ctx ends.
 type Role func(ctx context.Context, self *node.Self) error
 
-// Run runs a role as the node that the flags name. It returns nil once ctx has ended, and an error
-// if the role fails or an amendment gives the node another key or address. If an amendment retires the node, Run
-// returns [node.ErrRetired] once the role has finished its work.
-func (f Flags) Run(ctx context.Context, role Role) error {
-	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
-		if kind := self.Node().Role; kind == wire.Tap || kind == wire.Vault || kind == wire.Replica {
-			go adjustThreads(ctx) // These pass a request's messages. A gateway does too, but its model needs a fixed number of threads.
-		}
-		return Following(role)(ctx, self)
-	})
-}
-
-// Following returns a role that also follows amendments, and ends if one changes or retires the node.
+// Following returns a role that also follows amendments, and ends with an error if one gives the node another
+// key or address. If an amendment retires the node, it returns [node.ErrRetired] once the role has finished its work.
 func Following(role Role) Role {
 	return func(ctx context.Context, self *node.Self) error {
 		running, stop := context.WithCancelCause(ctx)
@@ -69,52 +59,46 @@ func Following(role Role) Role {
 	}
 }
 
-// RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and
-// the bare server, which serves the model with no audit, calls it directly.
-func (f Flags) RunAlone(ctx context.Context, role Role) error {
+// Open loads the accord and the key, and returns the node that identify finds for them. The caller closes it.
+func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, error)) (*node.Self, error) {
+	a, err := config.Load(f.Accord)
+	if err != nil {
+		return nil, err
+	}
+	a = quorum.WithSavedAmendments(a, f.Data)
+	secrets, err := config.LoadSecrets(f.Key)
+	if err != nil {
+		return nil, err
+	}
+	n, err := identify(secrets, a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Key, err)
+	}
+	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	return node.New(a, n.Name, secrets, f.Data, log.With("node", n.Name))
+}
+
+// Serve runs a role, and serves the node's monitoring pages meanwhile. It returns nil once ctx has ended, and otherwise the
+// role's error.
+func (f Flags) Serve(ctx context.Context, self *node.Self, pages http.Handler, role Role) error {
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
 	}
-	a, err := config.Load(f.Accord)
-	if err != nil {
-		return err
-	}
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
-	self, err := node.Identify(quorum.WithSavedAmendments(a, f.Data), f.Key, f.Data, log)
-	if err != nil {
-		return err
-	}
-	defer self.Close()
-	self.RPC.Bind = f.Listen
-	self.Drain, self.Linger = f.Drain, f.Linger
+	self.RPC.Bind, self.Drain, self.Linger = f.Listen, f.Drain, f.Linger
 	go adjustHeadroom(ctx, self.Node().Role == wire.Tap)
-
-	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
-	// folder could overwrite that data.
-	if kind := self.Node().Role; kind == wire.Replica || kind == wire.Vault {
-		lock, err := Lock(f.Data)
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-	}
-	if err := CheckFormat(f.Data); err != nil {
-		return err
-	}
-	if err := markFormat(f.Data, dataFormat); err != nil {
-		return err
-	}
 	if f.Monitor != "" {
-		monitor, err := f.serveMonitor(self)
+		listener, err := net.Listen("tcp", f.Monitor)
 		if err != nil {
 			return err
 		}
-		defer monitor.Close()
+		server := &http.Server{Handler: pages, ReadHeaderTimeout: 10 * time.Second}
+		go server.Serve(listener)
+		defer server.Close()
 	}
 
-	self.Log.Info("starting", "version", Release, "pid", os.Getpid(), "accord", a.ID())
+	self.Log.Info("starting", "version", Release, "pid", os.Getpid(), "accord", self.Accord().ID())
 	reportStopping(ctx, self)
-	err = role(ctx, self)
+	err := role(ctx, self)
 	if ctx.Err() == nil {
 		return err
 	}
@@ -129,17 +113,25 @@ func reportStopping(ctx context.Context, self *node.Self) {
 	})
 }
 
-func (f Flags) serveMonitor(self *node.Self) (*http.Server, error) {
-	listener, err := net.Listen("tcp", f.Monitor)
-	if err != nil {
-		return nil, err
+// ExitRetired is the exit status of a node that an amendment has retired. It tells a supervisor not to start the node again.
+const ExitRetired = 3
+
+// Exit ends the named program if err is not nil, with status 2 or ExitRetired.
+func Exit(name string, err error) {
+	if err == nil {
+		return
 	}
-	mux := http.NewServeMux()
-	mux.Handle("/", self.Monitor())
-	if f.Profile {
-		mux.Handle("/debug/pprof/", http.DefaultServeMux)
+	fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+	if errors.Is(err, node.ErrRetired) {
+		os.Exit(ExitRetired)
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go server.Serve(listener)
-	return server, nil
+	os.Exit(2)
+}
+
+// UntilSignal returns a context that ends at the first SIGINT or SIGTERM.
+// A second signal ends the process at once.
+func UntilSignal() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
 }

@@ -6,10 +6,12 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/core/monitor"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file keeps a node from running more threads than its work needs.
@@ -27,6 +29,17 @@ const (
 	threadsMemory = 20
 )
 
+// Tuned returns a role that also adjusts the number of threads, if the node is one that passes a request's messages. A
+// gateway does that too, but its model needs a fixed number of threads.
+func Tuned(role Role) Role {
+	return func(ctx context.Context, self *node.Self) error {
+		if kind := self.Node().Role; kind == wire.Tap || kind == wire.Vault || kind == wire.Replica {
+			go adjustThreads(ctx)
+		}
+		return role(ctx, self)
+	}
+}
+
 // adjustThreads keeps setting GOMAXPROCS, never above its present value, until ctx ends. It does nothing if the
 // environment sets it.
 func adjustThreads(ctx context.Context) {
@@ -34,8 +47,8 @@ func adjustThreads(ctx context.Context) {
 		return
 	}
 	threads := newThreadCount(runtime.GOMAXPROCS(0))
-	for then, before := time.Now(), cpuTime(); sleep.For(ctx, threadsPoll); {
-		now, used := time.Now(), cpuTime()
+	for then, before := time.Now(), monitor.CPUTime(); sleep.For(ctx, threadsPoll); {
+		now, used := time.Now(), monitor.CPUTime()
 		runtime.GOMAXPROCS(threads.next(float64(used-before) / float64(now.Sub(then))))
 		then, before = now, used
 	}
@@ -56,11 +69,4 @@ func newThreadCount(most int) *threadCount {
 func (c *threadCount) next(cores float64) int {
 	c.wanted = append(c.wanted[1:], 1+int(math.Round(2*cores)))
 	return min(max(slices.Max(c.wanted), leastThreads), c.most)
-}
-
-// cpuTime returns the processor time that this process has used.
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

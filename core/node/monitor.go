@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/tapseal/tapseal/core/monitor"
 )
 
 // Monitor returns the HTTP handler for the people who run the node. It registers metrics, so call it only
@@ -14,8 +13,7 @@ import (
 //   - /metrics is for Prometheus.
 //   - /healthz succeeds for as long as the process is alive.
 //   - /readyz succeeds if the node can do its work, and otherwise says why it cannot.
-func (s *Self) Monitor() http.Handler {
-	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+func (s *Self) Monitor() *http.ServeMux {
 	s.Gauge("ready", "1 if the node can do its work, and 0 if not.", func() float64 {
 		if s.Ready() != nil {
 			return 0
@@ -28,12 +26,14 @@ func (s *Self) Monitor() http.Handler {
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(len(s.Accord().Amendments()))
 	})
-	s.Counter("throttled_total", "Times that a caller was held to its quota, since the start.", func() float64 {
-		return float64(s.RPC.Throttled())
-	})
+	s.Counter("throttled_total", "Times that a caller was held to its quota, since the start.", monitor.Of(s.RPC.Throttled))
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		monitor.WriteProcess(w)
+		s.Metrics.Write(w)
+	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := s.Ready(); err != nil {

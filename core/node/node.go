@@ -15,9 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -30,10 +29,10 @@ type Self struct {
 	Secrets config.Secrets
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
-	Metrics *prometheus.Registry
-	RPC     *rpc.Endpoint // its connections to other nodes
-	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
-	Linger  time.Duration // how much of Drain a tap serves even if it is idle
+	*monitor.Metrics
+	RPC    *rpc.Endpoint // its connections to other nodes
+	Drain  time.Duration // how long exchanges in progress may continue once the node is asked to stop
+	Linger time.Duration // how much of Drain a tap serves even if it is idle
 
 	accord   atomic.Pointer[wire.Accord]
 	sealed   atomic.Uint64                 // the last sealed epoch that the node has heard of
@@ -61,7 +60,7 @@ func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir s
 	}
 	s := &Self{
 		Name: name, Dir: dir, Machine: m, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
-		Metrics: prometheus.NewRegistry(),
+		Metrics: new(monitor.Metrics),
 	}
 	s.accord.Store(a)
 	s.current, s.supersede = context.WithCancelCause(context.Background())
@@ -147,26 +146,6 @@ func (s *Self) Ready() error {
 		return (*ready)()
 	}
 	return errors.New("starting")
-}
-
-// Gauge registers a metric named tapseal_<name>, which is read when it is scraped.
-func (s *Self) Gauge(name, help string, read func() float64) {
-	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
-}
-
-// Counter is like Gauge, for a count that starts at 0 with the process and never falls. Its name ends in _total.
-func (s *Self) Counter(name, help string, read func() float64) {
-	s.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "tapseal", Name: name, Help: help}, read))
-}
-
-// Stage registers a histogram named tapseal_<name>_seconds, for one stage of a request's path. It returns a
-// function to call when the stage ends, with the time at which it began.
-func (s *Self) Stage(name, help string) func(began time.Time) {
-	h := prometheus.NewHistogram(prometheus.HistogramOpts{
-		Namespace: "tapseal", Name: name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
-	})
-	s.Metrics.MustRegister(h)
-	return func(began time.Time) { h.Observe(time.Since(began).Seconds()) }
 }
 
 // Close closes the node's shared connections to other nodes.

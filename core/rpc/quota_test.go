@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/test/support/metrictest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -88,11 +89,8 @@ func (v *victim) mustServe(client pb.ReplicaClient) {
 }
 
 func (v *victim) metric(name string) float64 {
-	families, _ := v.self.Metrics.Gather()
-	for _, f := range families {
-		if f.GetName() == name {
-			return f.Metric[0].GetCounter().GetValue()
-		}
+	if value, ok := metrictest.Value(v.self.Metrics, name); ok {
+		return value
 	}
 	return -1
 }

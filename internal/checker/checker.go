@@ -46,12 +46,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/inference"
@@ -108,8 +108,8 @@ type checker struct {
 	attestations atomic.Pointer[audit.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
-	voted                     *prometheus.CounterVec
-	faults                    prometheus.Counter
+	voted                     func(outcome string) // adds one to a metric
+	faults                    atomic.Int64
 	lastFaultLog              atomic.Int64 // when a fault was last logged, in Unix seconds
 }
 
@@ -149,10 +149,9 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
 	c.self.Gauge("checker_vote_batches_unsaved", "Batches of votes that a majority of replicas has yet to save outside the ledger.", func() float64 { return float64(len(c.unsaved)) })
-	c.voted = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_votes_total", Help: "Votes written to the ledger."}, []string{"outcome"})
-	c.faults = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_faults_total", Help: "Steps that failed through no fault of the operator's."})
-	replays := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tapseal_checker_replays_total", Help: "Replays that a slot took. One serves every challenge on an exchange in an epoch."}, load(&c.pool.begun))
-	c.self.Metrics.MustRegister(c.voted, c.faults, replays)
+	c.voted = c.self.CounterBy("outcome", "checker_votes_total", "Votes written to the ledger.")
+	c.self.Counter("checker_faults_total", "Steps that failed through no fault of the operator's.", monitor.Of(c.faults.Load))
+	c.self.Counter("checker_replays_total", "Replays that a slot took. One serves every challenge on an exchange in an epoch.", load(&c.pool.begun))
 }
 
 // take starts a goroutine for each reveal on which this checker has not voted, as soon as fewer than
@@ -349,7 +348,7 @@ func (c *checker) submit(ctx context.Context) {
 		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
 			if err == nil {
-				c.voted.WithLabelValues(batch[i].(*audit.Vote).Reason.Outcome().String()).Inc()
+				c.voted(batch[i].(*audit.Vote).Reason.Outcome().String())
 			} else if !errors.Is(err, ledger.ErrFrozen) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
@@ -416,7 +415,7 @@ func retry[T any](ctx context.Context, c *checker, do func() (T, error)) (none T
 // fault counts an error that is not the operator's. It logs at most one a second, because an outage
 // fails every challenge in the window at once.
 func (c *checker) fault(err error) {
-	c.faults.Inc()
+	c.faults.Add(1)
 	if now := time.Now().Unix(); c.lastFaultLog.Swap(now) != now {
 		c.self.Log.Warn("a step of checking failed", "error", err)
 	}

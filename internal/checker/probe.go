@@ -22,8 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
@@ -65,8 +63,8 @@ type prober struct {
 	ledger    *ledger.Client
 	client    *http.Client
 	templates []probeTemplate
-	servable  func() []string // the models that taps admit now; may be nil
-	sent      *prometheus.CounterVec
+	servable  func() []string    // the models that taps admit now; may be nil
+	sent      func(found string) // adds one to a metric
 	counters  *probeCounters
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
 	heard     atomic.Bool                // whether the ledger answered when last asked
@@ -94,9 +92,8 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{
 			DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment, DialContext: rpc.DialFunc(self.Machine), ForceAttemptHTTP2: true,
 		}},
-		sent: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
+		sent: self.CounterBy("found", "checker_probes_total", "Probes, by what they found."),
 	}
-	self.Metrics.MustRegister(p.sent)
 	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.counters.failingLinks)
 	p.links.Store(new(linkStatus))
 	return p
@@ -195,7 +192,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	if !ok {
 		return
 	}
-	p.sent.WithLabelValues(string(found)).Inc()
+	p.sent(string(found))
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	liveThroughout := wasLive && p.links.Load().live(link.Tap)
 	if ctx.Err() == nil && found != rerouted && (found == receipted || liveThroughout) {

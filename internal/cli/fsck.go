@@ -7,10 +7,10 @@ import (
 	"os"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
@@ -59,7 +59,7 @@ func (c fsckCmd) Run() error {
 
 // check checks the folder as a vault's if it holds shards, and otherwise as a replica's.
 func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
-	if err := daemon.CheckFormat(c.Data); err != nil {
+	if err := process.CheckFormat(c.Data); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
@@ -61,7 +61,7 @@ func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 
 // setAside renames a stopped node's data folder, unless it holds nothing.
 func setAside(folder, suffix string) error {
-	lock, err := daemon.Lock(folder)
+	lock, err := process.Lock(folder)
 	if err != nil {
 		return fmt.Errorf("%w; stop this host's nodes first", err)
 	}

@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -48,7 +48,7 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 		return err
 	}
 	d := site.Dir(dir)
-	lock, err := daemon.Lock(dir)
+	lock, err := process.Lock(dir)
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
-	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/model"
@@ -16,7 +16,7 @@ import (
 // nodeCmd runs one node, as tapseald does. Unlike tapseald, it has the stand-in model, and can make the node cheat or run a bare
 // server: the model with no audit. "tapseal up" runs this command once for each node.
 type nodeCmd struct {
-	Node  daemon.Flags    `embed:""`
+	Node  process.Flags   `embed:""`
 	Role  cheat.NodeFlags `embed:""`
 	Bare  bool            `help:"With a tap's key: serve the model on its link with no audit."`
 	Cheat []string        `placeholder:"KIND[=SHARE]" help:"Misbehave, for a drill."`

@@ -8,11 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
@@ -45,7 +43,7 @@ type Options struct {
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
 	Links      int      // how many links share the engine, each of which may have MaxStreams; default 1
 	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
-	Metrics    prometheus.Registerer
+	Metrics    *monitor.Metrics
 
 	// Hardware limits how fast all the models together can work. If it is nil, only the CPU does.
 	Hardware *hardware.Pool
@@ -68,7 +66,7 @@ type Engine struct {
 	streams atomic.Int64  // admitted and not yet ended
 	unread  atomic.Int64  // bytes of long prompts not yet read
 	readers chan struct{} // a semaphore that limits how many long prompts are read at once
-	refused prometheus.Counter
+	refused atomic.Int64
 
 	closing sync.RWMutex // keeps admit from adding to open once Close has set closed
 	closed  atomic.Bool
@@ -99,15 +97,9 @@ func NewEngine(o Options) *Engine {
 	}
 	e.links = int64(max(o.Links, 1))
 	e.maxStreams *= e.links
-	metrics := promauto.With(o.Metrics)
-	e.refused = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tapseal_model_refused_total", Help: "Exchanges refused because the model had no room."})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tapseal_model_streams", Help: "Exchanges that the model is answering."},
-		func() float64 { return float64(e.streams.Load()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tapseal_model_unread_bytes", Help: "Bytes of long prompts waiting to be read."},
-		func() float64 { return float64(e.unread.Load()) })
+	o.Metrics.Counter("model_refused_total", "Exchanges refused because the model had no room.", monitor.Of(e.refused.Load))
+	o.Metrics.Gauge("model_streams", "Exchanges that the model is answering.", monitor.Of(e.streams.Load))
+	o.Metrics.Gauge("model_unread_bytes", "Bytes of long prompts waiting to be read.", monitor.Of(e.unread.Load))
 
 	if o.Models == nil {
 		o.Models = builtIn()
@@ -191,7 +183,7 @@ func (e *Engine) admit(unread int) audit.FinishReason {
 		}
 		e.streams.Add(-1)
 	}
-	e.refused.Inc()
+	e.refused.Add(1)
 	return audit.Overloaded
 }
 

@@ -1,40 +1,75 @@
 // Tapseal-tap is the program inside the sealed box on each of the operator's network links. Both the
 // operator and the inspection office must be able to read and trust all of it, so it contains the tap
-// and no other role. Start reading at package core/tap. docs/glossary.md defines the terms.
+// and no other role. docs/inspect/tap.md says what to read, and in what order.
 package main
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
+	"os"
+	"time"
 
-	"github.com/alecthomas/kong"
-
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-type command struct {
-	Node daemon.Flags `embed:""`
-	daemon.TLSFlags
-	MaxRate float64          `placeholder:"PER_S" help:"Refuse requests beyond this rate, to protect links that share this one's gateways or machine."`
-	Version kong.VersionFlag `help:"Print the version of this binary."`
-}
+func main() { daemon.Exit("tapseal-tap", run(daemon.UntilSignal())) }
 
-func (c *command) Run(ctx context.Context) error { return c.Node.Run(ctx, c.runTap) }
-
-func (c *command) runTap(ctx context.Context, self *node.Self) error {
-	if self.Node().Role != wire.Tap {
-		return fmt.Errorf("this binary runs only taps, and the key is that of %s: use tapseald", self.Name)
+func run(ctx context.Context) error {
+	var (
+		f           daemon.Flags
+		certificate daemon.TLSFlags
+		options     tap.Options
+	)
+	flag.StringVar(&f.Accord, "accord", "", "The accord's `file`.")
+	flag.StringVar(&f.Key, "key", "", "The `file` with the tap's secret key, by which the accord gives its name.")
+	flag.StringVar(&f.Data, "data", "", "The `folder` in which the tap keeps the accord's amendments.")
+	flag.StringVar(&f.Listen, "listen", "", "The `host:port` at which to listen for other nodes, if the address in the accord is forwarded to it.")
+	flag.StringVar(&f.Monitor, "monitor", "", "The `host:port` at which to serve /metrics, /healthz and /readyz.")
+	flag.IntVar(&f.Threads, "threads", 0, "The most threads to run at once (default: one for each core).")
+	flag.TextVar(&f.LogLevel, "log-level", f.LogLevel, "The `level` to log: debug, info, warn or error. Also $TAPSEAL_LOG_LEVEL.")
+	flag.DurationVar(&f.Drain, "drain", 5*time.Second, "How long to go on serving after SIGTERM, while answers are under way.")
+	flag.DurationVar(&f.Linger, "linger", 0, "How much of --drain to serve even if idle, so that a load balancer has time to see /readyz fail.")
+	flag.StringVar(&certificate.TLSCert, "tls-cert", "", "For an https address, the `file` of its certificate chain, in PEM. It is read again when it changes.")
+	flag.StringVar(&certificate.TLSKey, "tls-key", "", "The `file` of that certificate's key.")
+	flag.Float64Var(&options.MaxRate, "max-rate", 0, "Refuse requests beyond this `number` a second, to protect links that share this one's gateways or machine.")
+	version := flag.Bool("version", false, "Print the version of this binary.")
+	if level := os.Getenv("TAPSEAL_LOG_LEVEL"); level != "" && flag.Set("log-level", level) != nil {
+		return errors.New("TAPSEAL_LOG_LEVEL must be debug, info, warn or error")
 	}
-	publicTLS, err := c.PublicTLS(ctx, self)
+	flag.Parse()
+	if *version {
+		fmt.Println(daemon.Version("tapseal-tap"))
+		return nil
+	}
+	if f.Accord == "" || f.Key == "" || f.Data == "" || flag.NArg() > 0 {
+		return errors.New("give --accord, --key and --data, and nothing but flags; see tapseal-tap --help")
+	}
+
+	self, err := f.Open(identify)
 	if err != nil {
 		return err
 	}
-	return tap.Run(ctx, self, tap.Options{TLS: publicTLS, MaxRate: c.MaxRate})
+	defer self.Close()
+	return f.Serve(ctx, self, self.Monitor(), daemon.Tuned(daemon.Following(func(ctx context.Context, self *node.Self) (err error) {
+		options.TLS, err = certificate.PublicTLS(ctx, self)
+		if err != nil {
+			return err
+		}
+		return tap.Run(ctx, self, options)
+	})))
 }
 
-func main() {
-	daemon.Main("tapseal-tap", "Run the tap on one link of a Tapseal cluster.", new(command))
+// identify returns the accord's tap whose key is in s.
+func identify(s config.Secrets, a *wire.Accord) (wire.Node, error) {
+	n, err := s.Node(a)
+	if err == nil && n.Role != wire.Tap {
+		err = fmt.Errorf("this binary runs only taps, and the key is that of %s: use tapseald", n.Name)
+	}
+	return n, err
 }

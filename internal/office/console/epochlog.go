@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 )
 
@@ -36,8 +34,7 @@ func (c *console) addWitness(keyAtURL string) (*epochlog.Witness, error) {
 	}
 	c.witnesses = append(c.witnesses, w)
 	gauge := func(metric, help string, read func() float64) {
-		options := prometheus.GaugeOpts{Namespace: "tapseal", Name: metric, Help: help, ConstLabels: prometheus.Labels{"witness": name}}
-		c.self.Metrics.MustRegister(prometheus.NewGaugeFunc(options, read))
+		c.self.Gauge(fmt.Sprintf("%s{witness=%q}", metric, name), help, read)
 	}
 	gauge("witness_behind_epochs", "Epochs in the log that the witness is not known to have cosigned.", func() float64 {
 		cosigned := w.Status().Cosigned // read first, so that the difference cannot be negative

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -99,7 +98,7 @@ type queuedAck struct {
 // An ackQueue syncs, and sends acknowledgements in the order in which they were added. A tap relies on that order,
 // since it counts a replica's highest size together with the incarnation numbers that came last.
 type ackQueue struct {
-	syncSeconds prometheus.Histogram
+	synced func(since time.Time) // adds a measurement to a histogram
 
 	mu      sync.Mutex
 	waiting []queuedAck
@@ -162,7 +161,7 @@ func (q *ackQueue) run() {
 // send posts acknowledgements, with one write for each stream, and unlocks q.sending. It never waits for a tap.
 func (q *ackQueue) send(acks []queuedAck) {
 	defer q.sending.Unlock()
-	now, unsent := time.Now(), map[*rpc.Stream][]proto.Message{}
+	unsent := map[*rpc.Stream][]proto.Message{}
 	for _, a := range acks {
 		for range a.count {
 			unsent[a.stream] = append(unsent[a.stream], a.ack)
@@ -172,6 +171,6 @@ func (q *ackQueue) send(acks []queuedAck) {
 		a.stream.Post(unsent[a.stream]...)
 		delete(unsent, a.stream)
 		a.unanswered.Release(a.weight)
-		q.syncSeconds.Observe(now.Sub(a.since).Seconds())
+		q.synced(a.since)
 	}
 }

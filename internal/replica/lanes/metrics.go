@@ -2,8 +2,6 @@ package lanes
 
 import (
 	"sync/atomic"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 func (s *Store) registerMetrics() {
@@ -35,9 +33,5 @@ func (s *Store) registerMetrics() {
 	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counters.repairs)
 	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counters.rewrites)
 
-	s.acks.syncSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
-		Namespace: "tapseal", Name: "lanes_sync_seconds", Help: "How long a batch waited to be synced.",
-		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 14),
-	})
-	s.self.Metrics.MustRegister(s.acks.syncSeconds)
+	s.acks.synced = s.self.Stage("lanes_sync", "How long a batch waited to be synced.")
 }

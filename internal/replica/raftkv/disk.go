@@ -93,7 +93,7 @@ func (s *Store) load(ctx context.Context) error {
 // rewritten.
 func (s *Store) foundDamage(loss disk.Loss) {
 	s.self.Log.Warn("ledger file is damaged; repairing it", "err", loss)
-	s.metrics.repairs.Inc()
+	s.metrics.repairs.Add(1)
 	_ = disk.KeepDamaged(s.disk.folder, loss)
 }
 

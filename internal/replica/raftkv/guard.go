@@ -40,7 +40,7 @@ func (s *Store) guard(ctx context.Context) bool {
 		err := s.recoverPromises(ctx)
 		if err == nil {
 			handover.Discard(s.folder())
-			s.metrics.guardSeconds.Set(time.Since(began).Seconds())
+			s.metrics.guard.Store(int64(time.Since(began)))
 			return true
 		}
 		s.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})

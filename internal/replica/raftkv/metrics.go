@@ -1,20 +1,17 @@
 package raftkv
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/core/monitor"
 )
 
 type metrics struct {
-	guardSeconds, fileBytes prometheus.Gauge
-	repairs                 prometheus.Counter
+	guard, fileBytes, repairs *atomic.Int64 // guard is a time.Duration
 }
 
 func newMetrics(s *Store) metrics {
-	with := promauto.With(s.self.Metrics)
-	opts := func(name, help string) prometheus.GaugeOpts {
-		return prometheus.GaugeOpts{Name: "tapseal_raft_" + name, Help: help}
-	}
 	flag := func(name, help string, is func() bool) {
 		s.self.Gauge("raft_"+name, help, func() float64 {
 			if is() {
@@ -37,9 +34,9 @@ func newMetrics(s *Store) metrics {
 	ofState("revision", "Writes and deletions applied since the genesis.", func(state *persistentState) int { return int(state.view.Revision()) })
 	ofState("entries", "Keys in the ledger.", func(state *persistentState) int { return state.view.Len() })
 	ofState("unapplied", "Log entries stored but not yet applied.", func(state *persistentState) int { return len(state.log) })
-	return metrics{
-		guardSeconds: with.NewGauge(opts("guard_seconds", "How long the start-up guard took; 0 until it is passed.")),
-		fileBytes:    with.NewGauge(opts("file_bytes", "The size of the ledger's file.")),
-		repairs:      with.NewCounter(prometheus.CounterOpts(opts("repairs_total", "Times that the file was found damaged."))),
-	}
+	m := metrics{new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)}
+	s.self.Gauge("raft_guard_seconds", "How long the start-up guard took; 0 until it is passed.", func() float64 { return time.Duration(m.guard.Load()).Seconds() })
+	s.self.Gauge("raft_file_bytes", "The size of the ledger's file.", monitor.Of(m.fileBytes.Load))
+	s.self.Counter("raft_repairs_total", "Times that the file was found damaged.", monitor.Of(m.repairs.Load))
+	return m
 }

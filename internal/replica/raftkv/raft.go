@@ -287,7 +287,7 @@ func (l *loop) compact() {
 	for _, e := range l.latest.log {
 		live += int64(len(e.Data)) + perEntry
 	}
-	l.metrics.fileBytes.Set(float64(l.disk.w.size))
+	l.metrics.fileBytes.Store(int64(l.disk.w.size))
 	if l.disk.w.size < 2*live+compactionSlack || time.Now().Before(l.compactAfter) {
 		return
 	}

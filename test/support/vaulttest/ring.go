@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/test/support/metrictest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -202,14 +203,8 @@ func (r *Ring) Metric(i int, name string) float64 {
 
 // MetricOf reads a metric of any node, named without the prefix "tapseal_".
 func (r *Ring) MetricOf(self *node.Self, name string) float64 {
-	families, err := self.Metrics.Gather()
-	r.check(err)
-	for _, f := range families {
-		if f.GetName() == "tapseal_"+name {
-			return f.Metric[0].GetGauge().GetValue() + f.Metric[0].GetCounter().GetValue() // it is only one of the two
-		}
-	}
-	return 0 // not registered yet
+	value, _ := metrictest.Value(self.Metrics, "tapseal_"+name) // 0 if it is not registered yet
+	return value
 }
 
 // AwaitRepair waits until each of the vaults has finished a round of repair that began after the call, and has no

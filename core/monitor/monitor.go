@@ -1,0 +1,117 @@
+// Package monitor keeps a node's metrics, and writes them in Prometheus's text format
+// (https://prometheus.io/docs/instrumenting/exposition_formats/). The usual library would add 33,000 lines to the tap.
+package monitor
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math/bits"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Metrics is a set of metrics, each of which gets the prefix "tapseal_". A name may end in labels, as in
+// `lag{peer="a"}`. It is safe for concurrent use. The zero value is empty, and a nil one drops what is registered.
+type Metrics struct {
+	mu       sync.Mutex
+	families map[string]*family
+}
+
+// A family is the series that share a name, but for their labels and a histogram's suffixes.
+type family struct {
+	kind, help string
+	series     []series
+}
+
+type series struct {
+	name string
+	read func() float64
+}
+
+func (m *Metrics) add(kind, name, help string, members ...series) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.families == nil {
+		m.families = map[string]*family{}
+	}
+	name, _, _ = strings.Cut(name, "{")
+	if m.families[name] == nil {
+		m.families[name] = &family{kind: kind, help: help}
+	}
+	m.families[name].series = append(m.families[name].series, members...)
+}
+
+// Gauge registers a metric that is read when it is scraped.
+func (m *Metrics) Gauge(name, help string, read func() float64) {
+	m.add("gauge", name, help, series{name, read})
+}
+
+// Counter is like Gauge, for a count that starts at 0 with the process and never falls. Its name ends in _total.
+func (m *Metrics) Counter(name, help string, read func() float64) {
+	m.add("counter", name, help, series{name, read})
+}
+
+// CounterBy registers a counter with one label, and returns a function that adds one to it. The label's values must be few.
+func (m *Metrics) CounterBy(label, name, help string) func(value string) {
+	var counts sync.Map // from a value to its *atomic.Int64
+	return func(value string) {
+		count, known := counts.LoadOrStore(value, new(atomic.Int64))
+		if !known {
+			m.Counter(fmt.Sprintf("%s{%s=%q}", name, label, value), help, Of(count.(*atomic.Int64).Load))
+		}
+		count.(*atomic.Int64).Add(1)
+	}
+}
+
+// Of adapts a function that reads an integer.
+func Of(read func() int64) func() float64 { return func() float64 { return float64(read()) } }
+
+// Stage registers a histogram named <name>_seconds, for one stage of a request's path. It returns a
+// function to call when the stage ends, with the time at which it began.
+func (m *Metrics) Stage(name, help string) func(began time.Time) {
+	const shortest, last = 125 * time.Microsecond, 16 // each bucket's bound is twice the one before, and the last has none
+	var counts [last + 1]atomic.Int64
+	var total atomic.Int64
+	upTo := func(bucket int) func() float64 {
+		return func() (n float64) {
+			for i := range bucket + 1 {
+				n += float64(counts[i].Load())
+			}
+			return n
+		}
+	}
+	name += "_seconds"
+	for i := range last {
+		m.add("histogram", name, help, series{fmt.Sprintf(`%s_bucket{le="%v"}`, name, (shortest << i).Seconds()), upTo(i)})
+	}
+	m.add("histogram", name, help, series{name + `_bucket{le="+Inf"}`, upTo(last)}, series{name + "_count", upTo(last)},
+		series{name + "_sum", func() float64 { return time.Duration(total.Load()).Seconds() }})
+	return func(began time.Time) {
+		took := max(time.Since(began), 0)
+		total.Add(int64(took))
+		counts[min(bits.Len64(uint64((took-1)/shortest)), last)].Add(1)
+	}
+}
+
+// Write reads every metric, and writes them in the order of their names.
+func (m *Metrics) Write(w io.Writer) {
+	families := map[string]family{}
+	m.mu.Lock() // not held while reading, which may take other locks
+	for name, f := range m.families {
+		families[name] = *f
+	}
+	m.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(families)) {
+		fmt.Fprintf(w, "# HELP tapseal_%s %s\n# TYPE tapseal_%[1]s %[3]s\n", name, families[name].help, families[name].kind)
+		for _, s := range families[name].series {
+			fmt.Fprintf(w, "tapseal_%s %v\n", s.name, s.read())
+		}
+	}
+}

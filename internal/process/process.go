@@ -1,0 +1,73 @@
+// Package process is what the programs that can run any role add to package daemon, and the sealed tap does without: a
+// richer command line, the guards on a data folder, and the profiler.
+package process
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	_ "net/http/pprof" // served only under --profile
+	"os"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// Flags are the command-line flags that every node takes.
+type Flags struct {
+	daemon.Flags
+	Profile bool `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof at --monitor too."`
+}
+
+// Run runs a role as the node that the flags name, and follows amendments meanwhile: see [daemon.Following].
+func (f Flags) Run(ctx context.Context, role daemon.Role) error {
+	return f.RunAlone(ctx, daemon.Tuned(daemon.Following(role)))
+}
+
+// RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and
+// the bare server, which serves the model with no audit, calls it directly.
+func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
+	self, err := f.Open(config.Secrets.Identify)
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
+	// folder could overwrite that data.
+	if kind := self.Node().Role; kind == wire.Replica || kind == wire.Vault {
+		lock, err := Lock(f.Data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	if err := CheckFormat(f.Data); err != nil {
+		return err
+	}
+	if err := markFormat(f.Data, dataFormat); err != nil {
+		return err
+	}
+	pages := self.Monitor()
+	if f.Profile {
+		pages.Handle("/debug/pprof/", http.DefaultServeMux)
+	}
+	return f.Serve(ctx, self, pages, role)
+}
+
+// A Command is a struct of flags, with the work that they configure.
+type Command interface {
+	Run(ctx context.Context) error
+}
+
+// Main is the whole main function of a node's binary. It parses the command line into command, and runs
+// the command until SIGINT or SIGTERM.
+func Main(name, description string, command Command) {
+	parser := kong.Must(command, kong.Name(name), kong.Description(description), kong.Vars{"version": daemon.Version(name)})
+	if _, err := parser.Parse(os.Args[1:]); err != nil {
+		daemon.Exit(name, fmt.Errorf("%w; see %s --help", err, name))
+	}
+	daemon.Exit(name, command.Run(daemon.UntilSignal()))
+}
