@@ -15,6 +15,7 @@ import (
 )
 
 type command struct {
+	roles.Given
 	Node    process.Flags    `embed:""`
 	Role    roles.Flags      `embed:""`
 	Version kong.VersionFlag `help:"Print the version of this binary."`
@@ -22,6 +23,9 @@ type command struct {
 
 func (c *command) Run(ctx context.Context) error {
 	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
+		if err := c.Check(self.Node().Role); err != nil {
+			return err
+		}
 		return c.Role.Run(ctx, self, roles.Hooks{})
 	})
 }

@@ -106,6 +106,9 @@ func Read(path string, v any) error {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()
+			if len(at.Key()) == 0 {
+				return fmt.Errorf("%s:%d: is this the right file? Accords, profiles and keys are TOML: %w", path, line, at)
+			}
 			if strings.Join(at.Key(), ".") == "model.digest" { // only version 1 had that, and it need not say its version
 				return versionError(path, "1")
 			}

@@ -6,6 +6,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"strings"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
@@ -46,6 +48,9 @@ func (s Secrets) For(a *wire.Accord) Secrets {
 
 // LoadSecrets reads a node's key file.
 func LoadSecrets(path string) (s Secrets, err error) {
+	if strings.HasSuffix(path, ".pub") {
+		return s, fmt.Errorf("%s is a public key: give the secret one, which ends in .key", path)
+	}
 	err = Read(path, &s)
 	return s, err
 }

@@ -39,7 +39,7 @@ type Flags struct {
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Threads  int           `help:"The most threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
+	Drain    time.Duration `default:"5s" help:"How long any answers under way may run on after SIGTERM. A tap takes new requests meanwhile."`
 	Linger   time.Duration `help:"Tap: how much of --drain to serve even if idle, so that a load balancer has time to see /readyz fail."`
 }
 

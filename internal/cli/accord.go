@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +36,11 @@ type accordAssembleCmd struct {
 	Out    string   `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
 	Models []string `required:"" type:"existingfile" placeholder:"FILE" help:"The models to declare. Each file has a model's name and profile, from \"tapseal engine profile\"."`
 	site.DeploymentFlags
+
+	Accelerators  uint32  `group:"Training" and:"capacity" placeholder:"N" help:"Declare this many accelerators, whose time must then be accounted for."`
+	Rate          uint64  `group:"Training" and:"capacity" placeholder:"PER_S" help:"The peak of one accelerator, in 8-bit multiply-adds a second."`
+	ComputeBudget float64 `group:"Training" and:"capacity" placeholder:"SHARE" help:"The share of their time that may stay unexplained, from a measurement: see docs/compute.md."`
+	NoCapacity    bool    `group:"Training" help:"Declare no accelerators, and accept that training would not be seen."`
 }
 
 func (c accordAssembleCmd) Run() error {
@@ -45,9 +52,16 @@ func (c accordAssembleCmd) Run() error {
 		}
 		models = append(models, m)
 	}
-	plan, err := c.Plan(models, audit.Compute{})
+	var compute audit.Compute
+	if c.Accelerators > 0 {
+		compute = accord.RealCompute(c.Accelerators, c.Rate, c.ComputeBudget)
+	}
+	plan, err := c.Plan(models, compute)
 	if err != nil {
 		return err
+	}
+	if plan.Policy.Compute.Declared() == c.NoCapacity {
+		return errors.New("training is seen only if the accord declares the operator's capacity: either give --accelerators, --rate and --compute-budget (see docs/compute.md), or say with --no-capacity that you will not")
 	}
 	terms, _, err := plan.Resolve()
 	if err != nil {
@@ -114,12 +128,21 @@ func describe(a *audit.Accord) {
 			c.Accelerators, audit.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
 		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
 			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
+	} else {
+		fmt.Println("compute   no capacity is declared, so training would not be seen")
 	}
 	fmt.Print("nodes    ")
 	for _, role := range audit.Roles {
 		fmt.Printf(" %s:%d", role, len(a.Names(role)))
 	}
 	fmt.Println()
+	runs := map[string][]string{}
+	for _, n := range a.Nodes {
+		runs[n.Party] = append(runs[n.Party], n.Name)
+	}
+	for _, party := range slices.Sorted(maps.Keys(runs)) {
+		fmt.Printf("party     %s runs %s\n", cmp.Or(party, "(not named)"), strings.Join(runs[party], " "))
+	}
 	for _, m := range a.Models {
 		describeModel(&m)
 	}

@@ -22,7 +22,7 @@ type receiptComplainCmd struct {
 func (c receiptComplainCmd) Run(ctx context.Context) error {
 	r, err := audit.ParseReceipt(c.Receipt)
 	if err != nil {
-		return err
+		return fmt.Errorf("give the whole receipt, as in the answer's Tapseal-Receipt header or its stream's last comment: %w", err)
 	}
 	console, err := receipt.NewConsole(c.Console, nil)
 	if err != nil {

@@ -3,13 +3,19 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 )
@@ -44,7 +50,27 @@ func (f ClientFlags) Self() (*node.Self, error) {
 	if err == nil && outside == nil {
 		return nil, fmt.Errorf("the replicas do not answer the operator's keys, such as that of %s: ask the office, or use its console", inside.Name)
 	}
+	if err == nil && stopped(outside) {
+		return nil, fmt.Errorf("%w: every replica and checker refuses connections", ledger.ErrUnavailable)
+	}
 	return outside, err
+}
+
+// stopped reports whether nothing listens at any replica's or checker's address. A call would go on trying for ten seconds,
+// which is worth it only while some of the inspection is running.
+func stopped(self *node.Self) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return !slices.ContainsFunc(self.Accord().Nodes, func(n audit.Node) bool {
+		if n.Role != audit.Replica && n.Role != audit.Checker {
+			return false
+		}
+		conn, err := self.Machine.Dial(ctx, n.Addr)
+		if err == nil {
+			conn.Close()
+		}
+		return !errors.Is(err, syscall.ECONNREFUSED)
+	})
 }
 
 // anySelf is like Self, but falls back on one of the operator's keys, with which the command calls the taps instead.
@@ -58,7 +84,9 @@ func (f ClientFlags) anySelf() (*node.Self, error) {
 func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf(`%s has no accord.toml: give --dir the folder that holds it and keys/, such as that of "tapseal up"`, f.Dir)
+	} else if err != nil {
 		return nil, nil, err
 	}
 	names := []string{f.As}

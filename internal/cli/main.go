@@ -64,8 +64,8 @@ func Main(commands any) {
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser) // exits if a shell is asking for completions
 	args := os.Args[1:]
-	if len(args) == 0 {
-		args = []string{"--help"}
+	if len(args) == 0 || args[0] == "help" {
+		args = append(args[min(len(args), 1):], "--help")
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
@@ -73,11 +73,11 @@ func Main(commands any) {
 	} else {
 		err = command.Run()
 	}
+	if errors.Is(err, ledger.ErrUnavailable) {
+		fmt.Fprintln(os.Stderr, `tapseal: is the cluster running? "tapseal status" says what is down, and what to do.`)
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tapseal:", err)
-	}
-	if errors.Is(err, ledger.ErrUnavailable) {
-		fmt.Fprintln(os.Stderr, `Is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	os.Exit(exitStatus(err))
 }

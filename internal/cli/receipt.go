@@ -98,6 +98,9 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(h.rows) == 0 {
+		return fmt.Errorf("%s has no receipts, so nothing was checked", c.File)
+	}
 	statuses, err := ask(ctx, h.releases)
 	if err != nil {
 		return err

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/tapseal/tapseal/internal/office/console"
 )
@@ -16,6 +19,9 @@ type reportCmd struct {
 
 // Run succeeds whenever it can state the standing, even if the operator is not compliant.
 func (c reportCmd) Run(ctx context.Context) error {
+	if strings.EqualFold(filepath.Ext(c.Out), ".pdf") {
+		return errors.New("the report is HTML: give --out a name that ends in .html, and print that to PDF from a browser")
+	}
 	j, err := c.judge(ctx)
 	if err != nil {
 		return err

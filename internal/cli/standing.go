@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -25,9 +24,25 @@ type standingCmd struct {
 // periodFlags choose the period that a command judges. With none of them, it is the inspection's whole life.
 type periodFlags struct {
 	ClientFlags
-	Last time.Duration `xor:"from,to" placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h (default: since the accord began)."`
-	From string        `xor:"from" placeholder:"DATE" help:"When the period begins, in UTC: a day such as 2027-03-01, or a time such as 2027-03-01T14:30."`
-	To   string        `xor:"to" placeholder:"DATE" help:"When the period ends (default: now). If it is a day, the period includes all of that day."`
+	Last length `xor:"from,to" placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h or 7d (default: since the accord began)."`
+	From string `xor:"from" placeholder:"DATE" help:"When the period begins, in UTC: a day such as 2027-03-01, or a time such as 2027-03-01T14:30."`
+	To   string `xor:"to" placeholder:"DATE" help:"When the period ends (default: now). If it is a day, the period includes all of that day."`
+}
+
+// A length is a duration that may also be given in days.
+type length time.Duration
+
+func (l *length) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	if days, ok := strings.CutSuffix(string(text), "d"); ok {
+		d, err = time.ParseDuration(days + "h")
+		d *= 24
+	}
+	if err != nil || d < 0 {
+		return fmt.Errorf("%q is not a length of time, such as 90m, 24h or 7d", text)
+	}
+	*l = length(d)
+	return nil
 }
 
 // Run succeeds whenever it can state the standing, even if the operator is not compliant.
@@ -58,15 +73,12 @@ type judgement struct {
 
 // judge reads the ledger and judges the period.
 func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
-	if c.Last < 0 {
-		return nil, errors.New("--last must not be negative")
-	}
 	from, to, err := console.ParsePeriod(c.From, c.To, time.Now())
 	if err != nil {
 		return nil, err
 	}
 	if c.Last > 0 {
-		from = time.Now().Add(-c.Last)
+		from = time.Now().Add(-time.Duration(c.Last))
 	}
 	self, err := c.Self()
 	if err != nil {

@@ -57,6 +57,9 @@ type Hooks struct {
 
 // Run does the node's work until ctx ends.
 func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
+	if err := checkFolder(self); err != nil {
+		return err
+	}
 	publicTLS, err := f.PublicTLS(ctx, self)
 	if err != nil {
 		return err

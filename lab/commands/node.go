@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/process"
+	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/model"
@@ -16,6 +17,7 @@ import (
 // nodeCmd runs one node, as tapseald does. Unlike tapseald, it has the stand-in model, and can make the node cheat or run a bare
 // server: the model with no audit. "tapseal up" runs this command once for each node.
 type nodeCmd struct {
+	roles.Given
 	Node  process.Flags   `embed:""`
 	Role  cheat.NodeFlags `embed:""`
 	Bare  bool            `help:"With a tap's key: serve the model on its link with no audit."`
@@ -30,7 +32,16 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	if c.Bare {
 		return c.Node.RunAlone(ctx, c.runBare)
 	}
-	return c.Node.Run(ctx, cheats.Role(c.Role))
+	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
+		plays := []audit.Role{self.Node().Role}
+		if plays[0] == audit.Tap {
+			plays = append(plays, audit.Gateway) // it runs the model when it is a bare server, and under some cheats
+		}
+		if err := c.Check(plays...); err != nil {
+			return err
+		}
+		return cheats.Role(c.Role)(ctx, self)
+	})
 }
 
 // runBare serves the declared models at a tap's address, with no audit.

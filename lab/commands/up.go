@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
@@ -29,7 +31,10 @@ type engineFlags struct {
 	ReplayEngineKeyFile string           `type:"existingfile" placeholder:"FILE" help:"A file with the API key of the servers of --replay-engine."`
 }
 
-func (c upCmd) Run(ctx context.Context) error {
+func (c upCmd) Run(ctx context.Context, line *kong.Context) error {
+	if err := checkShape(c.Dir, line); err != nil {
+		return err
+	}
 	return c.up(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)), func(m cluster.Manifest) {
 		fmt.Printf("%d nodes are serving. Ctrl-C stops them.\n  links    %s\n", len(m.Nodes), strings.Join(m.Links, " "))
 		if m.Console != "" {

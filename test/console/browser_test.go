@@ -177,6 +177,10 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	b.follow("Help")
 	b.sees("What this cannot show")
 
+	c.Kill("replica-1") // The two that are left cannot serve, and must not be named as silent.
+	b.follow("Overview")
+	b.sees("No answer from replica-1 (Registry B) and replica-2 (Registry C).")
+
 	c.Kill("office-0")
 	b.sees("This page is not getting updates")
 	c.Restart("office-0")

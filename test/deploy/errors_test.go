@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
@@ -40,7 +41,8 @@ func followCeremony(t *testing.T) string {
 
 func TestTheGuidesCeremonyWorksAsWritten(t *testing.T) {
 	t.Parallel()
-	if shown := harness.Must(t, "accord", "check", followCeremony(t)); !strings.Contains(shown, "Example inspection") {
+	if shown := harness.Must(t, "accord", "check", followCeremony(t)); !strings.Contains(shown, "Example inspection") ||
+		!strings.Contains(shown, "8 accelerators") || !strings.Contains(shown, "Laboratory B runs checker-1") {
 		t.Errorf("the accord reads:\n%s", shown)
 	}
 }
@@ -62,6 +64,35 @@ func TestMistakesOnTheCommandLineSayWhatToDo(t *testing.T) {
 	wantFailure(t, 2, "sampels=3: "+keys, "up", "--dir", dir, "--policy=sampels=3")
 	wantFailure(t, 1, "accord.toml:2: policy.sampels: "+keys, "accord", "check", write(filepath.Join(dir, "accord.toml"), "[policy]\nsampels = 3\n"))
 	wantFailure(t, 2, "the keys here are accelerators, ", "up", "--dir", t.TempDir(), "--policy=compute.budgte=1")
+}
+
+func TestWrongFilesFlagsAndFoldersAreNamedAsSuch(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--vaults=3")
+	c.Down()
+	dir, scratch := site.Dir(c.Dir), t.TempDir()
+	empty := write(filepath.Join(scratch, "empty"), "")
+	began := time.Now()
+	wantFailure(t, 2, "every replica and checker refuses connections", "standing", "--dir", c.Dir, "--last=7d")
+	if took := time.Since(began); took > 8*time.Second { // trying the replicas takes at least ten
+		t.Errorf("a stopped cluster took %v to report", took)
+	}
+	wantFailure(t, 2, "24h or 7d", "standing", "--dir", c.Dir, "--last=week")
+	wantFailure(t, 2, "has no accord.toml", "epochs", "--dir", scratch)
+	wantFailure(t, 2, "print that to PDF", "report", "--dir", c.Dir, "--out=r.pdf")
+	wantFailure(t, 2, "has no receipts", "receipt", "verify", "--accord", dir.Accord(), empty)
+	wantFailure(t, 2, "give the whole receipt", "receipt", "complain", "--console=http://127.0.0.1:1", "ts2.AAAA")
+	wantFailure(t, 2, "is this the right file?", "verify", "--accord", write(filepath.Join(scratch, "notes"), "Dear all"), empty)
+	wantFailure(t, 2, "is a public key", "accord", "check", dir.Accord(), "--key", write(filepath.Join(scratch, "tap-0.pub"), ""))
+	if shown := harness.Must(t, "help", "receipt"); !strings.Contains(shown, "receipt complain") {
+		t.Errorf("the help is %s", shown)
+	}
+
+	vault := []string{"node", "--accord", dir.Accord(), "--key", dir.Key("vault-0"), "--data"}
+	wantFailure(t, 2, "--webhook is a flag of the office", append(vault, scratch, "--capacity=1", "--webhook=http://127.0.0.1:1")...)
+	wantFailure(t, 2, "--engine-timeout is a flag of the gateway or replayer", append(vault, scratch, "--engine-timeout=1m")...)
+	wantFailure(t, 2, "is a replica's data folder", append(vault, dir.Data("replica-0"))...)
+	wantFailure(t, 2, "is a vault's data folder", "node", "--accord", dir.Accord(), "--key", dir.Key("replica-0"), "--data", dir.Data("vault-0"))
 }
 
 // The parts share a cluster only to save time.

@@ -81,6 +81,8 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	accordFile := filepath.Join(public, "accord.toml")
 	assemble := []string{"accord", "assemble", "--hosts", hosts, "--keys", public, "--out", accordFile,
 		"--models", profile, "--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
+	wantFailure(t, 2, "training is seen only if", assemble...)
+	assemble = append(assemble, "--no-capacity")
 	wantFailure(t, 2, "opening.pub", assemble...)
 	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))
 	harness.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)

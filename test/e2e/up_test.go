@@ -42,7 +42,10 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	c.KillUp()
 	wantGone(t, c.Nodes())
 
-	c.Up("--taps=3")
+	if result := c.Run("up", "--taps=3"); result.Exit != 2 || !strings.Contains(result.Stderr, "--taps cannot change") {
+		t.Errorf("another shape gave %+v", result)
+	}
+	c.Up("--epoch=1s") // as it was made
 	if !slices.Equal(c.Links, links) {
 		t.Errorf("the links moved from %v to %v", links, c.Links)
 	}

@@ -78,7 +78,10 @@ func (c *Cluster) Up(flags ...string) {
 func (c *Cluster) Launch(flags ...string) {
 	c.t.Helper()
 	c.check(os.RemoveAll(filepath.Join(c.Dir, "cluster.json")))
-	argv := []string{Binary(c.t), "up", "--dir", c.Dir, "--taps=1", "--epoch=1s", "--samples=20", "--no-restart"}
+	argv := []string{Binary(c.t), "up", "--dir", c.Dir, "--no-restart"}
+	if _, err := os.Stat(site.Dir(c.Dir).Accord()); err != nil {
+		argv = append(argv, "--taps=1", "--epoch=1s", "--samples=20")
+	}
 	var err error
 	c.up, err = cluster.StartProcess(append(argv, flags...), c.upLog())
 	c.check(err)

@@ -189,7 +189,7 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 			Detail: "The replicas have not confirmed that there was time to cast them, so a replica may have ended the voting early. The verdicts stand, and this is not held against any checker.",
 		})
 	}
-	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
+	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Running }); len(down) > 0 {
 		add("/technical#replicas", fmt.Sprintf("No answer from %s. Service needs %d of the %d replicas.", named(down), q.accord.Majority(), len(o.Replicas)), askParty)
 	}
 	for _, w := range o.Log.Witnesses {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/health/grpc_health_v1"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -186,7 +188,8 @@ func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
 // A Replica is what one replica says when it is asked directly.
 type Replica struct {
 	Name      string `json:"name"`
-	Serving   bool   `json:"serving"`
+	Running   bool   `json:"running"`
+	Serving   bool   `json:"serving"`   // which it cannot do without a majority
 	Published uint64 `json:"published"` // its latest epoch, when it last answered
 }
 
@@ -200,6 +203,8 @@ func (c *console) watchReplicas(ctx context.Context) {
 		for i := range replicas {
 			wg.Go(func() {
 				r := &replicas[i]
+				_, err := grpc_health_v1.NewHealthClient(c.self.RPC.Dial(r.Name)).Check(asking, new(grpc_health_v1.HealthCheckRequest))
+				r.Running = err == nil
 				status, err := c.ledger.Pinned(r.Name).Status(asking)
 				r.Serving, r.Published = err == nil, max(r.Published, status.Published)
 			})
