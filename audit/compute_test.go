@@ -228,9 +228,9 @@ func TestASalvagedFailureViolatesTheComputeClaimOnceAndOnlyInItsPeriod(t *testin
 			t.Errorf("%s: answers %s, and compute %s: %s", when, c.Answers.State, c.Compute.State, c.Compute.Because)
 		}
 	}
-	want("only salvaged", audit.Violated, "2 challenges found credit")
+	want("only salvaged", audit.Violated, "2 random samples found credit")
 	e.Epochs[2].ByCredit = salvaged.ByCredit
-	want("also in the ledger", audit.Violated, "2 challenges found credit")
+	want("also in the ledger", audit.Violated, "2 random samples found credit")
 	e.From = e.Epochs[4].Time
 	want("before the period", audit.Holds, "")
 }

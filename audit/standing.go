@@ -275,22 +275,22 @@ func describeFailures(epochs []*Summary, mismatched string, bases ...Basis) stri
 	}
 	var failures []string
 	if mismatch > 0 {
-		failures = append(failures, countChallenges(mismatch)+" "+mismatched)
+		failures = append(failures, countSamples(mismatch)+" "+mismatched)
 	}
 	if missed > 0 {
-		failures = append(failures, countChallenges(missed)+" went unanswered")
+		failures = append(failures, countSamples(missed)+" went unanswered")
 	}
 	if len(failures) == 0 {
 		return ""
 	}
-	return "In this period, " + strings.Join(failures, ", and ") + "."
+	return strings.Join(failures, ", and ") + "."
 }
 
-func countChallenges(n uint64) string {
+func countSamples(n uint64) string {
 	if n == 1 {
-		return "1 challenge"
+		return "1 random sample"
 	}
-	return fmt.Sprintf("%d challenges", n)
+	return fmt.Sprintf("%d random samples", n)
 }
 
 // Due returns the prefix of epochs that a bound on bad output must cover.

@@ -176,3 +176,5 @@ Entries are left as they were written. The older ones use these words, and paths
 | moment | failpoint | tend | anti-entropy |
 | pace (of reveals) | reveal progress | track | stream |
 | turnout | participation | turns | fair queue |
+
+- [office.md](office.md): a first screen that says what is known, how sure that is and what to do, and what the office no longer has.

@@ -41,7 +41,7 @@ func TestWithNoLedgerTheStandingIsASavedViolationOrAnError(t *testing.T) {
 		j, err = command.judge(t.Context())
 		return err == nil
 	})
-	if s := j.standing; s.Overall != audit.NotCompliant || !strings.Contains(s.Because, "20 challenges did not match") || !strings.Contains(s.Because, "There may be more") {
+	if s := j.standing; s.Overall != audit.NotCompliant || !strings.Contains(s.Because, "20 random samples did not match") || !strings.Contains(s.Because, "There may be more") {
 		t.Errorf("%s: %s", s.Overall, s.Because)
 	}
 }

@@ -80,7 +80,7 @@ var advice = map[audit.Role]map[State]string{
 	},
 	audit.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
-		NotReady: "its /readyz says why: check its network to the replicas and its gateways, and that the vaults reach it; it refuses requests meanwhile",
+		NotReady: "its /readyz says why: if that names the checkers or the replicas, ask the office, since a tap stops when the audit does; otherwise check that its gateways and vaults reach it",
 	},
 }
 

@@ -200,7 +200,7 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	}
 }
 
-// The timeline of links must tell an unexplained gap, an outage and concealment apart at the reference
+// The timeline of links must show each outage, and tell it from concealment, at the reference
 // deployment's size.
 func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
 	longtest.Only(t)
@@ -212,22 +212,24 @@ func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
 	overviewSays := func(text string) {
 		harness.Eventually(t, text, func() bool { return strings.Contains(string(get(t, c.Console, "")), text) })
 	}
-	marks := func(kind string, n int) {
-		b.until(fmt.Sprintf(`document.querySelectorAll(".timeline rect.%s").length == %d`, kind, n))
+	marked := func(tap, kind string) { // near the present, and so not from the cluster's start
+		b.until(fmt.Sprintf(`[...document.querySelectorAll('.timeline a[href$="=%s"] + svg rect.%s')].some(r => parseFloat(r.getAttribute("x")) + parseFloat(r.getAttribute("width")) > 90)`, tap, kind))
 	}
-	marks("watched", 64)
+	b.until(`document.querySelectorAll(".timeline rect.watched").length == 64`)
 	for i, tap := range []string{"tap-7", "tap-52", "tap-30"} {
 		c.WaitClosed(2*i + 1)
 		c.Kill(tap)
-		marks("unexplained-gap", 1)
+		marked(tap, "not-recording")
 		overviewSays("compliance cannot be confirmed")
 		c.Restart(tap)
-		marks("outage", i+1)
+		harness.Eventually(t, "the outage", func() bool {
+			return strings.Contains(string(get(t, c.Console+"/findings?subject="+tap, "")), "had an outage")
+		})
 	}
 	c.WaitClosed(8)
 	overviewSays("answers passed")
 	c.RestartWith("tap-20", "--bare")
-	marks("concealment", 1)
+	marked("tap-20", "concealment")
 	overviewSays("is not in compliance")
 	overviewSays("Traffic went around tap-20")
 }

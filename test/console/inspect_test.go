@@ -44,7 +44,7 @@ func amendLater(t *testing.T, c *harness.Cluster) {
 	c.Must("accord", "propose", edited, "--from=100000", "--out", proposal)
 	c.Must("accord", "enact", proposal, "--sign")
 	harness.Eventually(t, "the console to show the amendment", func() bool {
-		return len(fetch[struct{ Amendments []any }](t, c, "/terms").Amendments) == 1
+		return fetch[struct{ Amendments int }](t, c, "/accord").Amendments == 1
 	})
 }
 

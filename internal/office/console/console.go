@@ -181,7 +181,7 @@ func (c *console) handler() http.Handler {
 		{"", "/report/file", "", (*query).periodReportFile},
 		{"/downloads/epochs/{epoch}", "/downloads/epochs/{epoch}", "", (*query).epochDownload},
 		{"/downloads/findings/{id...}", "/downloads/findings/{id...}", "", (*query).findingDownload},
-		{"/accord", "/terms", "accord", (*query).terms},
+		{"/accord", "", "accord", (*query).terms},
 		{"", "/standing", "", (*query).standing},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
 		{"/", "/", "error", func(*query) (any, error) { return nil, notFound("There is nothing at this address.") }},

@@ -279,7 +279,7 @@ type Report struct {
 	Wording
 	Accord     audit.Hash  `json:"accord"`
 	Like       uint64      `json:"like_it"`         // how many other findings have the same cause
-	Challenges []Challenge `json:"challenges"`      // the first few challenges that the finding is about
+	Challenges []Challenge `json:"challenges"`      // the first few challenges of a finding of failed verdicts
 	More       int         `json:"more_challenges"` // how many more there are
 }
 
@@ -323,36 +323,16 @@ func (q *query) report() (any, error) {
 			r.Like++
 		}
 	}
-	if f.Kind == audit.UnexplainedCompute {
+	if f.HasFile() || f.Kind == audit.UnexplainedCompute {
 		return r, nil
 	}
-	// A finding that was made from verdicts is about the challenges with that verdict. A dissent is about
-	// the challenges on which its checker was outvoted, and a lazy checker's about those that it did not replay.
-	// Other findings are about no challenge.
-	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
-	if f.recorded != nil {
-		switch f.recorded.Cause {
-		case audit.Dissented:
-			concerns = func(ch *audit.Challenge) bool {
-				return slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject && dissents(ch, v) })
-			}
-		case audit.SkippedReplay:
-			concerns = func(ch *audit.Challenge) bool { return slices.Contains(audit.LazyVoters(ch.Votes), f.Subject) }
-		default:
-			return r, nil
-		}
-	}
-	fetch := q.evidence
-	if f.recorded == nil {
-		fetch = q.evidenceOfFailure
-	}
-	e, err := fetch(f.Epoch)
+	e, err := q.evidenceOfFailure(f.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	for i := range e.Challenges {
 		switch {
-		case !concerns(&e.Challenges[i]):
+		case e.Challenges[i].Verdict().Outcome().String() != f.Kind:
 		case len(r.Challenges) < reportChallenges:
 			r.Challenges = append(r.Challenges, e.challenge(i))
 		default:

@@ -1,8 +1,6 @@
 package console
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,16 +30,13 @@ func TestAFailureFromSavedEvidenceIsListedCountedAndReported(t *testing.T) {
 	c.wantOnPage(t, "/downloads/epochs/1", "epoch-1.bundle")
 }
 
-// A lying replica has archived epoch 2 before checker-2 could vote. Its absence from epoch 1 is real (P9).
+// A lying replica has archived epoch 2 before checker-2 could vote. Only its absence from epoch 1 is real (P9).
 func TestVotesThatWereCutOffAreNoAbsence(t *testing.T) {
 	w := newWorld(3)
 	w.epochs[0].Participation[2].Votes, w.epochs[1].Participation[2].Votes = 2990, 2000
 	w.find(audit.CheckerAbsent, "checker-2", 0, time.Minute)
 	o := get[Overview](t, w.console(t, Options{}), "/overview")
-	if c := o.Checkers[2]; c.Absences != 10 || c.CutOff != 1000 {
-		t.Errorf("%+v", c)
-	}
-	if !slices.ContainsFunc(o.Attention, func(i Item) bool { return strings.Contains(i.Detail, "ended the voting early") }) {
-		t.Errorf("the reader is told only %+v", o.Attention)
+	if c := o.Checkers[2]; c.Backlog != 0 || c.Behind || len(o.Attention) != 1 || o.Attention[0].Page != "/findings/checker-absent/checker-2/1" {
+		t.Errorf("the checker is shown as %+v, with %+v", c, o.Attention)
 	}
 }

@@ -57,15 +57,11 @@ type Item struct {
 	Tag      string   `json:"-"` // the key in labels that marks it
 }
 
-// A Checker is one checker's participation in the period. Its backlog covers all time.
+// A Checker says whether one checker is keeping up.
 type Checker struct {
-	Name     string `json:"name"`
-	Votes    uint64 `json:"votes"`
-	Dissents uint64 `json:"dissents"`
-	Absences uint64 `json:"absences"` // challenges that were archived without its vote, according to a finding
-	CutOff   uint64 `json:"cut_off"`  // the same, with no finding to say that it had had its grace period
-	Backlog  uint64 `json:"backlog"`  // reveals on which it has yet to vote
-	Behind   bool   `json:"behind"`   // some of the votes in the backlog are overdue
+	Name    string `json:"name"`
+	Backlog uint64 `json:"backlog"` // reveals on which it has yet to vote
+	Behind  bool   `json:"behind"`  // some of those votes are overdue
 }
 
 // period returns the period that q asks for, and its start. The argument otherwise names the default
@@ -125,7 +121,7 @@ func (q *query) overview() (any, error) {
 	due := audit.Due(q.accord, epochs, s.Read)
 	o := &Overview{
 		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
-		Totals: total(epochs...), Links: q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+		Totals: total(epochs...), Links: q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
 	}
 	for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
 		o.Assurance = append(o.Assurance, audit.Bound(confidence, due...))
@@ -183,12 +179,6 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
 		add("/technical#checkers", "Votes from "+named(behind)+" are overdue.", askParty)
 	}
-	if cut := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.CutOff > 0 }); len(cut) > 0 {
-		items = append(items, Item{
-			Severity: Notice, Tag: string(Notice), Text: "Voting ended without some votes from " + named(cut) + ".", Page: "/technical#checkers",
-			Detail: "The replicas have not confirmed that there was time to cast them, so a replica may have ended the voting early. The verdicts stand, and this is not held against any checker.",
-		})
-	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Running }); len(down) > 0 {
 		add("/technical#replicas", fmt.Sprintf("No answer from %s. Service needs %d of the %d replicas.", named(down), q.accord.Majority(), len(o.Replicas)), askParty)
 	}
@@ -235,38 +225,17 @@ func earlierViolations(findings []*Finding) []Item {
 	return []Item{{Severity: Notice, Tag: string(Notice), Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
 }
 
-// checkers returns each checker's participation in the given epochs.
-func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
-	// One replica can end an epoch's voting early, so a missing vote is an absence only if there is a finding of it.
-	absent := map[string]bool{}
-	for _, f := range q.snapshot.findings {
-		if f.Cause == audit.CheckerAbsent.String() {
-			absent[f.ID] = true
-		}
-	}
+// checkers returns each checker's backlog, over the epochs that still take votes.
+func (q *query) checkers() (checkers []Checker) {
 	for _, name := range q.accord.Names(audit.Checker) {
 		c := Checker{Name: name}
-		participation := func(e *audit.Summary) (t audit.Participation, missing uint64) {
-			if i := slices.IndexFunc(e.Participation, func(t audit.Participation) bool { return t.Checker == name }); i >= 0 {
-				t = e.Participation[i]
-			}
-			return t, uint64(e.Reveals - min(t.Votes, e.Reveals))
-		}
-		for _, e := range period {
-			t, missing := participation(e)
-			c.Votes += uint64(t.Votes)
-			c.Dissents += uint64(t.Dissents)
-			switch {
-			case missing == 0 || !e.Archived():
-			case absent[findingID(audit.CheckerAbsent.String(), name, e.Epoch)]:
-				c.Absences += missing
-			default:
-				c.CutOff += missing
-			}
-		}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
-			if _, missing := participation(e); missing > 0 && !e.Archived() {
-				c.Backlog += missing
+			missing := e.Reveals
+			if i := slices.IndexFunc(e.Participation, func(p audit.Participation) bool { return p.Checker == name }); i >= 0 {
+				missing -= min(e.Participation[i].Votes, missing)
+			}
+			if missing > 0 && !e.Archived() {
+				c.Backlog += uint64(missing)
 				c.Behind = c.Behind || q.overdue(e)
 			}
 		}

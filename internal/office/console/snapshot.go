@@ -23,7 +23,6 @@ import (
 const (
 	refresh     = time.Second     // the usual pause between readings of the ledger
 	slowRefresh = 5 * time.Second // the longest pause
-	keptBundles = 4
 )
 
 // A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
@@ -215,15 +214,11 @@ func (c *console) watchReplicas(ctx context.Context) {
 	}
 }
 
-// A bundleCache holds the evidence of the last few epochs whose pages were viewed. Verifying a bundle
+// A bundleCache holds the evidence of the last epoch whose pages were viewed. Verifying a bundle
 // takes four signature checks for each challenge, and a page that is left open reloads every two seconds.
 type bundleCache struct {
-	mu   sleep.Mutex // held while fetching, so that readers share the work
-	kept []cachedBundle
-}
-
-type cachedBundle struct {
-	*audit.Bundle
+	mu    sleep.Mutex // held while fetching, so that readers share the work
+	kept  *audit.Bundle
 	facts uint32 // how many reveals and votes the summary counted when it was fetched
 }
 
@@ -236,11 +231,8 @@ func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *audit.Summar
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.kept, func(k cachedBundle) bool { return k.Draw.Epoch == e.Epoch }); i >= 0 {
-		if b.kept[i].facts >= facts {
-			return b.kept[i].Bundle, nil
-		}
-		b.kept = slices.Delete(b.kept, i, i+1)
+	if b.kept != nil && b.kept.Draw.Epoch == e.Epoch && b.facts >= facts {
+		return b.kept, nil
 	}
 	bundle, err := l.Bundle(ctx, e.Epoch)
 	if errors.Is(err, ledger.ErrNotYet) {
@@ -248,9 +240,6 @@ func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *audit.Summar
 	} else if err != nil {
 		return nil, err
 	}
-	if len(b.kept) == keptBundles {
-		b.kept = slices.Delete(b.kept, 0, 1)
-	}
-	b.kept = append(b.kept, cachedBundle{bundle, facts})
+	b.kept, b.facts = bundle, facts
 	return bundle, nil
 }

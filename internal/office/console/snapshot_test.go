@@ -27,7 +27,7 @@ func TestTheConsoleShowsAMismatchThatOneReplicaSavedAndSaysThatItMayLackMore(t *
 		s = get[Overview](t, c, "/overview?period=all").Standing
 		return s.Overall == audit.NotCompliant
 	})
-	if !strings.Contains(s.Because, "20 challenges did not match") || !strings.Contains(s.Because, "There may be more") {
+	if !strings.Contains(s.Because, "20 random samples did not match") || !strings.Contains(s.Because, "There may be more") {
 		t.Error(s.Because)
 	}
 }

@@ -44,7 +44,7 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 		card.NamedClaim = claim
 		card.Tag = cmp.Or(card.Tag, string(claim.State))
 		if claim.State == audit.Violated {
-			failed += card.Answer + ". "
+			failed = cmp.Or(failed, card.Answer+". ")
 		}
 	}
 	if c.Compute.State == audit.NotChecked {
@@ -56,6 +56,7 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 			sum.Advice, sum.Page, sum.Link = items[i].Advice, items[i].Page, link
 		}
 	}
+	sampled := "Only a sample is checked. " + sum.Cards[0].Figure
 	warning := func(i Item) bool { return i.Severity == Warning }
 	switch {
 	case s.Overall == audit.NotCompliant:
@@ -72,19 +73,22 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 		advise("See the evidence", func(i Item) bool { return i.Tag == audit.UnexplainedCompute })
 	case s.Overall != audit.Compliant:
 		sum.Tone, sum.Headline = "warn", capital(operator)+"'s compliance cannot be confirmed"
-		sum.Sure = "This is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
+		if c.Coverage.State == audit.Unconfirmed {
+			sum.Known = sum.Cards[1].Answer + ". " + s.Reason
+		}
+		sum.Sure = "No violation has been found, and this is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
 		sum.Advice, sum.Page, sum.Link = "Look again after the next epoch. If nothing has changed, ask the office's engineer.", "/technical", "See the details"
 		advise("See the details", warning)
 	case sum.Blind != "":
 		sum.Tone, sum.Headline, sum.Blind = "unknown", capital(operator)+"'s answers passed, but training would not be seen", ""
 		sum.Known = "The sampled answers came from the declared models. Nobody is checking what else the accelerators do."
-		sum.Sure = sum.Cards[0].Figure + " About training, nothing is known."
+		sum.Sure = sampled + " About training, nothing is known."
 		sum.Advice, sum.Page, sum.Link = "Ask the operator to declare its accelerators in the accord.", "/guide#training", "How to check for training"
 		advise("See the warning", warning)
 	default:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
-		sum.Sure, sum.Advice = sum.Cards[0].Figure, "Nothing."
+		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == audit.NotChecked, " Secret signals are not checked.", ""), "Nothing."
 		advise("See the warning", warning)
 	}
 	return sum
@@ -112,7 +116,7 @@ func AnswersFigure(c audit.AnswersClaim) string {
 }
 
 func coverageCard(c audit.CoverageClaim) Card {
-	card := Card{Question: "Was all the traffic recorded?", Answer: "This cannot be confirmed"}
+	card := Card{Question: "Was all the traffic recorded?", Answer: "Some traffic may have gone unrecorded"}
 	switch c.State {
 	case audit.Holds:
 		card.Answer = choose(c.UnrecordedSeconds == 0, "Every link was recording throughout", "Every link was recording, but for short gaps")

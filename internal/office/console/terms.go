@@ -12,90 +12,49 @@ import (
 
 // This file has the view of the accord: its terms in plain words, its parties, and its amendments.
 
-// Terms is the accord as it applies to the open epoch.
+// Terms is the accord as it applies to the open epoch. Programs read the accord's file instead.
 type Terms struct {
-	Name        string      `json:"name"`
-	Accord      audit.Hash  `json:"accord"`
-	Version     audit.Hash  `json:"version"`
-	Began       time.Time   `json:"began,omitzero"`        // when epoch 1 did; zero until it is sealed
-	Predecessor *audit.Hash `json:"predecessor,omitempty"` // the accord that this one succeeds, whose record was lost
-	Models      []Model     `json:"models"`
-	Rules       []Rule      `json:"rules"`
-	Operator    audit.Key   `json:"operator_key"`
-	Parties     []Party     `json:"parties"`
-	Amendments  []Amendment `json:"amendments"` // newest first
-}
-
-// A Model is a declared model. The accord's file has its whole profile.
-type Model struct {
-	Name    string     `json:"name"`
-	Engine  string     `json:"engine"`
-	Weights audit.Hash `json:"weights"`
+	*audit.Accord
+	Began      time.Time // when epoch 1 did; zero until it is sealed
+	Rules      []Rule
+	Roles      []Role
+	Amendments []Amendment // newest first
 }
 
 // A Rule is one term of the policy.
-type Rule struct {
-	Name  string `json:"name"`
-	Value string `json:"value"`
-	Means string `json:"means"`
-}
+type Rule struct{ Name, Value, Means string }
 
-// A Party is all the nodes of one role.
-type Party struct {
-	Role  audit.Role `json:"role"`
-	Title string     `json:"title"`
-	Does  string     `json:"does"`
-	Nodes []Node     `json:"nodes"`
-}
-
-// A Node is a machine that the accord names.
-type Node struct {
-	Name  string    `json:"name"`
-	Party string    `json:"party"` // who runs it, if the accord says
-	Key   audit.Key `json:"key"`
+// A Role says what the nodes of one role do.
+type Role struct {
+	Role        audit.Role
+	Title, Does string
 }
 
 // An Amendment is a change to the terms, whose signatures by the operator and the office have been verified.
 type Amendment struct {
-	Number  uint64    `json:"number"`
-	From    uint64    `json:"from_epoch"`
-	InForce bool      `json:"in_force"`
-	Since   time.Time `json:"since,omitzero"`
-	Changes []string  `json:"changes"` // as [accord.Describe] gives them
+	Number, From uint64
+	InForce      bool
+	Since        time.Time // zero if that is not known
+	Changes      []string
 }
 
-var parties = []Party{
-	{Role: audit.Gateway, Title: "The operator's gateways", Does: "They run the models, and can talk only to taps and vaults."},
-	{Role: audit.Vault, Title: "The operator's vaults", Does: "They keep every answer, and hand over those that are challenged."},
-	{Role: audit.Tap, Title: "Taps", Does: "A sealed box on each link records every answer before its user gets it. Both sides trust them."},
-	{Role: audit.Replica, Title: "Replicas", Does: "Neutral parties keep the record, and a majority of them seals each epoch."},
-	{Role: audit.Checker, Title: "Checkers", Does: "Independent parties compute each challenged answer again. Two make a verdict."},
-	{Role: audit.Office, Title: "The office", Does: "It draws the challenges, verifies the evidence, and signs amendments."},
+var roles = []Role{
+	{audit.Gateway, "The operator's gateways", "They run the models, and can talk only to taps and vaults."},
+	{audit.Vault, "The operator's vaults", "They keep every answer, and hand over those that are challenged."},
+	{audit.Tap, "Taps", "A sealed box on each link records every answer before its user gets it. Both sides trust them."},
+	{audit.Replica, "Replicas", "Neutral parties keep the record, and a majority of them seals each epoch."},
+	{audit.Checker, "Checkers", "Independent parties compute each challenged answer again. Two make a verdict."},
+	{audit.Office, "The office", "It draws the challenges, verifies the evidence, and signs amendments."},
 }
 
 func (q *query) terms() (any, error) {
 	a := q.accord.At(q.snapshot.Last() + 1)
-	t := Terms{Name: a.Name, Accord: a.ID(), Version: a.Version(), Rules: rules(&a.Policy), Operator: a.Operator, Amendments: []Amendment{}}
+	t := Terms{Accord: a, Rules: rules(&a.Policy), Roles: roles}
 	if first := q.snapshot.Epoch(1); first != nil {
 		t.Began = q.snapshot.began(first)
 	}
-	if loss := a.Loss(); loss != nil {
-		t.Predecessor = &loss.Predecessor
-	}
-	for _, m := range a.Models {
-		t.Models = append(t.Models, Model{m.Name, m.Engine, m.Weights})
-	}
-	for _, p := range parties {
-		for _, n := range a.Nodes {
-			if n.Role == p.Role {
-				p.Nodes = append(p.Nodes, Node{n.Name, n.Party, n.Key})
-			}
-		}
-		t.Parties = append(t.Parties, p)
-	}
 	for _, m := range slices.Backward(q.accord.Amendments()) {
-		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= q.snapshot.Last()+1}
-		shown.Changes = append([]string{}, accord.Describe(q.accord.At(m.From-1), &m)...)
+		shown := Amendment{Number: m.Number, From: m.From, InForce: m.From <= q.snapshot.Last()+1, Changes: accord.Describe(q.accord.At(m.From-1), &m)}
 		if before, err := q.snapshot.epoch(m.From - 1); err == nil {
 			shown.Since = before.Time.UTC()
 		}

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -33,7 +34,8 @@ func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
 	amend(12, func(terms *audit.Terms) { terms.Policy.Samples = 77 })
 	c.self = cluster.Self("office-0")
 
-	terms := get[Terms](t, c, "/terms")
+	view, _ := c.query(httptest.NewRequest("GET", "/accord", nil)).terms()
+	terms := view.(Terms)
 	value := func(name string) string {
 		return terms.Rules[slices.IndexFunc(terms.Rules, func(r Rule) bool { return r.Name == name })].Value
 	}
@@ -44,5 +46,5 @@ func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
 	if !first.InForce || !first.Since.Equal(w.epochs[9].Time) || second.InForce || len(second.Changes) != 1 || !strings.Contains(second.Changes[0], "samples 77 (was 20)") {
 		t.Errorf("the amendments are %+v", terms.Amendments)
 	}
-	c.wantOnPage(t, "/accord", "Not yet in force", "samples 77", "which began on "+date(w.epochs[9].Time), "64 taps")
+	c.wantOnPage(t, "/accord", "Not yet in force", ">"+second.Changes[0]+"<", "which began on "+date(w.epochs[9].Time), "64 taps")
 }

@@ -45,7 +45,7 @@ func plotMarks(p Period, gaps []Gap) (marks []gapMark) {
 			marks, covered[g.Kind] = append(marks, m), m.X+m.Width
 		}
 	}
-	order := []string{notRecording, inspectionDown, "outage", "unexplained-gap", "concealment"}
+	order := []string{notRecording, inspectionDown, "concealment"}
 	slices.SortStableFunc(marks, func(a, b gapMark) int { return slices.Index(order, a.Kind) - slices.Index(order, b.Kind) })
 	return marks
 }

@@ -24,7 +24,6 @@ var helpers = template.FuncMap{
 	"sizeAtMost": sizeAtMost,
 	"percent":    percent,
 	"date":       date,
-	"seconds":    func(s float64) string { return duration(time.Duration(s * float64(time.Second))) },
 	"label":      func(code any) label { return labels[fmt.Sprint(code)] },
 	"title":      func(page string) string { return cmp.Or(titles[page], page) },
 	"reason":     func(code string) string { return reasons[code] },
@@ -32,6 +31,7 @@ var helpers = template.FuncMap{
 	"periods":    func() []Period { return periods },
 	"filename":   filename,
 	"timeline":   plotTimeline,
+	"exact":      exactDuration,
 	"timeAtMost": timeAtMost,
 	"zeroHash":   func(h audit.Hash) bool { return h == audit.Hash{} },
 	"share":      audit.FormatShare,
@@ -62,27 +62,20 @@ var titles = map[string]string{
 type label struct{ Text, Tone string }
 
 var labels = map[string]label{
-	"unconfirmed":     {"Unconfirmed", "warn"},
-	"holds":           {"Holds", "good"},
-	"violated":        {"Violated", "bad"},
-	"not-checked":     {"Not checked", "unknown"},
-	"violation":       {"Violation", "bad"},
-	"warning":         {"Warning", "warn"},
-	"notice":          {"Notice", "info"},
-	"pending":         {"Pending", "info"},
-	"match":           {"Match", "good"},
-	"mismatch":        {"Mismatch", "bad"},
-	"reveal-missed":   {"Reveal missed", "bad"},
-	"concealment":     {"Concealment", "bad"},
-	"unexplained-gap": {"Unexplained gap", "warn"},
-	"outage":          {"Outage", "info"},
-	notRecording:      {"Not recording", "info"},
-	inspectionDown:    {"Inspection down", "warn"},
-	"dissent":         {"Dissent", "warn"},
-	"lazy":            {"Lazy checker", "warn"},
-	"lying-replica":   {"Lying replica", "warn"},
-	"overdue":         {"Overdue", "warn"},
-	"budget":          {"Link over its limits", "warn"},
+	"unconfirmed":   {"Unconfirmed", "warn"},
+	"holds":         {"Holds", "good"},
+	"violated":      {"Violated", "bad"},
+	"not-checked":   {"Not checked", "unknown"},
+	"violation":     {"Violation", "bad"},
+	"warning":       {"Warning", "warn"},
+	"notice":        {"Notice", "info"},
+	"pending":       {"Pending", "info"},
+	"match":         {"Match", "good"},
+	"mismatch":      {"Mismatch", "bad"},
+	"reveal-missed": {"Reveal missed", "bad"},
+	"concealment":   {"Concealment", "bad"},
+	notRecording:    {"Not recording", "info"},
+	inspectionDown:  {"Inspection down", "warn"},
 
 	audit.UnexplainedCompute: {"Over budget", "over"},
 }
@@ -171,20 +164,7 @@ func percent(share float64) string {
 
 func date(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04:05") }
 
-// duration formats a length of time in a single unit, such as "90 seconds" or "3 hours".
-func duration(d time.Duration) string {
-	switch {
-	case d < 2*time.Minute:
-		return count(int(d.Round(time.Second)/time.Second), "second")
-	case d < 2*time.Hour:
-		return count(int(d.Round(time.Minute)/time.Minute), "minute")
-	case d < 2*day:
-		return count(int(d.Round(time.Hour)/time.Hour), "hour")
-	}
-	return count(int(d/day), "day")
-}
-
-// timeAtMost is like duration for an upper bound. It rounds up.
+// timeAtMost formats seconds in a single unit, such as "90 seconds" or "3 hours". It rounds up.
 func timeAtMost(seconds float64) string {
 	switch {
 	case seconds <= 120:
@@ -195,7 +175,7 @@ func timeAtMost(seconds float64) string {
 	return count(int(math.Ceil(seconds/3600)), "hour")
 }
 
-// exactDuration is like duration, but rounds nothing.
+// exactDuration is like timeAtMost, but rounds nothing.
 func exactDuration(d time.Duration) string {
 	for _, unit := range []struct {
 		length time.Duration

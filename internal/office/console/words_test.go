@@ -34,7 +34,7 @@ func TestBoundsOnSizesAreRoundedUp(t *testing.T) {
 func TestEveryKindOfFindingHasWords(t *testing.T) {
 	for cause := range audit.TapRetired + 1 {
 		kind := (&audit.Finding{Cause: cause}).Kind()
-		if labels[kind].Text == "" || wordings[cause.String()].Advice == "" {
+		if wordings[cause.String()].Advice == "" {
 			t.Errorf("%s, of the kind %s, has no words", cause, kind)
 		}
 	}
