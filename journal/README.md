@@ -92,7 +92,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [what-a-liar-can-move](what-a-liar-can-move.md) | Why did the promise about one liar change? | Evidence can be protected, but a measurement can be moved within the honest range in any design |
 | [facts](facts.md) | How can findings and blame withstand a liar with less machinery? | Replicas sign what they measure, and readers derive the rest. CometBFT and no consensus both lost |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
-| [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds |
+| [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds. **The bucket was [removed](office.md)** |
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
@@ -116,6 +116,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
 | [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger. **That store was replaced by [facts](facts.md)** |
 | [users](users.md) | How can a user with no key check an answer? | A pinned accord, clients that hold text back until its receipt, and Merkle proofs that outlive the records |
+| [office](office.md) | What does an inspector see first, and what does the office not need? | What is known, how sure that is, and what to do. No sign-in protocol, S3 client, search or charts |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard. **Its rule was replaced by [standing](standing.md)** |
 | [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
@@ -176,5 +177,3 @@ Entries are left as they were written. The older ones use these words, and paths
 | moment | failpoint | tend | anti-entropy |
 | pace (of reveals) | reveal progress | track | stream |
 | turnout | participation | turns | fair queue |
-
-- [office.md](office.md): a first screen that says what is known, how sure that is and what to do, and what the office no longer has.

@@ -34,8 +34,7 @@ Epochs with no account never share a bar with accounted ones, and are hatched. W
 Reading the pages with these cheats in mind found three false statements. Faked idle work was titled "answers did not match". The report of unexplained compute told its reader to verify the epoch's bundle, which says
 `ALL MATCH`. And before the first account, the claim read "at most 100%", as if that had been measured.
 
-The picture in the README comes from a real cluster: `go test ./test/console -run SixtyFour -screenshot $PWD/docs/inspect/console.png`.
-So does that of the chart: `go test ./test/console -run Training -screenshot $PWD/docs/compute.png`.
+The pages and pictures described here were [replaced](office.md).
 
 ## Pages on a telephone
 
@@ -44,4 +43,4 @@ So a check of the page's width alone would have passed. The test also fails on a
 It finds the pages by following links. Rows now flow like text on a narrow screen, and a page lists 20 items. An epoch's page is about 4,000 px tall.
 
 The crawl found a page that nobody had complained of: a finding's printable report was 20,000 px tall. Its signatures and proofs are now left out on a telephone's screen, and still printed.
-`go test ./test/console -run EveryPage -gallery DIR` writes a picture of every page. Those in `docs/inspect/telephone.png` are of a cluster under load with `--cheat other-model=0.01`.
+`go test ./test/console -run EveryPage -gallery DIR` writes a picture of every page.
