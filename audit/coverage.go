@@ -102,6 +102,7 @@ type CoverageGap struct {
 	From, To time.Time
 	Cause    GapCause
 	Ongoing  bool
+	Charged  time.Duration // how much of a LinkSilent gap two replicas measured against the tap; the rest is the inspection's
 
 	policy *Policy // in force at the end of the gap
 }
@@ -137,6 +138,15 @@ func (l *LinkCoverage) wholeGaps(causes ...GapCause) (whole []CoverageGap) {
 		whole = append(whole, g)
 	}
 	return whole
+}
+
+// chargedGaps returns the link's own gaps, each shortened to what was measured against its tap.
+func (l *LinkCoverage) chargedGaps() []CoverageGap {
+	gaps := l.wholeGaps(LinkSilent)
+	for i, g := range gaps {
+		gaps[i].From = g.To.Add(-g.Charged)
+	}
+	return gaps
 }
 
 // AssessCoverage computes the coverage claim. A link counts as recording only while a majority of
@@ -287,15 +297,16 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 		g := CoverageGap{From: end.Add(-s.length), To: end, Ongoing: i == len(spans)-1, policy: &s.terms.Policy}
 		end = g.From
 		recorded := false
+		charged, away := s.charged[tap]
 		switch n, _ := s.terms.Node(tap); {
 		case n.Role != Tap:
 			g.Cause = LinkUndeclared
 		case !s.watched:
 			g.Cause = InspectionDown
-		case slices.Contains(s.heldUp, tap):
-			g.Cause = LinkHeldUp
+		case away:
+			g.Cause, g.Charged = LinkSilent, min(charged, s.length)
 		default:
-			g.Cause, recorded = LinkSilent, !slices.Contains(s.silent, tap)
+			g.Cause, recorded = LinkHeldUp, !slices.Contains(s.silent, tap)
 		}
 		if inPeriod := max(0, g.To.Sub(later(g.From, from))); g.Cause != LinkUndeclared {
 			l.declared = saturatingAdd(l.declared, inPeriod)
@@ -306,7 +317,7 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 		last := len(l.Gaps) - 1
 		continued := !recorded && last >= 0 && g.goesOnAs(l.Gaps[last])
 		if continued && l.Gaps[last].Cause == g.Cause {
-			l.Gaps[last].From = g.From
+			l.Gaps[last].From, l.Gaps[last].Charged = g.From, saturatingAdd(l.Gaps[last].Charged, g.Charged)
 		} else if !continued && !g.To.After(from) && !g.Ongoing {
 			break
 		} else if !recorded {
@@ -352,10 +363,10 @@ func (c *CoverageClaim) longestOutage(counts func(CoverageGap) bool) (longest ti
 //
 // If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
 // So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
-func (l *LinkCoverage) overBudget(causes ...GapCause) bool {
+func (l *LinkCoverage) overBudget(gaps []CoverageGap) bool {
 	var counted []CoverageGap
 	var recent, total, budget time.Duration
-	for _, g := range l.wholeGaps(causes...) {
+	for _, g := range gaps {
 		counted, budget = append(counted, g), g.policy.GapBudget.Duration
 		recent, total = saturatingAdd(recent, g.length()), saturatingAdd(total, g.length())
 		for g.From.Sub(counted[0].To) > g.policy.Epoch.Duration {
@@ -384,9 +395,9 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 				downNow = g.length()
 			}
 		}
-		if l.overBudget(LinkSilent) {
+		if l.overBudget(l.chargedGaps()) {
 			over = append(over, l.Tap)
-		} else if l.overBudget(LinkSilent, LinkHeldUp, InspectionDown) {
+		} else if l.overBudget(l.wholeGaps(LinkSilent, LinkHeldUp, InspectionDown)) {
 			oftenDown = true
 		}
 	}

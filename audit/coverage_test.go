@@ -321,7 +321,7 @@ func TestOneCheckerCannotChangeTheCountOfProbes(t *testing.T) {
 
 // A liar can give the second word that a tap was away. That must not let the tap be charged for the time that others measured.
 func TestATapIsChargedForNoMoreThanAnHonestReplicaMeasuredAgainstIt(t *testing.T) {
-	for honest, want := range map[time.Duration]time.Duration{2 * time.Second: 0, 3 * time.Second: 3 * time.Second} {
+	for honest, want := range map[time.Duration]time.Duration{2 * time.Second: 2 * time.Second, 3 * time.Second: 3 * time.Second} {
 		in := newInspection(t, 4)
 		in.run(10)
 		in.run(3, "tap-1")
@@ -332,9 +332,7 @@ func TestATapIsChargedForNoMoreThanAnHonestReplicaMeasuredAgainstIt(t *testing.T
 		var charged, unrecorded time.Duration
 		for _, g := range audit.AssessCoverage(in.accord, in.CoverageEvidence).Links[1].Gaps {
 			unrecorded += g.To.Sub(g.From)
-			if g.Cause == audit.LinkSilent {
-				charged += g.To.Sub(g.From)
-			}
+			charged += g.Charged
 		}
 		if charged != want || unrecorded != 3*time.Second {
 			t.Errorf("an honest replica measured %v, and the tap is charged %v of %v", honest, charged, unrecorded)
@@ -375,6 +373,27 @@ func TestOldErrorsOfClocksMoveTheTimelineByAtMostTenSecondsEach(t *testing.T) {
 		in.run(1000)
 		if c := audit.AssessCoverage(in.accord, in.CoverageEvidence); c.From.Sub(began).Abs() > 20*time.Second {
 			t.Errorf("after errors of %v, the timeline's start is out by %v", wrong, c.From.Sub(began))
+		}
+	}
+}
+
+// No two replicas measure quite the same length. A dead tap's silence is its own all the same, even with a minority down.
+func TestADeadTapIsChargedByABareMajority(t *testing.T) {
+	for replicas := 3; replicas <= 6; replicas++ {
+		in := newInspection(t, replicas)
+		names := in.accord.Names(audit.Replica)
+		for _, name := range names[in.accord.Majority():] {
+			in.away[name] = true
+		}
+		in.run(10)
+		for range 4 {
+			in.run(10, "tap-1")
+		}
+		for i, w := range in.Watches {
+			w.Length += time.Duration(i*i%7) * time.Millisecond
+		}
+		if claim := audit.AssessCoverage(in.accord, in.CoverageEvidence); !strings.Contains(claim.Because, "The gaps of tap-1 lasted longer") {
+			t.Errorf("with %d replicas: %s", replicas, claim.Because)
 		}
 	}
 }

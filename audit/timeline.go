@@ -41,7 +41,9 @@ type span struct {
 	terms   *Accord       // the terms in force, which say which taps had to be recording
 	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
 	silent  []string      // if watched, the taps that no majority saw recording
-	heldUp  []string      // those of them that no two replicas say were away for the whole length
+
+	// charged has those of them that two replicas say were away, with the part of length for which both do.
+	charged map[string]time.Duration
 
 	first, last uint64        // the epochs that may have been open; they differ only near a seal, or if nobody watched
 	doubtful    time.Duration // the part of length that only one replica's clock shows
@@ -210,20 +212,23 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch, owed surplus
 		return s
 	}
 	majority, gap := a.Majority(), max(wire.UpperMedian(lengths), s.length)
+	s.charged = map[string]time.Duration{}
 	for _, tap := range s.terms.Names(Tap) {
-		saw, away := 0, 0
+		var saw int
+		var away []time.Duration
 		for _, w := range watches {
 			if n, _ := a.At(w.Epoch).Node(tap); n.Role == Tap && !slices.Contains(w.Silent, tap) {
 				saw++
-			} else if !slices.Contains(w.Heard, tap) && w.realLength(ledger) >= gap { // nobody is charged for more than was measured against it
-				away++
+			} else if !slices.Contains(w.Heard, tap) {
+				away = append(away, w.realLength(ledger))
 			}
 		}
 		if saw < majority {
 			s.silent, s.length = append(s.silent, tap), gap
 		}
-		if saw < majority && away < 2 {
-			s.heldUp = append(s.heldUp, tap)
+		if saw < majority && len(away) >= 2 {
+			slices.Sort(away)
+			s.charged[tap] = min(away[len(away)-2], gap)
 		}
 	}
 	return s
@@ -252,13 +257,24 @@ func (all replicaWatches) spans(a *Accord, wholeLife bool) (spans []span) {
 			spans = append(spans, down)
 		}
 		watchedTo = edge
-		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].first == s.first && spans[n-1].last == s.last && slices.Equal(spans[n-1].silent, s.silent) && slices.Equal(spans[n-1].heldUp, s.heldUp) {
-			spans[n-1].length = saturatingAdd(spans[n-1].length, s.length)
-		} else {
+		if len(spans) == 0 || !spans[len(spans)-1].extend(s) {
 			spans = append(spans, s)
 		}
 	}
 	return spans
+}
+
+// extend adds the next watched span to s, and reports true, unless anything changed between the two.
+func (s *span) extend(next span) bool {
+	sameTaps := maps.EqualFunc(s.charged, next.charged, func(_, _ time.Duration) bool { return true })
+	if !s.watched || s.first != next.first || s.last != next.last || !slices.Equal(s.silent, next.silent) || !sameTaps {
+		return false
+	}
+	s.length = saturatingAdd(s.length, next.length)
+	for tap, length := range next.charged {
+		s.charged[tap] = saturatingAdd(s.charged[tap], length)
+	}
+	return true
 }
 
 // LastWatched returns the last moment that a majority of replicas watched, both in ledger time and by

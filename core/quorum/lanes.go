@@ -37,14 +37,10 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 // earlier ones. If another process with the same key claims that number first, OpenLane tries the next,
 // so no two processes ever get the same lane. It retries through any outage, until ctx ends.
 //
-// Among four or six replicas it takes only a majority's word, so that a liar cannot give it a lane that has been used.
+// It takes only a majority's word, so that a liar cannot give it a lane that has been used.
 func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
-	list, submit := c.Links, c.submitClaim
-	if c.Self.Accord().SurvivesALiar() {
-		list, submit = c.AgreedLinks, c.reserveLane
-	}
 	for {
-		links, err := Retry(ctx, func() ([]Link, error) { return list(ctx) })
+		links, err := Retry(ctx, func() ([]Link, error) { return c.AgreedLinks(ctx) })
 		if err != nil {
 			return wire.LaneID{}, err
 		}
@@ -56,7 +52,7 @@ func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
 		rand.Read(claim.Nonce[:])
 		claim.Mask = c.LaneMask(claim.Lane)
 		c.Self.Sign(claim)
-		id, err := Retry(ctx, func() (wire.LaneID, error) { return submit(ctx, claim) })
+		id, err := Retry(ctx, func() (wire.LaneID, error) { return c.reserveLane(ctx, claim) })
 		if !errors.Is(err, ErrConflict) {
 			return id, err
 		}

@@ -306,6 +306,10 @@ func (a *Accord) Names(role Role) []string {
 // Majority returns the number of replicas that form a quorum.
 func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
 
+// Overlap returns how many replicas any two majorities share. It is two of four or six, so that one is honest even if
+// another lies. It is one of three or five, which therefore tolerate only crashes.
+func (a *Accord) Overlap() int { return 2*a.Majority() - len(a.Names(Replica)) }
+
 // Model returns the model that is declared under the given name, or nil, and the digest of its profile.
 // The caller must not change the model.
 func (a *Accord) Model(name string) (*Model, Hash) {

@@ -210,9 +210,6 @@ func CountSigners(reports []HeadReport) int {
 // it is a majority, and with three or five it is one more.
 func (a *Accord) ConclusiveReports() int { return len(a.Names(Replica)) - a.Majority() + 2 }
 
-// SurvivesALiar reports whether any two majorities share two replicas, and so an honest one. They do among four or six.
-func (a *Accord) SurvivesALiar() bool { return a.ConclusiveReports() <= a.Majority() }
-
 // UpperMedian returns the middle value, or the larger of the two middle values. It sorts its argument,
 // which must not be empty.
 func UpperMedian[T cmp.Ordered](values []T) T {

@@ -87,7 +87,7 @@ func (r *replica) silenceLimit() (limit time.Duration) {
 func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard, dueSince map[audit.LaneID]time.Duration) error {
 	// Every one of these edges asks for a fence, so taking their heads is what fences the lanes.
 	heads, err := r.cut(ctx, edges)
-	if err != nil && len(edges) > 1 && state.Accord.SurvivesALiar() {
+	if err != nil && len(edges) > 1 {
 		// The others may see no grounds for one of the fences, which must not hold up the rest.
 		var each errgroup.Group
 		each.SetLimit(readers())

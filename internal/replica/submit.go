@@ -124,11 +124,11 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 // later one, to another process, it changes the claim's result to a conflict.
 //
 // A liar can erase a claim from the ledger. A restarted tap would then get its old lane again and sign a second history of
-// it, which is concealment. So among four or six replicas, a tap writes to a lane only once a majority has reserved it.
+// it, which is concealment. So a tap writes to a lane only once a majority has reserved it.
 func (r *replica) reserveLanes(facts []audit.Fact, results []error) error {
 	for i, f := range facts {
 		claim, ok := f.(*audit.LaneClaim)
-		if !ok || results[i] != nil || !r.self.Accord().SurvivesALiar() {
+		if !ok || results[i] != nil {
 			continue
 		}
 		err := r.changeEvidence(func(state rules.State) (t kv.Txn) {

@@ -135,7 +135,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 				wantAlarm := func() {
 					bubble.Eventually(t, "the console's alarm", func() bool {
 						page := c.Page("/")
-						return strings.Contains(page, "Compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
+						return strings.Contains(page, "compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
 					})
 				}
 				if away { // the new history grows past the old one, so that only its roots give it away

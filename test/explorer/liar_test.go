@@ -330,9 +330,7 @@ func (r *liarRun) checkBlame(reading *evidence.Reading, s audit.Standing) {
 	for _, l := range s.Claims.Coverage.Links {
 		var blamed, measured time.Duration
 		for _, g := range l.Gaps {
-			if g.Cause == audit.LinkSilent {
-				blamed += g.To.Sub(g.From)
-			}
+			blamed += g.Charged
 		}
 		for _, w := range reading.Observed.Watches {
 			if w.Signer != r.name && slices.Contains(w.Silent, l.Tap) && !slices.Contains(w.Heard, l.Tap) {

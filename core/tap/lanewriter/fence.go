@@ -8,9 +8,6 @@ import "time"
 // keepAliveAfter is how long a replica that holds everything is left without a message while the lane waits for others.
 const keepAliveAfter = 250 * time.Millisecond
 
-// survivesALiar is [wire.Accord.SurvivesALiar].
-func (s *Sender) survivesALiar() bool { return len(s.replicas)%2 == 0 }
-
 // count returns how many replicas satisfy is.
 func (s *Sender) count(is func(*follower) bool) (n int) {
 	for i := range s.replicas {
@@ -32,7 +29,8 @@ func (f *follower) idle() bool { return f.inFlight == 0 && !f.probing }
 // being fenced. But then the tap has almost always noticed its own absence. If it has not, it goes on with the other
 // replicas, until so many of those stop answering that only a new lane could have a majority.
 func (s *Sender) believesFence(now time.Duration) bool {
-	if !s.survivesALiar() || s.lapsed || s.count(func(f *follower) bool { return f.fenced }) >= 2 {
+	overlap := 2*(len(s.replicas)/2+1) - len(s.replicas) // as in [wire.Accord.Overlap]
+	if s.lapsed || s.count(func(f *follower) bool { return f.fenced }) >= overlap {
 		return true
 	}
 	left := s.count(func(f *follower) bool { return !f.fenced && (f.idle() || now-f.answeredAt < redialAfter) })

@@ -145,22 +145,16 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
 	}
-	if !inc.accord().SurvivesALiar() {
-		replies, err := inc.surveyMajority(ctx, edges)
-		if err != nil {
-			return nil, err
-		}
-		return nthSilences(replies, 0), nil
-	}
+	nth := inc.accord().Overlap() - 1
 	replies := inc.poll(ctx, edges, shortTimeout, func(replies []reply) bool { return inc.isMajority(len(replies)) })
 	if !inc.isMajority(len(replies)) {
 		return nil, ErrNoMajority
 	}
-	shortest, second := nthSilences(replies, 0), nthSilences(replies, 1)
+	shortest, second := nthSilences(replies, 0), nthSilences(replies, nth)
 	if !slices.EqualFunc(shortest, second, func(x, y time.Duration) bool { return y-x < silencesAgreeWithin }) {
 		all := inc.poll(ctx, edges, stragglerTimeout, func([]reply) bool { return false })
 		if len(all) > len(replies) {
-			second = nthSilences(all, 1)
+			second = nthSilences(all, nth)
 		}
 	}
 	return second, nil

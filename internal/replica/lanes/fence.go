@@ -10,13 +10,13 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
-// A fence loses no records, but it ends a lane, which counts as an outage and a restart against the operator. So one of
-// four or six replicas fences nothing on another's word alone. This file has the grounds that it needs:
+// A fence loses no records, but it ends a lane, which counts as an outage and a restart against the operator. So a
+// replica fences nothing on another's word alone. This file has the grounds that it needs:
 //
 //   - a majority tells it that they have not heard the tap for the policy's Silence;
 //   - it holds records of a later lane of the same tap;
 //   - it has proof that the tap lied; or
-//   - two replicas tell it that they have fenced the lane, since one of those is honest.
+//   - as many replicas as two majorities share tell it that they have fenced the lane (see audit.Accord.Overlap).
 //
 // A fence may reach only some replicas, if the tap comes back at that moment. lanewriter says what the tap does then.
 
@@ -24,9 +24,7 @@ import (
 const groundsTimeout = shortTimeout / 2
 
 // checksGrounds reports whether this replica needs grounds of its own for a fence.
-func (inc *incarnation) checksGrounds() bool {
-	return inc.SilenceLimit != nil && inc.accord().SurvivesALiar()
-}
+func (inc *incarnation) checksGrounds() bool { return inc.SilenceLimit != nil }
 
 // groundlessFences returns the lanes that a survey asks to fence, but that this replica sees no reason to.
 func (inc *incarnation) groundlessFences(ctx context.Context, items []*pb.Survey_Item) map[audit.LaneID]bool {
@@ -72,7 +70,7 @@ func (inc *incarnation) justifyFence(replies []reply, lane int, limit time.Durat
 			fenced++
 		}
 	}
-	return inc.isMajority(silent) || fenced >= 2
+	return inc.isMajority(silent) || fenced >= inc.accord().Overlap()
 }
 
 // mayBeSilent reports whether a lane has begun, so that its silence can be measured. A liar could otherwise have a
@@ -102,8 +100,8 @@ func (inc *incarnation) isSuperseded(id audit.LaneID) bool {
 // copyFences is the part of catching up that restores every confirmed fence which this replica ever acknowledged.
 // lists has the lanes in each source's inventory.
 //
-// At least two of the sources acknowledged such a fence too, so one source's word is not enough. The exception is if
-// another source has not caught up, since that one may have lost the fence with its disk.
+// As many of the sources as two majorities share acknowledged such a fence too, so the word of fewer is not enough. A source
+// that has not caught up counts among them, since it may have lost the fence with its disk.
 func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 	fences := make([]map[audit.LaneID]bool, len(sources))
 	for i, states := range lists {
@@ -119,7 +117,7 @@ func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
 				witnesses++
 			}
 		}
-		if s.Fenced && witnesses >= 2 {
+		if s.Fenced && witnesses >= inc.accord().Overlap() {
 			inc.logStore.RaiseFlags(s.Head.Lane, logstore.Flags{Fenced: true})
 		}
 	}

@@ -58,7 +58,7 @@ type Hooks struct {
 	// Proved returns what this replica has verified to be closed or expired. It gives up no records or blobs
 	// beyond that on another replica's word. If the hook is nil, other replicas are believed.
 	Proved func() *Proved
-	// The last three give one of four or six replicas its own grounds for a fence (fence.go). If they are nil, it fences
+	// The last three give a replica its own grounds for a fence (fence.go). If they are nil, it fences
 	// whatever it is asked to. Claimed reports whether the tap has signed its claim to a lane. SilenceLimit is how long a tap
 	// may go unheard. TapLied reports whether the tap is proved to have forked a lane or to have signed a release that
 	// the lane lacks. It is given the asker's evidence, unverified, or nil. It may wait for other replicas.
@@ -194,7 +194,7 @@ func (s *Store) Size(id audit.LaneID) (uint64, error) {
 }
 
 // FencedHead returns this replica's head of a lane, if it has fenced the lane on grounds that it checked for itself.
-// Other replicas may hold a higher head. One of three or five replicas checks no grounds, and always returns false.
+// Other replicas may hold a higher head.
 func (s *Store) FencedHead(id audit.LaneID) (audit.Head, bool) {
 	inc, err := s.ready()
 	if err != nil || !inc.checksGrounds() {
