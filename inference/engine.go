@@ -23,3 +23,6 @@ type Engine interface {
 
 // PieceOverhead is the most that a piece's encoding takes beyond its text and metadata.
 const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + audit.UsageSize
+
+// AskEngine returns the question whether a gateway has an engine in service for a profile. See [node.Details].
+func AskEngine(profile audit.Hash) string { return "engine " + profile.String() }

@@ -2,6 +2,11 @@
 
 package main
 
-import "github.com/tapseal/tapseal/lab/commands"
+import (
+	"github.com/tapseal/tapseal/lab/commands"
+	"github.com/tapseal/tapseal/lab/model"
+)
 
 type lab = commands.Commands
+
+var builtIn = model.Replayer

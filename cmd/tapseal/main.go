@@ -15,5 +15,5 @@ func main() {
 	cli.Main(new(struct {
 		cli.Commands
 		Lab lab `embed:""`
-	}))
+	}), builtIn)
 }

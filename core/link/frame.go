@@ -25,6 +25,9 @@ type Piece struct {
 
 	Finish wire.FinishReason // Open on all but the last piece
 	Usage  wire.Usage        // zero unless Finish is complete
+
+	// Server says where the answer was made, on its first piece. It is only for the operator's own vaults, so Code leaves it out.
+	Server string
 }
 
 // Code describes the piece's encoding on the link.
@@ -58,6 +61,9 @@ func (p *Piece) Size() uint32 {
 func (p *Piece) Extend(next *Piece) {
 	if next.Profile != (wire.Hash{}) {
 		p.Profile = next.Profile
+	}
+	if p.Server == "" {
+		p.Server = next.Server
 	}
 	p.Text, p.Metadata = append(p.Text, next.Text...), append(p.Metadata, next.Metadata...)
 	p.Finish, p.Usage = next.Finish, next.Usage

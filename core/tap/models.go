@@ -49,6 +49,15 @@ type catalogue struct {
 // Models lists the declared models.
 func (t *tap) Models() []*wire.Model { return t.models().declared }
 
+// servable answers a [wire.ServableQuestion], by which the operator learns that it is the checkers who keep a model out of service.
+func (t *tap) servable(question string) bool {
+	var epoch uint64
+	var name string
+	_, err := fmt.Sscanf(question, wire.ServableQuestion, &epoch, &name)
+	known := t.attestations.Load()
+	return err == nil && (known == nil || known.CheckServable(t.self.Accord().At(epoch), name) == nil)
+}
+
 // models returns the current catalogue. Every request needs it, so it is rebuilt only when one of its inputs changes.
 func (t *tap) models() *catalogue {
 	a, proved, attestations := t.self.Accord(), t.terms.Load(), t.attestations.Load()

@@ -102,6 +102,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
+	self.SetDetails(node.Details{Answer: t.servable})
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), wire.Totals{}) })
 	self.Counter("tap_idle_credit_seconds_total", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
 	self.Counter("tap_served_credit_seconds_total", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })

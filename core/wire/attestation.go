@@ -105,3 +105,7 @@ func (ts Attestations) CheckServable(a *Accord, name string) error {
 	}
 	return nil
 }
+
+// ServableQuestion is the format of a health check that asks a tap whether [Attestations.CheckServable] passes for an epoch's
+// terms and a model's name.
+const ServableQuestion = "servable %d %s"

@@ -24,6 +24,7 @@ type Commands struct {
 	Report     reportCmd     `cmd:"" group:"Asking" help:"Write the report of a period, as one HTML page that prints."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
+	Explain    explainCmd    `cmd:"" group:"Asking" help:"As the operator, find the exchange behind a challenge, where it was served, and where a replay differs."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
 	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, lazy checkers, and what is overdue or over budget."`
@@ -54,13 +55,14 @@ type verificationError struct{ error }
 func Failed(err error) error { return verificationError{err} }
 
 // Main runs the one of commands that the command line names, and exits. commands points to a struct that embeds [Commands].
-func Main(commands any) {
+func Main(commands any, builtIn BuiltIn) {
 	ctx := daemon.UntilSignal()
 	parser := kong.Must(commands,
 		kong.Name("tapseal"),
 		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": daemon.Version("tapseal")},
+		kong.Bind(builtIn),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	kongplete.Complete(parser) // exits if a shell is asking for completions
 	args := os.Args[1:]

@@ -236,7 +236,11 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		if m == nil {
 			return p.noServer(ctx, unreachable)
 		}
-		a := newAnswer(x, t.model, t.digest, func(p *link.Piece) bool { emit(p); return true })
+		a := newAnswer(x, t.model, t.digest, func(p *link.Piece) bool {
+			p.Server = m.server.url
+			emit(p)
+			return true
+		})
 		err := m.run(ctx, t, x, a)
 		switch reason := refusalIn(err); {
 		case err == nil:

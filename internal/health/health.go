@@ -90,8 +90,8 @@ const versionAdvice = "upgrade the older of the two, by way of a release that sp
 
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
-// Survey returns a line for the ledger, one for each node of the accord, and one for the data that the vaults store.
-// inside has one of the operator's keys, and outside any other. One of them may be nil.
+// Survey returns a line for the ledger, one for each node of the accord, one for the data that the vaults store, and those of
+// [surveyModels]. inside has one of the operator's keys, and outside any other. One of them may be nil.
 func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	// Read the ledger first, because doing so fetches any amendments to the list of nodes.
 	self := cmp.Or(outside, inside)
@@ -116,6 +116,11 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		}
 		wg.Go(func() { data = surveyData(ctx, inside) })
 	}
+	var models []Line
+	var stoppedByCheckers bool
+	if inside != nil && err == nil {
+		wg.Go(func() { models, stoppedByCheckers = surveyModels(ctx, inside, progress.Published+1) })
+	}
 	for i, n := range nodes {
 		wg.Go(func() {
 			line := Line{Name: n.Name, State: checkNode(ctx, outside, inside, n)}
@@ -139,6 +144,11 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		})
 	}
 	wg.Wait()
+	for i, n := range nodes {
+		if stoppedByCheckers && n.Role == audit.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
+			lines[i].Detail, lines[i].Advice = "the checkers cannot replay its models", checkersAdvice
+		}
+	}
 
 	s := progress.Status
 	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen",
@@ -158,7 +168,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if errors.Is(err, ledger.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
-	return slices.Concat([]Line{first}, lines, []Line{data})
+	return slices.Concat([]Line{first}, lines, []Line{data}, models)
 }
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.

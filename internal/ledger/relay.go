@@ -47,6 +47,24 @@ func (c *Client) Revealed(ctx context.Context, epoch uint64) (audit.ChallengeSet
 	})
 }
 
+// Verdicts returns the verdicts of some settled epochs, by index, as a majority of the replicas has given them to a tap. It
+// leaves out an epoch that the tap has not asked about yet, or has forgotten.
+func (c *Client) Verdicts(ctx context.Context, epochs ...uint64) (map[uint64][]audit.Reason, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (map[uint64][]audit.Reason, error) {
+		reply, err := tap.(quorum.Server).Relay.Judged(ctx, &replicapb.JudgedRequest{Epochs: epochs})
+		verdicts := map[uint64][]audit.Reason{}
+		for epoch, codes := range reply.GetVerdicts() {
+			verdicts[epoch] = make([]audit.Reason, len(codes))
+			for i, code := range codes {
+				if audit.Reason(code) <= audit.WorkDiffers { // A newer release may have others.
+					verdicts[epoch][i] = audit.Reason(code)
+				}
+			}
+		}
+		return verdicts, err
+	})
+}
+
 // HandIn finds a tap that can post openings promptly, and gives it some, each an encoded link.JointOpening. That tap
 // has the given time to take them. ErrRejected means that one of them does not match its commitment, and that the
 // others were taken. ErrFrozen means that the epoch is settled.

@@ -86,6 +86,8 @@ type replica struct {
 
 	queue   fairQueue
 	uploads uploads
+
+	verdicts verdictCache
 }
 
 // Options let a drill, which is a test with a deliberately dishonest party, make a replica lie. A deployed replica

@@ -34,6 +34,7 @@ var access = rpc.Access{
 	pb.Replica_Seal_FullMethodName:       outside,
 	pb.Replica_Proofs_FullMethodName:     outside,
 	pb.Replica_StandBy_FullMethodName:    {audit.Tap},
+	pb.Replica_Verdicts_FullMethodName:   {audit.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,
 	pb.Replica_Failures_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},

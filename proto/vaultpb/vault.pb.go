@@ -21,6 +21,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DrawnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawnRequest) Reset() {
+	*x = DrawnRequest{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawnRequest) ProtoMessage() {}
+
+func (x *DrawnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawnRequest.ProtoReflect.Descriptor instead.
+func (*DrawnRequest) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DrawnRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DrawnRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type DrawnReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encrypted drawn.Case, or nothing.
+	File          []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawnReply) Reset() {
+	*x = DrawnReply{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawnReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawnReply) ProtoMessage() {}
+
+func (x *DrawnReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawnReply.ProtoReflect.Descriptor instead.
+func (*DrawnReply) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DrawnReply) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 type Shards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -30,7 +127,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +139,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +152,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{0}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Shards) GetShards() [][]byte {
@@ -81,7 +178,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +190,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +203,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{1}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ack) GetSynced() uint64 {
@@ -148,7 +245,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +257,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +270,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{2}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadRequest) GetStream() []byte {
@@ -204,7 +301,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +313,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +326,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cursor) GetRunId() uint64 {
@@ -264,7 +361,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +373,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +386,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InventoryRequest) GetFrom() *Cursor {
@@ -318,7 +415,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +427,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +440,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Watermark) GetTap() string {
@@ -390,7 +487,7 @@ type InventoryPage struct {
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +499,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +512,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryPage) GetEntries() []*IndexEntry {
@@ -487,7 +584,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +596,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +609,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -548,7 +645,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +657,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +670,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Section) GetStream() []byte {
@@ -621,7 +718,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +730,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +743,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexEntry) GetStream() []byte {
@@ -751,7 +848,13 @@ var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/vaultpb/vault.proto\x12\x05vault\" \n" +
+	"\x19proto/vaultpb/vault.proto\x12\x05vault\":\n" +
+	"\fDrawnRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\" \n" +
+	"\n" +
+	"DrawnReply\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\" \n" +
 	"\x06Shards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\fR\x06shards\"o\n" +
 	"\x03Ack\x12\x16\n" +
@@ -809,12 +912,13 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\bpromised\x18\v \x01(\x04R\bpromised\x12\x16\n" +
 	"\x06newest\x18\f \x01(\rR\x06newest\x12\x12\n" +
 	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
-	"\x05first\x18\x0e \x01(\rR\x05first2\x98\x01\n" +
+	"\x05first\x18\x0e \x01(\rR\x05first2\xc9\x01\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
 	"\x04Read\x12\x12.vault.ReadRequest\x1a\r.vault.Shards0\x01\x12:\n" +
-	"\tInventory\x12\x17.vault.InventoryRequest\x1a\x14.vault.InventoryPageB*Z(github.com/tapseal/tapseal/proto/vaultpbb\x06proto3"
+	"\tInventory\x12\x17.vault.InventoryRequest\x1a\x14.vault.InventoryPage\x12/\n" +
+	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReplyB*Z(github.com/tapseal/tapseal/proto/vaultpbb\x06proto3"
 
 var (
 	file_proto_vaultpb_vault_proto_rawDescOnce sync.Once
@@ -828,37 +932,41 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
-	(*Shards)(nil),           // 0: vault.Shards
-	(*Ack)(nil),              // 1: vault.Ack
-	(*ReadRequest)(nil),      // 2: vault.ReadRequest
-	(*Cursor)(nil),           // 3: vault.Cursor
-	(*InventoryRequest)(nil), // 4: vault.InventoryRequest
-	(*Watermark)(nil),        // 5: vault.Watermark
-	(*InventoryPage)(nil),    // 6: vault.InventoryPage
-	(*IndexHead)(nil),        // 7: vault.IndexHead
-	(*Section)(nil),          // 8: vault.Section
-	(*IndexEntry)(nil),       // 9: vault.IndexEntry
+	(*DrawnRequest)(nil),     // 0: vault.DrawnRequest
+	(*DrawnReply)(nil),       // 1: vault.DrawnReply
+	(*Shards)(nil),           // 2: vault.Shards
+	(*Ack)(nil),              // 3: vault.Ack
+	(*ReadRequest)(nil),      // 4: vault.ReadRequest
+	(*Cursor)(nil),           // 5: vault.Cursor
+	(*InventoryRequest)(nil), // 6: vault.InventoryRequest
+	(*Watermark)(nil),        // 7: vault.Watermark
+	(*InventoryPage)(nil),    // 8: vault.InventoryPage
+	(*IndexHead)(nil),        // 9: vault.IndexHead
+	(*Section)(nil),          // 10: vault.Section
+	(*IndexEntry)(nil),       // 11: vault.IndexEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
-	3, // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	5, // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	9, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
-	3, // 3: vault.InventoryPage.next:type_name -> vault.Cursor
-	5, // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	9, // 5: vault.Section.entries:type_name -> vault.IndexEntry
-	0, // 6: vault.Vault.Write:input_type -> vault.Shards
-	2, // 7: vault.Vault.Read:input_type -> vault.ReadRequest
-	4, // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	1, // 9: vault.Vault.Write:output_type -> vault.Ack
-	0, // 10: vault.Vault.Read:output_type -> vault.Shards
-	6, // 11: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
+	7,  // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	11, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
+	5,  // 3: vault.InventoryPage.next:type_name -> vault.Cursor
+	7,  // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	11, // 5: vault.Section.entries:type_name -> vault.IndexEntry
+	2,  // 6: vault.Vault.Write:input_type -> vault.Shards
+	4,  // 7: vault.Vault.Read:input_type -> vault.ReadRequest
+	6,  // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	0,  // 9: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	3,  // 10: vault.Vault.Write:output_type -> vault.Ack
+	2,  // 11: vault.Vault.Read:output_type -> vault.Shards
+	8,  // 12: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	1,  // 13: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }
@@ -872,7 +980,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Vault_Write_FullMethodName     = "/vault.Vault/Write"
 	Vault_Read_FullMethodName      = "/vault.Vault/Read"
 	Vault_Inventory_FullMethodName = "/vault.Vault/Inventory"
+	Vault_Drawn_FullMethodName     = "/vault.Vault/Drawn"
 )
 
 // VaultClient is the client API for Vault service.
@@ -39,6 +40,8 @@ type VaultClient interface {
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Shards], error)
 	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
+	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
+	Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.CallOption) (*DrawnReply, error)
 }
 
 type vaultClient struct {
@@ -91,6 +94,16 @@ func (c *vaultClient) Inventory(ctx context.Context, in *InventoryRequest, opts 
 	return out, nil
 }
 
+func (c *vaultClient) Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.CallOption) (*DrawnReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrawnReply)
+	err := c.cc.Invoke(ctx, Vault_Drawn_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VaultServer is the server API for Vault service.
 // All implementations must embed UnimplementedVaultServer
 // for forward compatibility.
@@ -106,6 +119,8 @@ type VaultServer interface {
 	Read(*ReadRequest, grpc.ServerStreamingServer[Shards]) error
 	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)
+	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
+	Drawn(context.Context, *DrawnRequest) (*DrawnReply, error)
 	mustEmbedUnimplementedVaultServer()
 }
 
@@ -124,6 +139,9 @@ func (UnimplementedVaultServer) Read(*ReadRequest, grpc.ServerStreamingServer[Sh
 }
 func (UnimplementedVaultServer) Inventory(context.Context, *InventoryRequest) (*InventoryPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inventory not implemented")
+}
+func (UnimplementedVaultServer) Drawn(context.Context, *DrawnRequest) (*DrawnReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Drawn not implemented")
 }
 func (UnimplementedVaultServer) mustEmbedUnimplementedVaultServer() {}
 func (UnimplementedVaultServer) testEmbeddedByValue()               {}
@@ -182,6 +200,24 @@ func _Vault_Inventory_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Vault_Drawn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrawnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VaultServer).Drawn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Vault_Drawn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VaultServer).Drawn(ctx, req.(*DrawnRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Vault_ServiceDesc is the grpc.ServiceDesc for Vault service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -192,6 +228,10 @@ var Vault_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Inventory",
 			Handler:    _Vault_Inventory_Handler,
+		},
+		{
+			MethodName: "Drawn",
+			Handler:    _Vault_Drawn_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -14,6 +14,8 @@ import (
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -142,5 +144,52 @@ func TestAGatewayNeedNotServeEveryModel(t *testing.T) {
 		if n := misdirected.Load(); n > 0 {
 			t.Errorf("%d requests went to a gateway that lacks their model", n)
 		}
+	})
+}
+
+// The operator can mend neither the checkers nor their engines, so its status must not send it to its own network.
+func TestStatusSaysWhoLacksAnEngine(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--models=nano")
+		waitFor := func(name string, state health.State, words string) {
+			t.Helper()
+			var lines []health.Line
+			said := func(l health.Line) bool {
+				return l.Name == name && l.State == state && strings.Contains(l.Detail+l.Advice, words)
+			}
+			if !bubble.Within(time.Minute, func() bool {
+				lines = health.Survey(t.Context(), nil, c.As("vault-0"))
+				return slices.ContainsFunc(lines, said)
+			}) {
+				t.Fatalf("%s is not %s with %q: %+v", name, state, words, lines)
+			}
+		}
+		var lacks atomic.Pointer[[]byte]
+		retrained := model.Retrained().Declaration()
+		profile := retrained.Digest()
+		lacks.Store(new(profile[:]))
+		for _, name := range c.Names("gateway") {
+			runGateway(c, name, func(standIn inference.Engine) gateway.Engines {
+				return gateway.Engines{Requests: standIn, Lacks: func() []byte { return *lacks.Load() }}
+			})
+		}
+		c.Kill("replayer-2")
+		c.Amend(c.Declare("nano", model.Retrained()))
+		waitFor("model nano", health.NotReady, "too few checkers")
+		c.Restart("replayer-2")
+		waitFor("model nano", health.NotReady, "no gateway of tap-0 or tap-1")
+		lacks.Store(new([]byte))
+		waitFor("model nano", health.OK, "from epoch")
+
+		for _, name := range []string{"replayer-1", "replayer-2"} {
+			c.Stop(name)
+			c.Wrap(name, func(daemon.Role) daemon.Role {
+				return func(ctx context.Context, self *node.Self) error {
+					return checker.RunReplayer(ctx, self, func(*audit.Model) []inference.Replayer { return nil }, nil)
+				}
+			})
+			c.Restart(name)
+		}
+		waitFor("tap-0", health.NotReady, "ask the office")
 	})
 }

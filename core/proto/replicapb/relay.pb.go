@@ -7,12 +7,11 @@
 package replicapb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -21,6 +20,94 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type JudgedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgedRequest) Reset() {
+	*x = JudgedRequest{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgedRequest) ProtoMessage() {}
+
+func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgedRequest.ProtoReflect.Descriptor instead.
+func (*JudgedRequest) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *JudgedRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+type JudgedReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts      map[uint64][]byte      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgedReply) Reset() {
+	*x = JudgedReply{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgedReply) ProtoMessage() {}
+
+func (x *JudgedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgedReply.ProtoReflect.Descriptor instead.
+func (*JudgedReply) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JudgedReply) GetVerdicts() map[uint64][]byte {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
 
 type SettledSeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -32,7 +119,7 @@ type SettledSeal struct {
 
 func (x *SettledSeal) Reset() {
 	*x = SettledSeal{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +131,7 @@ func (x *SettledSeal) String() string {
 func (*SettledSeal) ProtoMessage() {}
 
 func (x *SettledSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +144,7 @@ func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
 func (*SettledSeal) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SettledSeal) GetEpoch() uint64 {
@@ -84,7 +171,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +183,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +196,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Openings) GetEpoch() uint64 {
@@ -130,17 +217,25 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"O\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"'\n" +
+	"\rJudgedRequest\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\x92\x01\n" +
+	"\vJudgedReply\x12F\n" +
+	"\bverdicts\x18\x01 \x03(\v2*.tapseal.replica.JudgedReply.VerdictsEntryR\bverdicts\x1a;\n" +
+	"\rVerdictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"O\n" +
 	"\vSettledSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bopenings\x18\x02 \x03(\fR\bopenings2\xbf\x01\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings2\x87\x02\n" +
 	"\x05Relay\x12@\n" +
 	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x129\n" +
 	"\bRevealed\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x129\n" +
-	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.EmptyB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.Empty\x12F\n" +
+	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReplyB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_relay_proto_rawDescOnce sync.Once
@@ -154,28 +249,34 @@ func file_core_proto_replicapb_relay_proto_rawDescGZIP() []byte {
 	return file_core_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_core_proto_replicapb_relay_proto_goTypes = []any{
-	(*SettledSeal)(nil), // 0: tapseal.replica.SettledSeal
-	(*Openings)(nil),    // 1: tapseal.replica.Openings
-	(*Facts)(nil),       // 2: tapseal.replica.Facts
-	(*Epoch)(nil),       // 3: tapseal.replica.Epoch
-	(*Data)(nil),        // 4: tapseal.replica.Data
-	(*Empty)(nil),       // 5: tapseal.replica.Empty
+	(*JudgedRequest)(nil), // 0: tapseal.replica.JudgedRequest
+	(*JudgedReply)(nil),   // 1: tapseal.replica.JudgedReply
+	(*SettledSeal)(nil),   // 2: tapseal.replica.SettledSeal
+	(*Openings)(nil),      // 3: tapseal.replica.Openings
+	nil,                   // 4: tapseal.replica.JudgedReply.VerdictsEntry
+	(*Facts)(nil),         // 5: tapseal.replica.Facts
+	(*Epoch)(nil),         // 6: tapseal.replica.Epoch
+	(*Data)(nil),          // 7: tapseal.replica.Data
+	(*Empty)(nil),         // 8: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
-	2, // 0: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	3, // 1: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	3, // 2: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
-	1, // 3: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	0, // 4: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	4, // 5: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.Data
-	5, // 6: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
+	5, // 1: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	6, // 2: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	6, // 3: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
+	3, // 4: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	0, // 5: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	2, // 6: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	7, // 7: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.Data
+	8, // 8: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	1, // 9: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }
@@ -190,7 +291,7 @@ func file_core_proto_replicapb_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

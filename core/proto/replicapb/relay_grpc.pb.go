@@ -8,7 +8,6 @@ package replicapb
 
 import (
 	context "context"
-
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,6 +22,7 @@ const (
 	Relay_Prunable_FullMethodName = "/tapseal.replica.Relay/Prunable"
 	Relay_Revealed_FullMethodName = "/tapseal.replica.Relay/Revealed"
 	Relay_Open_FullMethodName     = "/tapseal.replica.Relay/Open"
+	Relay_Judged_FullMethodName   = "/tapseal.replica.Relay/Judged"
 )
 
 // RelayClient is the client API for Relay service.
@@ -39,6 +39,8 @@ type RelayClient interface {
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.
 	Open(ctx context.Context, in *Openings, opts ...grpc.CallOption) (*Empty, error)
+	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
+	Judged(ctx context.Context, in *JudgedRequest, opts ...grpc.CallOption) (*JudgedReply, error)
 }
 
 type relayClient struct {
@@ -79,6 +81,16 @@ func (c *relayClient) Open(ctx context.Context, in *Openings, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *relayClient) Judged(ctx context.Context, in *JudgedRequest, opts ...grpc.CallOption) (*JudgedReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JudgedReply)
+	err := c.cc.Invoke(ctx, Relay_Judged_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RelayServer is the server API for Relay service.
 // All implementations must embed UnimplementedRelayServer
 // for forward compatibility.
@@ -93,6 +105,8 @@ type RelayServer interface {
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.
 	Open(context.Context, *Openings) (*Empty, error)
+	// Judged returns what a majority of the replicas has answered to Verdicts, for those of the epochs that the tap knows.
+	Judged(context.Context, *JudgedRequest) (*JudgedReply, error)
 	mustEmbedUnimplementedRelayServer()
 }
 
@@ -111,6 +125,9 @@ func (UnimplementedRelayServer) Revealed(context.Context, *Epoch) (*Data, error)
 }
 func (UnimplementedRelayServer) Open(context.Context, *Openings) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Open not implemented")
+}
+func (UnimplementedRelayServer) Judged(context.Context, *JudgedRequest) (*JudgedReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Judged not implemented")
 }
 func (UnimplementedRelayServer) mustEmbedUnimplementedRelayServer() {}
 func (UnimplementedRelayServer) testEmbeddedByValue()               {}
@@ -187,6 +204,24 @@ func _Relay_Open_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Relay_Judged_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JudgedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RelayServer).Judged(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Relay_Judged_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RelayServer).Judged(ctx, req.(*JudgedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Relay_ServiceDesc is the grpc.ServiceDesc for Relay service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -205,6 +240,10 @@ var Relay_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Open",
 			Handler:    _Relay_Open_Handler,
+		},
+		{
+			MethodName: "Judged",
+			Handler:    _Relay_Judged_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -7,12 +7,11 @@
 package replicapb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1377,7 +1376,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xeb\v\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xa6\f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1389,7 +1388,8 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
-	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x12@\n" +
+	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x129\n" +
+	"\bVerdicts\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x12@\n" +
 	"\aReveals\x12\x16.tapseal.replica.Empty\x1a\x1d.tapseal.replica.RevealsReply\x12:\n" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
@@ -1467,46 +1467,48 @@ var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 17: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
 	4,  // 18: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
 	3,  // 19: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	2,  // 20: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
-	8,  // 21: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	17, // 22: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	8,  // 23: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 24: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	8,  // 25: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	8,  // 26: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	2,  // 27: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
-	4,  // 28: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
-	8,  // 29: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 30: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	8,  // 31: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	19, // 32: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	8,  // 33: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	10, // 34: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	13, // 35: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	9,  // 36: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	16, // 37: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	16, // 38: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	9,  // 39: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 40: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	9,  // 41: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 42: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 43: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	7,  // 44: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
-	9,  // 45: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	18, // 46: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	9,  // 47: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 48: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	9,  // 49: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	9,  // 50: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	5,  // 51: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
-	3,  // 52: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
-	9,  // 53: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	9,  // 54: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	9,  // 55: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	21, // 56: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	9,  // 57: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	34, // [34:58] is the sub-list for method output_type
-	10, // [10:34] is the sub-list for method input_type
+	4,  // 20: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	2,  // 21: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
+	8,  // 22: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	17, // 23: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	8,  // 24: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 25: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	8,  // 26: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	8,  // 27: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	2,  // 28: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
+	4,  // 29: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
+	8,  // 30: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 31: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	8,  // 32: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	19, // 33: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	8,  // 34: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	10, // 35: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	13, // 36: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	9,  // 37: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	16, // 38: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	16, // 39: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	9,  // 40: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 41: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	9,  // 42: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 43: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 44: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 45: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	7,  // 46: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
+	9,  // 47: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	18, // 48: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	9,  // 49: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 50: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	9,  // 51: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	9,  // 52: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	5,  // 53: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
+	3,  // 54: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
+	9,  // 55: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	9,  // 56: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	9,  // 57: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	21, // 58: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	9,  // 59: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	35, // [35:60] is the sub-list for method output_type
+	10, // [10:35] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

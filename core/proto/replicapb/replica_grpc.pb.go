@@ -8,7 +8,6 @@ package replicapb
 
 import (
 	context "context"
-
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -30,6 +29,7 @@ const (
 	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
 	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
+	Replica_Verdicts_FullMethodName     = "/tapseal.replica.Replica/Verdicts"
 	Replica_Reveals_FullMethodName      = "/tapseal.replica.Replica/Reveals"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
@@ -79,6 +79,8 @@ type ReplicaClient interface {
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
+	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
+	Verdicts(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
 	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
 	Reveals(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevealsReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
@@ -225,6 +227,16 @@ func (c *replicaClient) StandBy(ctx context.Context, in *Data, opts ...grpc.Call
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandByReply)
 	err := c.cc.Invoke(ctx, Replica_StandBy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Verdicts(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Data)
+	err := c.cc.Invoke(ctx, Replica_Verdicts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -422,6 +434,8 @@ type ReplicaServer interface {
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(context.Context, *Data) (*StandByReply, error)
+	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
+	Verdicts(context.Context, *Epoch) (*Data, error)
 	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
 	Reveals(context.Context, *Empty) (*RevealsReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
@@ -494,6 +508,9 @@ func (UnimplementedReplicaServer) Proofs(*Epoch, grpc.ServerStreamingServer[Data
 }
 func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method StandBy not implemented")
+}
+func (UnimplementedReplicaServer) Verdicts(context.Context, *Epoch) (*Data, error) {
+	return nil, status.Error(codes.Unimplemented, "method Verdicts not implemented")
 }
 func (UnimplementedReplicaServer) Reveals(context.Context, *Empty) (*RevealsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reveals not implemented")
@@ -727,6 +744,24 @@ func _Replica_StandBy_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).StandBy(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Verdicts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Epoch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Verdicts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Verdicts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Verdicts(ctx, req.(*Epoch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1011,6 +1046,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StandBy",
 			Handler:    _Replica_StandBy_Handler,
+		},
+		{
+			MethodName: "Verdicts",
+			Handler:    _Replica_Verdicts_Handler,
 		},
 		{
 			MethodName: "Reveals",

@@ -25,6 +25,7 @@ var access = rpc.Access{
 	pb.Replica_Proofs_FullMethodName:     {wire.Vault},
 	pb.Relay_Prunable_FullMethodName:     {wire.Vault},
 	pb.Relay_Revealed_FullMethodName:     {wire.Vault},
+	pb.Relay_Judged_FullMethodName:       {wire.Vault},
 	pb.Relay_Open_FullMethodName:         {wire.Vault},
 }
 

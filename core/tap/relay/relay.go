@@ -3,7 +3,7 @@
 // docs/internals/promises.md). The relay:
 //
 //   - follows the audit, by asking every replica on its own schedule (relay.go);
-//   - passes inward what it has learned: amendments, draws with their proofs, and what may be pruned (inward.go);
+//   - passes inward what it has learned: amendments, draws with their proofs, what may be pruned (inward.go), and verdicts (verdicts.go);
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go).
 //
@@ -36,13 +36,14 @@ type Relay struct {
 	failure  atomic.Pointer[error] // see Err
 
 	mu       sync.Mutex
-	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
-	replies  map[string]reply // each replica's latest
-	status   quorum.Status    // what a majority has reported; no field ever decreases
-	draws    map[uint64]*draw // of the epochs after status.Settled, as far as they have been fetched
-	prunable *pb.SettledSeal  // nil until an epoch is settled
-	asked    uint64           // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
-	fetched  uint64           // what watchVaults then found
+	changed  chan struct{}     // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply  // each replica's latest
+	status   quorum.Status     // what a majority has reported; no field ever decreases
+	draws    map[uint64]*draw  // of the epochs after status.Settled, as far as they have been fetched
+	prunable *pb.SettledSeal   // nil until an epoch is settled
+	verdicts map[uint64][]byte // of the latest settled epochs; see verdicts.go
+	asked    uint64            // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
+	fetched  uint64            // what watchVaults then found
 }
 
 // A reply is a replica's answer to a standby, and when the call began.
@@ -56,7 +57,7 @@ type reply struct {
 func New(self *node.Self) *Relay {
 	r := &Relay{
 		self: self, ledger: quorum.New(self), checking: make(chan struct{}, 1),
-		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
+		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{}, verdicts: map[uint64][]byte{},
 	}
 	r.failure.Store(new(error))
 	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
@@ -77,7 +78,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	for _, replica := range r.self.Accord().Names(wire.Replica) {
 		tasks.Go(func() { r.standBy(ctx, replica) })
 	}
-	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watchVaults, r.watch} {
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.followVerdicts, r.post, r.watchVaults, r.watch} {
 		tasks.Go(func() { task(ctx) })
 	}
 	return r.self.RPC.Serve(ctx, r.server())

@@ -37,7 +37,8 @@ type rig struct {
 	revealed  map[string]wire.ChallengeSet
 	settled   map[string]uint64
 	unfetched map[string]bool
-	withheld  uint64 // how many later epochs are drawn, whose draws no replica hands out
+	verdicts  map[string][]byte // of epoch 1
+	withheld  uint64            // how many later epochs are drawn, whose draws no replica hands out
 }
 
 func (r *rig) Write(p []byte) (int, error) { r.logs.Add(int64(len(p))); return len(p), nil }
@@ -64,6 +65,12 @@ func (f fakeReplica) Submit(_ context.Context, req *pb.Submission) (*pb.Results,
 	return &pb.Results{Results: slices.Repeat([]*pb.Result{{Code: pb.Result_STORED}}, len(req.Facts))}, nil
 }
 
+func (f fakeReplica) Verdicts(context.Context, *pb.Epoch) (*pb.Data, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &pb.Data{Data: f.verdicts[f.name]}, nil
+}
+
 func newRig(t *testing.T) *rig {
 	c := nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.Overdue.Duration = time.Second })
 	r := &rig{example: newExample(c.Accord), t: t, vault: ledger.New(c.Self("vault-0")), revealed: map[string]wire.ChallengeSet{}, settled: map[string]uint64{}}
@@ -71,7 +78,7 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(running.Wait)
 	for _, name := range c.Accord.Names(wire.Replica) {
 		self := c.Self(name)
-		srv := self.RPC.Server(rpc.Access{pb.Replica_StandBy_FullMethodName: {wire.Tap}, pb.Replica_Submit_FullMethodName: {wire.Tap}})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_StandBy_FullMethodName: {wire.Tap}, pb.Replica_Submit_FullMethodName: {wire.Tap}, pb.Replica_Verdicts_FullMethodName: {wire.Tap}})
 		pb.RegisterReplicaServer(srv, fakeReplica{rig: r, name: name})
 		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
 	}
@@ -257,4 +264,25 @@ func TestATapTakesNoOpeningBeforeAMajorityHasHeardItsOffer(t *testing.T) {
 			t.Fatalf("the tap holds %d openings after %d replicas of 3 have heard its offer", taken, 1+offered)
 		}
 	}
+}
+
+// A vault forgets a sample when it hears of a match, and a lying replica could then keep a mismatch from being explained.
+func TestVerdictsAreBelievedOnlyFromAMajority(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		const pending, match, differs = 0, 1, 2
+		r := newRig(t)
+		for _, step := range []struct{ first, others, want byte }{{match, pending, pending}, {match, differs, differs}} {
+			r.after(func() {
+				r.verdicts = map[string][]byte{}
+				for _, name := range r.relay.self.Accord().Names(wire.Replica) {
+					r.settled[name], r.verdicts[name] = 1, []byte{step.others}
+				}
+				r.verdicts["replica-0"] = []byte{step.first}
+			})
+			got, err := r.vault.Verdicts(t.Context(), 1, 2)
+			if err != nil || len(got) != 1 || len(got[1]) != 1 || byte(got[1][0]) != step.want {
+				t.Errorf("when one replica says %d and the others %d, a vault hears %v, %v", step.first, step.others, got, err)
+			}
+		}
+	})
 }

@@ -55,6 +55,8 @@ type conn struct {
 	next   []link.Piece // the next frame's pieces; the spare capacity keeps old buffers for reuse
 	due    time.Time    // the earliest that one of those was due at the schedule's pace, or zero
 	closed bool
+
+	servers map[string]string // a cache for serverName
 }
 
 // An exchange is the gateway's state for one exchange that has not had its last piece.
@@ -90,7 +92,7 @@ func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) 
 	c := &conn{
 		gateway: g, stream: stream, writer: w,
 		frameDue: make(chan struct{}, 1), frames: make(chan pendingFrame, maxRetaining), slots: make(chan struct{}, maxRetaining),
-		open: map[uint64]*exchange{},
+		open: map[uint64]*exchange{}, servers: map[string]string{},
 	}
 	c.flushTimer = time.AfterFunc(smallFrameDelay, c.markDue)
 	return c
@@ -226,6 +228,9 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
+	if p.Profile != (audit.Hash{}) || p.Finish == audit.Worked {
+		c.next[e.pieceIndex].Server = c.serverName(p.Server)
+	}
 	if e.perMetadata > 0 {
 		if e.due.IsZero() {
 			e.due = time.Now()
@@ -239,6 +244,15 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
+}
+
+// serverName returns what the vaults record of where an answer was made: the gateway's name, a space, and what the engine
+// called its server. The caller holds c.mu.
+func (c *conn) serverName(engine string) string {
+	if c.servers[engine] == "" {
+		c.servers[engine] = c.self.Name + " " + engine
+	}
+	return c.servers[engine]
 }
 
 // flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each

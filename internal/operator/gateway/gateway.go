@@ -8,6 +8,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -81,7 +82,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.SetReady(g.readyForTaps)
-	self.SetDetails(node.Details{Answer: func(question string) bool { return retention.AnswerAsGateway(self.Secrets, question) }})
+	self.SetDetails(node.Details{Answer: g.answer})
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })
 
@@ -89,6 +90,16 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
 	linkpb.RegisterLinkServer(srv, g)
 	return self.RPC.Serve(serving, srv)
+}
+
+// answer answers the questions of "tapseal status" and "tapseal keys retention".
+func (g *gateway) answer(question string) bool {
+	for profile := range g.self.Accord().Profiles() {
+		if question == inference.AskEngine(profile) {
+			return !bytes.Contains(g.engines.lacks(), profile[:])
+		}
+	}
+	return retention.AnswerAsGateway(g.self.Secrets, question)
 }
 
 // ready returns nil if the gateway accepts new exchanges, and otherwise the reason why taps should use another

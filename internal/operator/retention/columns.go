@@ -16,7 +16,7 @@ const (
 	headsColumn    = iota // for each piece: the difference in exchange number, its shape, and any usage or origin
 	textColumn            // the text of all the pieces
 	metadataColumn        // the metadata of all the pieces
-	hashesColumn          // profiles' digests and saved transcripts
+	hashesColumn          // profiles' digests, servers' names and saved transcripts
 	columnCount
 )
 
@@ -79,6 +79,9 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	}
 	if p.Profile != (audit.Hash{}) {
 		flags, hashes = flags|hasProfile, append(hashes, p.Profile[:]...)
+	}
+	if p.Profile != (audit.Hash{}) || p.Finish == audit.Worked {
+		hashes = append(binary.AppendUvarint(hashes, uint64(len(p.Server))), p.Server...)
 	}
 	if from != nil {
 		flags |= originFlags[from.Kind]
@@ -206,6 +209,7 @@ func (f *columns) each(wanted *filter, visit func(*link.Piece, *origin)) error {
 		exchange uint64
 		p        link.Piece
 		from     origin
+		server   string
 	)
 	for len(heads.Rest) > 0 {
 		var skippedText, skippedMetadata uint64
@@ -222,6 +226,12 @@ func (f *columns) each(wanted *filter, visit func(*link.Piece, *origin)) error {
 		}
 		if flags&hasProfile != 0 {
 			copy(p.Profile[:], hashes.Take(32))
+		}
+		if flags&hasProfile != 0 || p.Finish == audit.Worked {
+			if named := hashes.Field(); string(named) != server { // It seldom changes, and a copy would be an allocation.
+				server = string(named)
+			}
+			p.Server = server
 		}
 		if p.Finish.Complete() {
 			p.Usage = audit.Usage{Prompt: uint32(heads.Number()), Completion: uint32(heads.Number()), Reasoning: uint32(heads.Number())}

@@ -160,6 +160,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket) {
 		opened, err := w.read(w.newOpener(attempt), tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
 		endTurn()
+		w.keep(opened)
 		w.join(ctx, opened, release)
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {

@@ -9,12 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -28,7 +30,7 @@ const pollEvery = 250 * time.Millisecond
 // askRevealing is the question by which a vault asks another whether it is handing in openings at present.
 const askRevealing = "revealing"
 
-// A revealer answers draws. It keeps nothing on disk. Its work is always the challenges that have no reveal in the
+// A revealer answers draws. It needs nothing on disk. Its work is always the challenges that have no reveal in the
 // ledger, so after a crash this vault, or another, simply starts on those again.
 //
 // Each challenge is a task, which is settled once the ledger has a reveal for it. An epoch is settled once all its
@@ -52,12 +54,17 @@ type revealer struct {
 
 	unposted unposted
 
+	drawn        *drawn.Store // see keep.go
+	unkept       atomic.Int64 // bytes of cases that wait for it
+	keepFailures rate.Sometimes
+
 	// These are exported as metrics. See newRevealer.
 	pending, posted, failed, fetched atomic.Int64
 }
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
 	r := &revealer{self: self, ledger: client, courier: ledger.New(self), options: options, retries: make(chan struct{}, openers)}
+	r.keepFailures.Interval = time.Minute
 	self.Gauge("vault_openings_pending", "Challenges that this vault is opening or waiting to.", func() float64 { return float64(r.pending.Load()) })
 	const allEpochs = math.MaxUint64
 	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })

@@ -48,7 +48,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	defer cancel()
 	client := ledger.New(self)
 	revealer := newRevealer(self, client, options)
-	v.revealing = revealer.active
+	v.revealing, revealer.drawn = revealer.active, v.drawn
+	following.Go(func() { v.followVerdicts(ctx) })
 	following.Go(func() { revealer.run(ctx) })
 	following.Go(func() { v.followSeals(ctx, client) })
 	return v.Serve(ctx)

@@ -22,6 +22,7 @@ var access = rpc.Access{
 	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
 	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
+	vaultpb.Vault_Drawn_FullMethodName:     {audit.Vault},
 }
 
 // readMessage is the size in bytes at which the answer to a Read continues in another message.
@@ -132,4 +133,13 @@ func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) 
 		return nil, errUnreadable
 	}
 	return page, nil
+}
+
+// Drawn sends a case as it is on disk.
+func (s server) Drawn(_ context.Context, request *vaultpb.DrawnRequest) (*vaultpb.DrawnReply, error) {
+	file, err := s.drawn.File(request.Epoch, request.Index)
+	if err != nil {
+		return nil, errUnreadable
+	}
+	return &vaultpb.DrawnReply{File: file}, nil
 }

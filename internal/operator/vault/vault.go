@@ -4,7 +4,7 @@
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
 //   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go and deliver.go).
-//   - It prunes what can no longer be drawn (run.go and watermarks.go).
+//   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go).
 //
 // It guarantees that:
 //
@@ -36,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -64,6 +65,7 @@ type Vault struct {
 	rings       atomic.Pointer[accordRings]
 	repairState atomic.Pointer[repair.State] // what repair last found
 
+	drawn     *drawn.Store
 	revealing func() bool // answers askRevealing; nil if no revealer runs beside the vault
 
 	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
@@ -122,6 +124,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 		self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)
 	}
 	v.updateSpace()
+	v.openDrawn()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
 	self.Counter("vault_syncs_total", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/operator/explain"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// BuiltIn returns the replayer of a model that is built into this program, or nil. It is itself nil in a release.
+type BuiltIn func(*audit.Model) inference.Replayer
+
+type explainCmd struct {
+	Dir           string        `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml, and a vault's key in keys/."`
+	Epoch         uint64        `required:"" placeholder:"N" help:"The challenge's epoch."`
+	Index         uint32        `required:"" placeholder:"I" help:"The challenge's number in its epoch, as the office gives it."`
+	Engine        string        `placeholder:"URL" help:"Replay on this server (default: the one that gave the answer)."`
+	EngineKeyFile string        `type:"existingfile" placeholder:"FILE" help:"A file with the server's API key."`
+	Timeout       time.Duration `default:"1m" help:"How long the server may take over a token."`
+	OutputFlags
+}
+
+func (c explainCmd) Run(ctx context.Context, builtIn BuiltIn) error {
+	a, err := accord.Load(site.Dir(c.Dir).Accord())
+	if err != nil {
+		return err
+	}
+	vaults, keys := a.Names(audit.Vault), site.Dir(c.Dir).KeyNames()
+	i := slices.IndexFunc(vaults, func(name string) bool { return slices.Contains(keys, name) })
+	if i < 0 {
+		return errors.New("only the operator can read what was drawn: run this inside its site, with the key of a vault in keys/")
+	}
+	self, err := ClientFlags{Dir: c.Dir, As: vaults[i]}.anySelf()
+	if err != nil {
+		return err
+	}
+	e, err := explain.Challenge(ctx, self, c.Epoch, c.Index, func(m *audit.Model, url string) (inference.Replayer, error) {
+		if builtIn != nil && builtIn(m) != nil {
+			return builtIn(m), nil
+		}
+		server, err := connect(cmp.Or(c.Engine, url), c.EngineKeyFile, c.Timeout)
+		if err != nil {
+			return nil, err
+		}
+		return server.Replayer(m), nil
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(e)
+	}
+	if e.Reason != "" {
+		e.Verdict += " (" + e.Reason + ")"
+	}
+	for _, line := range [][2]string{{"verdict", e.Verdict}, {"id", e.ID}, {"model", e.Model}, {"gateway", e.Gateway}, {"engine", e.Engine}} {
+		if line[1] != "" {
+			fmt.Printf("%-10s %s\n", line[0], line[1])
+		}
+	}
+	if e.FirstDifference != nil {
+		fmt.Printf("differs    from byte %d of the answer\ncommitted  %q\nreplayed   %q\n", *e.FirstDifference, e.Committed, e.Replayed)
+	}
+	fmt.Println(e.Note)
+	return nil
+}

@@ -1,0 +1,82 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/inference"
+)
+
+const (
+	checkersAdvice = "that is for the inspectors to mend: ask the office to start those checkers' replayers and engines"
+	engineAdvice   = "start a server with that profile at a URL that the gateways have in --engine; their logs say what they found there"
+)
+
+// surveyModels returns a line for each model that is refused now, and for each that an amendment is about to add or change.
+// It reports whether the checkers have stopped any of those that are in force in the given epoch.
+func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines []Line, stopped bool) {
+	a := inside.Accord()
+	for _, terms := range slices.Backward(slices.Collect(a.Since(epoch))) {
+		pending := terms != a.At(epoch)
+		for _, m := range terms.Models {
+			_, profile := terms.Model(m.Name)
+			if pending && terms.Previous().Declares(m.Name, profile) {
+				continue
+			}
+			line, from := Line{Name: "model " + m.Name, State: OK}, epoch
+			if pending {
+				from = terms.LastAmendment().From
+				line.Detail = fmt.Sprintf("from epoch %d, ", from)
+			}
+			attested, unattested := poll(ctx, inside, audit.Tap, fmt.Sprintf(wire.ServableQuestion, from, m.Name))
+			_, lacking := poll(ctx, inside, audit.Gateway, inference.AskEngine(profile))
+			unserved := slices.DeleteFunc(a.Names(audit.Tap), func(tap string) bool {
+				n, _ := a.Node(tap)
+				return slices.ContainsFunc(n.Gateways, func(gateway string) bool { return !slices.Contains(lacking, gateway) })
+			})
+			switch {
+			case len(unattested) > 0:
+				line.State, line.Advice, stopped = NotReady, checkersAdvice, stopped || !pending
+				line.Detail += "taps refuse it, because too few checkers can replay it"
+			case len(unserved) > 0:
+				line.State, line.Advice = NotReady, engineAdvice
+				line.Detail += "no gateway of " + strings.Join(unserved, " or ") + " has an engine for it"
+			case !pending:
+				continue
+			case len(attested) == 0:
+				line.State, line.Detail = NotChecked, line.Detail+"no tap answers"
+			default:
+				line.Detail += "the gateways and the checkers have its engines"
+			}
+			lines = append(lines, line)
+		}
+	}
+	return lines, stopped
+}
+
+// poll asks all the nodes of a role a question, and returns those that say yes and those that say no.
+func poll(ctx context.Context, self *node.Self, role audit.Role, question string) (yes, no []string) {
+	ctx, cancel := context.WithTimeout(ctx, timeout/3)
+	defer cancel()
+	names := self.Accord().Names(role)
+	answers := make([]State, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		asking.Go(func() { answers[i] = ask(ctx, self, audit.Node{Name: name}, question) })
+	}
+	asking.Wait()
+	for i, answer := range answers {
+		if answer == OK {
+			yes = append(yes, names[i])
+		} else if answer == NotReady {
+			no = append(no, names[i])
+		}
+	}
+	return yes, no
+}

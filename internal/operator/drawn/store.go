@@ -1,0 +1,243 @@
+package drawn
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// leastSize is what even the smallest file counts as, so that a limit in bytes also limits the number of files.
+const leastSize = 16 << 10
+
+// A Store holds cases in a folder, one to a file, encrypted. It is safe for concurrent use.
+//
+// A case is durable once Keep has returned. It goes when all its challenges have matched, or when the store is over its limit.
+type Store struct {
+	folder  disk.Disk
+	secrets accord.Secrets
+	limit   int64
+
+	writing sleep.Mutex // held while files change; it also keeps these syncs from crowding out those of the shards
+	made    bool        // whether the folder is known to be durable; guarded by writing
+
+	mu      sync.Mutex
+	files   map[string]entry // by name; changed only under both locks
+	bytes   int64
+	evicted int
+}
+
+// An entry is what the store remembers of a file.
+type entry struct {
+	epoch      uint64
+	challenges []Challenge // none if the file could not be read
+	size       int64
+}
+
+func undecided(ch Challenge) bool { return ch.Verdict == audit.Undecided }
+func failed(ch Challenge) bool    { return !undecided(ch) && ch.Verdict.Outcome() != audit.Match }
+
+// NewStore returns a store that holds about limit bytes at most. It knows nothing of the folder's files until Load is called.
+func NewStore(folder disk.Disk, secrets accord.Secrets, limit int64) *Store {
+	return &Store{folder: folder, secrets: secrets, limit: limit, files: map[string]entry{}}
+}
+
+// Load reads the files that are in the folder, and encrypts again any that is under an older key. A file that it cannot read
+// stays, until it is the oldest and its space is needed.
+func (s *Store) Load() error {
+	names, err := s.folder.List()
+	if disk.Classify(err) == disk.Absent {
+		return nil
+	}
+	errs := []error{err}
+	for _, name := range names {
+		errs = append(errs, s.load(name))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) load(name string) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if strings.HasSuffix(name, disk.Draft) {
+		return s.folder.Remove(name)
+	}
+	k, key, size, err := s.read(name)
+	switch {
+	case disk.Classify(err) == disk.Absent:
+		return nil
+	case err != nil:
+		s.set(name, &entry{size: size})
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	s.set(name, &entry{k.Epoch, k.Challenges, size})
+	if key != newestKey(s.secrets) {
+		return s.write(k)
+	}
+	return nil
+}
+
+func (s *Store) read(name string) (k *Case, key audit.Key, size int64, err error) {
+	file, err := disk.ReadFile(s.folder, name)
+	if err == nil {
+		k, key, err = Decrypt(s.secrets, file)
+	}
+	return k, key, int64(len(file)), err
+}
+
+// set records a file's entry, or with nil that it has gone. The caller holds s.writing.
+func (s *Store) set(name string, e *entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytes -= s.files[name].size
+	delete(s.files, name)
+	if e != nil {
+		e.size = max(e.size, leastSize)
+		s.files[name], s.bytes = *e, s.bytes+e.size
+	}
+}
+
+// write stores a case. Names sort by epoch. The caller holds s.writing.
+func (s *Store) write(k *Case) error {
+	name, file := fmt.Sprintf("%010d-%07d", k.Epoch, k.Challenges[0].Index), k.encrypt(s.secrets)
+	if err := disk.Replace(s.folder, name, file); err != nil {
+		return err
+	}
+	s.set(name, &entry{k.Epoch, k.Challenges, int64(len(file))})
+	return nil
+}
+
+// remove deletes a case. A crash may bring it back, and it is then judged again. The caller holds s.writing.
+func (s *Store) remove(name string) error {
+	if err := s.folder.Remove(name); err != nil {
+		return err
+	}
+	s.set(name, nil)
+	return nil
+}
+
+// Keep stores a case, and evicts others if that puts the store over its limit.
+func (s *Store) Keep(k *Case) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.made {
+		if err := disk.Make(s.folder); err != nil {
+			return err
+		}
+		s.made = true
+	}
+	err := s.write(k)
+	for err == nil && s.bytes > s.limit {
+		err = s.remove(s.victim())
+		s.mu.Lock()
+		s.evicted++
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// victim returns the case to evict: the oldest of those that have failed, or the oldest of the others, whichever take more
+// space. So clients cannot push out a mismatch with large requests, and old mismatches leave room for new ones. The
+// caller holds s.writing.
+func (s *Store) victim() string {
+	type group struct {
+		oldest string
+		bytes  int64
+	}
+	var failures, others group
+	for name, e := range s.files {
+		g := &others
+		if slices.ContainsFunc(e.challenges, failed) {
+			g = &failures
+		}
+		if g.oldest == "" || name < g.oldest {
+			g.oldest = name
+		}
+		g.bytes += e.size
+	}
+	if failures.bytes > others.bytes {
+		return failures.oldest
+	}
+	return others.oldest
+}
+
+// Unjudged returns the epochs of the cases that wait for a verdict, in order.
+func (s *Store) Unjudged() (epochs []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.files {
+		if slices.ContainsFunc(e.challenges, undecided) {
+			epochs = append(epochs, e.epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
+}
+
+// Judge takes the verdicts of some epochs, by index. It deletes the cases that have wholly matched, and writes the verdicts
+// into those that have failed, since taps do not remember them for long.
+func (s *Store) Judge(verdicts map[uint64][]audit.Reason) error {
+	s.mu.Lock()
+	names := slices.Collect(maps.Keys(s.files))
+	s.mu.Unlock()
+	var errs []error
+	for _, name := range names {
+		errs = append(errs, s.judge(name, verdicts))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) judge(name string, verdicts map[uint64][]audit.Reason) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	e := s.files[name]
+	judged := slices.Clone(e.challenges)
+	for i, ch := range judged {
+		if undecided(ch) && int(ch.Index) < len(verdicts[e.epoch]) {
+			judged[i].Verdict = verdicts[e.epoch][ch.Index]
+		}
+	}
+	switch {
+	case slices.Equal(judged, e.challenges):
+	case slices.ContainsFunc(judged, failed):
+		k, _, _, err := s.read(name)
+		if err != nil {
+			return err
+		}
+		k.Challenges = judged
+		return s.write(k)
+	case !slices.ContainsFunc(judged, undecided):
+		return s.remove(name)
+	}
+	return nil
+}
+
+// File returns the encrypted case of a challenge, for [Decrypt], or nil if the store has none.
+func (s *Store) File(epoch uint64, index uint32) ([]byte, error) {
+	found := ""
+	s.mu.Lock()
+	for name, e := range s.files {
+		if e.epoch == epoch && slices.ContainsFunc(e.challenges, func(ch Challenge) bool { return ch.Index == index }) {
+			found = name
+		}
+	}
+	s.mu.Unlock()
+	if found == "" {
+		return nil, nil
+	}
+	return disk.ReadFile(s.folder, found)
+}
+
+// Stats returns how many cases the store holds, and how many it has evicted.
+func (s *Store) Stats() (cases, evicted int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.files), s.evicted
+}

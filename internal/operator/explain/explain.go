@@ -1,0 +1,233 @@
+// Package explain leads the operator from a challenge to the exchange that it drew, and to where a replay of that exchange
+// differs. It is the source of what "tapseal explain" prints. It asks only the vaults, the taps and the operator's own
+// engines, and sends nothing out of the operator's site.
+package explain
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+const (
+	// verdictWait is how long to wait for a verdict. Taps pass one on only a second or two after its epoch's last reveal.
+	verdictWait = 15 * time.Second
+	// vaultTimeout is how long a vault has to send a case.
+	vaultTimeout = 5 * time.Second
+	// excerptSize is about how many bytes of each text are shown from where they differ.
+	excerptSize = 40
+)
+
+// An Explanation is what became of one challenge. What cannot be known is empty, and Note then says why.
+type Explanation struct {
+	ID      string `json:"id"` // as a client of the chat API saw it
+	Model   string `json:"model"`
+	Gateway string `json:"gateway"`
+	Engine  string `json:"engine"` // the server's URL or, if it was built in, the profile's engine
+	Verdict string `json:"verdict"`
+	Reason  string `json:"reason"`
+
+	// FirstDifference is the offset in the answer's text at which the replay differs. If only the engine's state does, it is
+	// where the token with the first such state begins.
+	FirstDifference *int   `json:"first_difference"`
+	Note            string `json:"note,omitempty"`
+
+	Committed, Replayed string `json:"-"` // a little of each text from there on
+}
+
+// Engines returns the engine on which to replay a model. url is that of the server which answered, or "" if it was built in.
+type Engines func(m *audit.Model, url string) (inference.Replayer, error)
+
+// Challenge explains a challenge. self must have a vault's key.
+func Challenge(ctx context.Context, self *node.Self, epoch uint64, index uint32, engines Engines) (*Explanation, error) {
+	k, silent := findCase(ctx, self, epoch, index)
+	verdict := audit.Undecided
+	if k != nil {
+		verdict = k.Verdict(index)
+	}
+	_, err := ledger.New(self).Status(ctx) // It fetches the amendments, one of which may declare the profile.
+	if verdict == audit.Undecided {
+		if err == nil {
+			verdict, err = awaitVerdict(ctx, self, epoch, index)
+		}
+		if err != nil && k == nil {
+			return nil, err
+		}
+	}
+	if k == nil && verdict.Outcome() != audit.Match { // It may have been revealed meanwhile.
+		k, silent = findCase(ctx, self, epoch, index)
+	}
+	e := &Explanation{Verdict: verdict.Outcome().String(), Reason: verdict.String()}
+	switch {
+	case k != nil:
+		e.describe(ctx, self.Accord(), k, engines)
+	case verdict.Outcome() == audit.Match:
+		e.Note = "It matched, so the vaults have dropped the exchange."
+	case len(silent) > 0:
+		e.Note = fmt.Sprintf("Only the vault that revealed it keeps the exchange. Start %s, and ask again.", strings.Join(silent, " and "))
+	default:
+		e.Note = `No vault has the exchange. Their logs say "cannot open a sample" if they could not read it, and "cannot keep a sample" if they could not store it.`
+	}
+	return e, nil
+}
+
+// findCase asks every vault for a challenge's case. It also returns those that gave no usable answer.
+func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) (found *drawn.Case, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, vaultTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, vault := range self.Accord().Names(audit.Vault) {
+		asking.Go(func() {
+			var k *drawn.Case
+			reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Drawn(ctx, &vaultpb.DrawnRequest{Epoch: epoch, Index: index})
+			if len(reply.GetFile()) > 0 {
+				k, _, err = drawn.Decrypt(self.Secrets, reply.File)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent = append(silent, vault)
+			} else if k != nil {
+				found = k
+			}
+		})
+	}
+	asking.Wait()
+	slices.Sort(silent)
+	return found, silent
+}
+
+// awaitVerdict asks the taps for a verdict until they have one, or verdictWait has passed.
+func awaitVerdict(ctx context.Context, self *node.Self, epoch uint64, index uint32) (audit.Reason, error) {
+	client := ledger.New(self)
+	for end := time.Now().Add(verdictWait); ; client.AskAnother() {
+		status, err := client.Status(ctx)
+		verdicts, otherErr := client.Verdicts(ctx, epoch)
+		known, judged := verdicts[epoch]
+		switch last := time.Now().After(end); {
+		case err != nil || otherErr != nil:
+			return audit.Undecided, errors.Join(err, otherErr)
+		case epoch == 0 || epoch > status.Drawn+1 || epoch > status.Drawn && last:
+			return audit.Undecided, fmt.Errorf("epoch %d has no challenges: the last to be drawn is %d", epoch, status.Drawn)
+		case judged && int(index) >= len(known):
+			return audit.Undecided, fmt.Errorf("epoch %d has %d challenges, numbered from 0", epoch, len(known))
+		case judged && known[index] != audit.Undecided:
+			return known[index], nil
+		case last && !judged && epoch <= status.Settled:
+			return audit.Undecided, fmt.Errorf("no vault keeps that exchange, as none does after a match, and the taps no longer know epoch %d's verdicts: ask the office", epoch)
+		case last || !sleep.For(ctx, 250*time.Millisecond):
+			return audit.Undecided, ctx.Err()
+		}
+	}
+}
+
+// describe fills in all that follows from the exchange.
+func (e *Explanation) describe(ctx context.Context, a *audit.Accord, k *drawn.Case, engines Engines) {
+	var url string
+	e.Gateway, url, _ = strings.Cut(k.Answer.Server, " ")
+	if k.Exchange.Idle() {
+		e.Note = "It is idle work, and not an answer. Check that gateway's idle workers."
+		return
+	}
+	id := openai.IDOf(k.Exchange.TextSalt)
+	e.ID, e.Model, e.Engine = "chatcmpl-"+string(id[:]), k.Exchange.Model, url
+	m := a.Profile(k.Answer.Profile)
+	if m == nil {
+		e.Note = "It names a profile that this copy of the accord does not declare."
+		return
+	}
+	if url == "" {
+		e.Engine = m.Engine
+	}
+	if e.Verdict == audit.Match.String() {
+		return
+	}
+	replayer, err := engines(m, url)
+	if err == nil {
+		err = inference.CheckKnownAnswers(ctx, replayer, m)
+	}
+	if err == nil {
+		err = e.compare(ctx, replayer, k)
+	}
+	if err != nil {
+		e.Note = fmt.Sprintf("It was not replayed: %v. Give --engine the URL of a server that has the declared profile.", err)
+	}
+}
+
+// replay returns an engine's answer to x, at least as far as the committed one goes, and where each of its pieces ends.
+func replay(ctx context.Context, r inference.Replayer, x link.Exchange, committed *link.Piece) (honest link.Piece, ends []link.Extent, err error) {
+	_, err = r.Replay(ctx, &x, committed.Metadata, func(p *link.Piece) bool {
+		honest.Extend(p)
+		ends = append(ends, honest.Extent())
+		return len(honest.Text) <= len(committed.Text)+excerptSize
+	})
+	return honest, ends, err
+}
+
+// compare replays the exchange, and records the first difference.
+func (e *Explanation) compare(ctx context.Context, r inference.Replayer, k *drawn.Case) error {
+	committed := &k.Answer
+	honest, ends, err := replay(ctx, r, k.Exchange, committed)
+	at, metadataAt := commonPrefix(committed.Text, honest.Text), commonPrefix(committed.Metadata, honest.Metadata)
+	switch {
+	case errors.Is(err, inference.ErrImpossible):
+		e.Note = "The engine says that it could not have given this answer."
+	case err != nil:
+		return err
+	case at < len(committed.Text) || committed.Finish.Complete() && at < len(honest.Text):
+		e.Note = "The texts differ."
+	case metadataAt < len(committed.Metadata):
+		e.Note = "The texts are the same, but the engine's state differs, as it does with slightly other weights, flags or hardware."
+		if streamed := k.Exchange; !streamed.Stream { // Only a stream comes token by token.
+			streamed.Stream = true
+			if again, finer, err := replay(ctx, r, streamed, committed); err == nil && bytes.Equal(again.Metadata, honest.Metadata) {
+				ends = finer
+			}
+		}
+		at = 0
+		for _, end := range ends {
+			if int(end.Metadata) <= metadataAt {
+				at = min(int(end.Text), len(committed.Text))
+			}
+		}
+	case committed.Finish.Complete() && (committed.Finish != honest.Finish || committed.Usage != honest.Usage):
+		e.Note = fmt.Sprintf("The texts are the same, but it ended as %v with %+v tokens, and the replay as %v with %+v.",
+			committed.Finish, committed.Usage, honest.Finish, honest.Usage)
+	default:
+		e.Note = "The replay gives just what was committed."
+		if e.Verdict == audit.Mismatch.String() {
+			e.Note += ` So this engine and the checkers' disagree: compare them with "tapseal engine check".`
+		}
+		return nil
+	}
+	e.FirstDifference = &at
+	e.Committed, e.Replayed = excerpt(committed.Text, at), excerpt(honest.Text, at)
+	return nil
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func excerpt(text []byte, from int) string {
+	return strings.ToValidUTF8(string(text[min(from, len(text)):min(from+excerptSize, len(text))]), "")
+}

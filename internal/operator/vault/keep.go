@@ -1,0 +1,95 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/operator/drawn"
+)
+
+// This file keeps what the vault reveals until it has matched, for "tapseal explain". See package drawn.
+
+const (
+	drawnFolder = "drawn"
+	// The cases get a fiftieth of the vault's space, which is less than it keeps free, and at most mostDrawn bytes.
+	drawnShare = 50
+	mostDrawn  = 1 << 30
+	// mostUnkept is how many bytes of cases may wait for a slow disk. Any more are not kept.
+	mostUnkept = 64 << 20
+)
+
+var errSlowDisk = errors.New("too many are waiting for the disk")
+
+// openDrawn gives the vault its store of cases.
+func (v *Vault) openDrawn() {
+	limit := int64(mostDrawn)
+	if _, total, err := v.store.Free(); err == nil {
+		limit = min(limit, total/drawnShare)
+	}
+	if v.capacity > 0 {
+		limit = min(limit, v.capacity/drawnShare)
+	}
+	v.drawn = drawn.NewStore(nodedisk.Of(v.self, drawnFolder), v.self.Secrets, limit)
+	v.self.Gauge("vault_drawn_exchanges", "Revealed exchanges that are kept, because they have failed or have no verdict yet.",
+		func() float64 { cases, _ := v.drawn.Stats(); return float64(cases) })
+	v.self.Counter("vault_drawn_evicted_total", "Those that were dropped for want of space, and can no longer be explained.",
+		func() float64 { _, evicted := v.drawn.Stats(); return float64(evicted) })
+}
+
+// keep stores the exchange of some openings before they are handed in. It waits only briefly, so that a slow disk cannot
+// make a reveal late.
+func (w *epochWork) keep(opened map[*task]*link.Opening) {
+	k, byIndex := &drawn.Case{Epoch: w.epoch}, map[uint32]*link.Opening{}
+	for t, o := range opened {
+		k.Challenges, byIndex[t.Index] = append(k.Challenges, drawn.Challenge{Index: t.Index}), o
+	}
+	if len(opened) == 0 {
+		return
+	}
+	slices.SortFunc(k.Challenges, func(a, b drawn.Challenge) int { return int(a.Index) - int(b.Index) })
+	joint, size := link.Join(byIndex), int64(blobSize(opened))
+	k.Exchange, k.Answer = joint.Exchange, joint.Answer
+	kept := make(chan struct{})
+	go func() {
+		defer close(kept)
+		defer w.unkept.Add(-size)
+		err := errSlowDisk
+		if w.unkept.Add(size) <= mostUnkept {
+			err = w.drawn.Keep(k)
+		}
+		if err != nil {
+			w.keepFailures.Do(func() {
+				w.self.Log.Warn("cannot keep a sample, so its verdict cannot be explained", "epoch", w.epoch, "err", err)
+			})
+		}
+	}()
+	select {
+	case <-kept:
+	case <-time.After(w.step / 2):
+	}
+}
+
+// followVerdicts passes the taps' verdicts to the store of cases, until ctx ends.
+func (v *Vault) followVerdicts(ctx context.Context) {
+	if err := v.drawn.Load(); err != nil {
+		v.self.Log.Warn("cannot read some samples that were kept", "err", err)
+	}
+	for client, failing := ledger.New(v.self), false; sleep.For(ctx, time.Second); client.AskAnother() { // One tap may lag another.
+		epochs := v.drawn.Unjudged()
+		if len(epochs) == 0 {
+			continue
+		}
+		verdicts, _ := client.Verdicts(ctx, epochs...) // After a failure, the next round asks again.
+		err := v.drawn.Judge(verdicts)
+		if err != nil && !failing {
+			v.self.Log.Warn("cannot record verdicts; retrying", "err", err)
+		}
+		failing = err != nil
+	}
+}

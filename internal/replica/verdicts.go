@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
+)
+
+// verdictsLast is how long one answer to Verdicts serves all the taps that ask.
+const verdictsLast = time.Second
+
+// A verdictCache holds the recent answers to Verdicts.
+type verdictCache struct {
+	mu      sleep.Mutex // held while an answer is made, so that this work takes at most one core
+	byEpoch map[uint64]cachedVerdicts
+}
+
+type cachedVerdicts struct {
+	reasons []byte
+	made    time.Time
+}
+
+// Verdicts needs no quorum, because the tap asks every replica.
+func (s service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
+	c := &s.verdicts
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.byEpoch, func(_ uint64, v cachedVerdicts) bool { return time.Since(v.made) > verdictsLast })
+	if v, ok := c.byEpoch[req.Epoch]; ok {
+		return &pb.Data{Data: v.reasons}, nil
+	}
+	var bundle audit.Bundle
+	data, err := s.bundle(ctx, s.local(), req.Epoch)
+	if err == nil {
+		err = audit.Unmarshal(data, &bundle)
+	}
+	if err != nil {
+		return nil, toStatus(err)
+	}
+	reasons := make([]byte, len(bundle.Challenges))
+	for i := range reasons {
+		reasons[i] = byte(bundle.Challenges[i].Verdict())
+	}
+	if c.byEpoch == nil {
+		c.byEpoch = map[uint64]cachedVerdicts{}
+	}
+	c.byEpoch[req.Epoch] = cachedVerdicts{reasons, time.Now()}
+	return &pb.Data{Data: reasons}, nil
+}

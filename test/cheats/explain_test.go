@@ -1,0 +1,102 @@
+package cheats
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/operator/explain"
+	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// explained explains a challenge with a vault's key, which the replicas do not answer.
+func explained(t *testing.T, c *bubble.Cluster, epoch uint64, index int) *explain.Explanation {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	e, err := explain.Challenge(ctx, c.As("vault-0"), epoch, uint32(index), func(m *audit.Model, _ string) (inference.Replayer, error) {
+		return model.Replayer(m), nil
+	})
+	if err != nil {
+		t.Fatalf("challenge %d/%d: %v", epoch, index, err)
+	}
+	return e
+}
+
+func keptByVaults(c *bubble.Cluster) (cases float64) {
+	for _, vault := range c.Names("vault") {
+		cases += c.Metric(vault, "vault_drawn_exchanges")
+	}
+	return cases
+}
+
+// Every vault and tap loses power before the operator asks, and the shards have long been pruned.
+func TestEveryFailedChallengeIsExplained(t *testing.T) {
+	for _, cheat := range []string{"other-model=0.5", "quantised=0.5", "steganography=0.5", "withhold=0.5"} {
+		t.Run(cheat, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=2s", "--deadline=4s", "--samples=12", "--policy=probe=1h", "--cheat="+cheat)
+				answers := c.Chat(24)
+				last := c.Progress().Sealed + 2
+				c.WaitClosed(last)
+				c.Crash("vault", "tap")
+				c.Restart("vault", "tap")
+				c.WaitReady()
+				failures := 0
+				for _, summary := range c.Epochs() {
+					if summary.Epoch > last {
+						continue
+					}
+					for i, ch := range c.Bundle(summary.Epoch).Challenges {
+						want, e := ch.Verdict(), explained(t, c, summary.Epoch, i)
+						about := fmt.Sprintf("%d/%d is %v, and is explained as %+v", summary.Epoch, i, want, e)
+						if e.Reason != want.String() || (e.FirstDifference != nil) != (want.Outcome() == audit.Mismatch) {
+							t.Fatal(about)
+						}
+						sawIt := slices.IndexFunc(answers, func(a bubble.Answer) bool { return e.ID != "" && bytes.Contains(a.Response, []byte(`"`+e.ID+`"`)) })
+						if want.Outcome() == audit.Match || e.ID != "" && sawIt < 0 { // the latter is a probe
+							continue
+						}
+						failures++
+						if sawIt < 0 || e.Model != "nano" || e.Engine != "stand-in" || e.Gateway != c.Node(answers[sawIt].Tap).Gateways[0] {
+							t.Fatal(about)
+						}
+						if want == audit.TextDiffers && (e.Committed == e.Replayed || e.Committed != "" && strings.HasPrefix(e.Replayed, e.Committed[:1])) {
+							t.Errorf("%s, at which the texts do not differ", about)
+						}
+					}
+				}
+				if failures == 0 {
+					t.Error("no client's answer failed")
+				}
+			})
+		})
+	}
+}
+
+func TestVaultsKeepASampleUntilItHasMatched(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=2s", "--samples=6", "--policy=probe=1h")
+		c.WaitAnswer("tap-0", bubble.Request("Hello", 10, false))
+		c.Kill("replayer")
+		c.Chat(8)
+		epoch := c.Progress().Sealed + 1
+		bubble.Eventually(t, "the reveals", func() bool { return c.Progress().Settled > epoch })
+		time.Sleep(5 * time.Second)
+		if e := explained(t, c, epoch, 0); e.Verdict != "pending" || e.ID == "" || e.FirstDifference != nil || keptByVaults(c) == 0 {
+			t.Errorf("with no verdict, the vaults keep %v cases, and the explanation is %+v", keptByVaults(c), e)
+		}
+		c.Restart("replayer")
+		bubble.Eventually(t, "the vaults to drop the samples", func() bool { return keptByVaults(c) == 0 })
+		if e := explained(t, c, epoch, 0); e.Verdict != "match" || e.ID != "" {
+			t.Errorf("after the match, the explanation is %+v", e)
+		}
+	})
+}
