@@ -177,3 +177,5 @@ Entries are left as they were written. The older ones use these words, and paths
 | moment | failpoint | tend | anti-entropy |
 | pace (of reveals) | reveal progress | track | stream |
 | turnout | participation | turns | fair queue |
+- [New weights under the same name](model-updates.md): the tap names the profile, and four rules go.
+- [Explaining a mismatch](explain.md): what vaults keep, and how verdicts reach them.

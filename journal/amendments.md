@@ -43,7 +43,7 @@ that would otherwise never ask.
 epochs early, and each answer would be a mismatch. Retiring has the mirror fault: a stream admitted in one epoch is drawn in a later one. A tap does
 not know which epoch an answer will fall in, so it admits a model only if it is declared in the open epoch *and every later one*
 (`Accord.Serves`). For the same reason replicas refuse to retire a model sooner than `max_age` ahead (`Accord.Earliest`), and the limits on
-a request cannot be amended at all.
+a request cannot be amended at all. [Those two rules have since gone](model-updates.md).
 
 **A bundle could leave an amendment out.** Verification first started from the first terms and applied what the bundle carried.
 Whoever held retired keys could then make a bundle for a later epoch, and drop the amendment that retired them. Now the verifier's own

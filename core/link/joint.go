@@ -78,7 +78,7 @@ func (p *Piece) Extent() Extent {
 // Prefix returns as much of the piece as lies within an extent. The result shares the piece's memory.
 func (p *Piece) Prefix(e Extent) Piece {
 	head := Piece{
-		Exchange: p.Exchange, Profile: p.Profile,
+		Exchange: p.Exchange, Profile: p.Profile, Server: p.Server,
 		Text:     slices.Clip(p.Text[:min(int(e.Text), len(p.Text))]),
 		Metadata: slices.Clip(p.Metadata[:min(int(e.Metadata), len(p.Metadata))]),
 	}

@@ -42,7 +42,7 @@ func TestEveryFailedChallengeIsExplained(t *testing.T) {
 	for _, cheat := range []string{"other-model=0.5", "quantised=0.5", "steganography=0.5", "withhold=0.5"} {
 		t.Run(cheat, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=2s", "--deadline=4s", "--samples=12", "--policy=probe=1h", "--cheat="+cheat)
+				c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=2s", "--deadline=4s", "--samples=60", "--policy=probe=1h", "--cheat="+cheat)
 				answers := c.Chat(24)
 				last := c.Progress().Sealed + 2
 				c.WaitClosed(last)
