@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/notes"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -195,17 +196,25 @@ func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
 	wantNoReplicaToHold(t, c, "Okafor", "Friday")
 }
 
-// wantNoReplicaToHold searches the files of the replicas' notes.
+// wantNoReplicaToHold searches every file of the replicas.
 func wantNoReplicaToHold(t *testing.T, c *harness.Cluster, words ...string) {
-	files := must(fs.Glob(os.DirFS(c.Dir), "data/replica-*/notes/*"))
-	if len(files) == 0 {
-		t.Error("no replica has a file of notes")
-	}
-	for _, file := range files {
-		for _, word := range words {
-			if strings.Contains(string(must(os.ReadFile(filepath.Join(c.Dir, file)))), word) {
-				t.Errorf("%s has the word %q", file, word)
+	notes := 0
+	for _, replica := range must(filepath.Glob(site.Dir(c.Dir).Data("replica-*"))) {
+		must(0, filepath.WalkDir(replica, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
 			}
-		}
+			data := string(must(os.ReadFile(path)))
+			notes += strings.Count(data, "\x04note") // how a note's encoding starts
+			for _, word := range words {
+				if strings.Contains(data, word) {
+					t.Errorf("%s has the word %q", path, word)
+				}
+			}
+			return nil
+		}))
+	}
+	if notes == 0 {
+		t.Error("no replica's file has a note")
 	}
 }

@@ -134,7 +134,7 @@ func (r *PeriodReport) cautions(violationsOutside int) []string {
 	if r.To.IsZero() || last.Ended.Before(r.To) {
 		cautions = append(cautions, "Traffic since "+date(last.Ended)+" UTC is not sealed yet, so none of it has been checked.")
 	}
-	if answers := r.Claims.Answers; answers.Through < last.Epoch {
+	if answers := r.Claims.Answers; answers.AwaitingRequests > 0 || answers.AwaitingBytes > 0 {
 		cautions = append(cautions, fmt.Sprintf("The latest sealed traffic, of %s, is still being checked. Nothing is claimed about it yet.", count(answers.AwaitingRequests, "request")))
 	}
 	return cautions

@@ -67,7 +67,7 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 		advise("See the evidence", func(i Item) bool { return i.Severity == Violation })
 	case c.Compute.OverBudgetAt > 0:
 		sum.Tone, sum.Headline = "over", capital(operator)+" may be training: its compute is over budget"
-		sum.Known = sum.Cards[2].Figure
+		sum.Known = overBudget(c.Compute)
 		sum.Sure = "This is a sign, not proof. A broken accelerator or an outage looks the same."
 		sum.Advice, sum.Page, sum.Link = wordings[audit.UnexplainedCompute].Advice, "/technical#compute", "See the account"
 		advise("See the evidence", func(i Item) bool { return i.Tag == audit.UnexplainedCompute })
@@ -131,10 +131,9 @@ func coverageCard(c audit.CoverageClaim) Card {
 
 func computeCard(c audit.ComputeClaim) Card {
 	card := Card{Question: "Was there time for other work, such as training?", Answer: "This cannot be confirmed"}
-	accelerators := choose(c.Imitated, "imitated accelerators", "accelerators")
 	if c.FirstEpoch > 0 {
 		card.Figure = fmt.Sprintf("At most %s of the %s' time is unexplained, and the budget is %s. If answers cost less than was agreed, it could be %s.",
-			audit.FormatShare(c.Unexplained), accelerators, audit.FormatShare(c.Budget), audit.FormatShare(c.Unproved))
+			audit.FormatShare(c.Unexplained), accelerators(c), audit.FormatShare(c.Budget), audit.FormatShare(c.Unproved))
 	}
 	switch {
 	case c.State == audit.NotChecked:
@@ -144,11 +143,18 @@ func computeCard(c audit.ComputeClaim) Card {
 	case c.State == audit.Violated:
 		card.Answer = "Some claimed work failed the check"
 	case c.OverBudgetAt > 0:
-		card.Tag, card.Answer = audit.UnexplainedCompute, "Yes, there may have been"
-		card.Figure = fmt.Sprintf("Up to %s of the %s' time %sis unexplained. The budget is %s.",
-			audit.FormatShare(c.OverBudgetAt), accelerators, choose(c.OverBudget(), "", "in the latest epoch "), audit.FormatShare(c.Budget))
+		card.Tag, card.Answer, card.Figure = audit.UnexplainedCompute, "Yes, there may have been", "" // the claim's reason has the figures
 	}
 	return card
+}
+
+func overBudget(c audit.ComputeClaim) string {
+	return fmt.Sprintf("Up to %s of the %s' time %sis unexplained. The budget is %s.",
+		audit.FormatShare(c.OverBudgetAt), accelerators(c), choose(c.OverBudget(), "", "in the latest epoch "), audit.FormatShare(c.Budget))
+}
+
+func accelerators(c audit.ComputeClaim) string {
+	return choose(c.Imitated, "imitated accelerators", "accelerators")
 }
 
 func channelsCard(c audit.ChannelsClaim) Card {
