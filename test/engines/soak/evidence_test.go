@@ -223,8 +223,8 @@ func describe(o *link.JointOpening) string {
 		return "(the opening was not collected)"
 	}
 	x := &o.Exchange
-	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, penalties %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata: %q",
-		x.MaxTokens, x.Temperature, x.TopP, x.FrequencyPenalty, x.PresencePenalty, x.SamplingSeed(), x.IgnoreEOS, x.Stream, x.Prompt,
+	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, top_k %d, min_p %g, penalties %g, %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata: %q",
+		x.MaxTokens, x.Temperature, x.TopP, x.TopK, x.MinP, x.FrequencyPenalty, x.PresencePenalty, x.RepetitionPenalty, x.SamplingSeed(), x.IgnoreEOS, x.Stream, x.Prompt,
 		o.Answer.Finish, o.Answer.Usage, len(o.Answer.Metadata), o.Answer.Text)
 }
 

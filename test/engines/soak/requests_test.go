@@ -135,6 +135,19 @@ var kinds = []kind{
 		r.ask(strings.Repeat(" the", *contextSize-10-r.IntN(40)))
 		r.set("ignore_eos", r.IntN(2) == 0)
 	}},
+	{"no max_tokens", func(r *request) {
+		r.ask(strings.Repeat(" the", *contextSize-40-r.IntN(100)))
+		r.set("max_tokens", pick[any](r, nil, nil, *contextSize-1), "ignore_eos", r.IntN(2) == 0)
+	}},
+	{"engines' settings", func(r *request) {
+		r.set("top_k", pick(r, -1, 0, 1, 40, math.MaxInt32), "min_p", pick(r, 0, 1e-45, 0.05, 1), "repetition_penalty", pick(r, 0.1, 1, 1.1, 10),
+			"temperature", pick(r, 0, 0.01, 1, 2), "chat_template_kwargs", pick(r, object{}, object{"enable_thinking": r.IntN(2) == 0}))
+	}},
+	// The model calls a tool, but what it writes is not quite JSON. A parser must make the same of that each time.
+	{"malformed tool call", func(r *request) {
+		r.tools()
+		r.set("tool_choice", "auto", "temperature", 1.5)
+	}},
 }
 
 // ambiguous sets a schema that can read each opening bracket in several ways. llama.cpp follows them all, so each

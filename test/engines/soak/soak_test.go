@@ -1,4 +1,4 @@
-// Package soak sends hostile requests to a cluster that runs on llama-server, until enough distinct answers have
+// Package soak sends hostile requests to a cluster that runs on llama-server or vLLM, until enough distinct answers have
 // been sampled. Every one must match, and every receipt must hold. It shares no request with "tapseal engine check".
 //
 // requests_test.go makes the requests, clients_test.go sends them, and evidence_test.go counts the matches from the
@@ -31,14 +31,33 @@ var (
 	wanted      = flag.Int("answers", 20, "how many distinct sampled answers each test needs; 1,000 or more make a full run")
 	seed        = flag.Uint64("seed", 1, "the seed of the requests and the faults")
 	contextSize = flag.Int("context", 768, "the tokens in each slot's context")
+	onVLLM      = flag.Bool("vllm", false, "run vLLM in place of llama-server")
+	onSmolLM2   = flag.Bool("smollm2", false, "run SmolLM2 in place of the test model")
 	serveURLs   = flag.String("serve", "", "URLs of running engines, with commas, that serve in the test without faults")
 	replayURLs  = flag.String("replay", "", "likewise, of those that replay")
 )
 
-const (
-	model = "wordnet"
-	slots = 16 // of a serving engine
-)
+const model = "soaked"
+
+// A setup says how many engines a full run has, and how patient its nodes are.
+type setup struct {
+	slots   int   // of a serving engine
+	clients int   // for each serving engine
+	replay  []int // the slots of each replay engine
+	flags   []string
+}
+
+func chosenSetup() setup {
+	// SmolLM2 takes a second or two over an answer, and the checkers' usual probes alone would keep its engines busy.
+	slow := []string{"--epoch=10s", "--policy=probe=30s", "--node-flag=gateway=--engine-timeout=30s", "--node-flag=replayer=--engine-timeout=2m"}
+	switch {
+	case *onSmolLM2 && *onVLLM: // which replays only without batches
+		return setup{slots: 1, clients: 2, replay: []int{1, 1, 1, 1, 1, 1}, flags: slow}
+	case *onSmolLM2:
+		return setup{slots: 16, clients: 4, replay: []int{1, 3, 8, 1, 3, 8}, flags: slow}
+	}
+	return setup{slots: 16, clients: 16, replay: []int{1, 3, 8}, flags: []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"}}
+}
 
 // full reports whether this is a full run, which wants eight cores. A short one suits two.
 func full() bool { return *wanted >= 1000 }
@@ -54,6 +73,7 @@ func size[T any](inShort, inFull T) T {
 type soak struct {
 	t       *testing.T
 	cluster *harness.Cluster
+	setup
 	engines []*engine // those that the test started
 	faults  bool      // engines fail, so requests may too
 
@@ -76,10 +96,10 @@ func TestHostileClientsGetNobodyAccused(t *testing.T) {
 	s := newSoak(t)
 	serve, replay := strings.Split(*serveURLs, ","), strings.Split(*replayURLs, ",")
 	if *serveURLs == "" {
-		serve, replay = s.startEngines("serving", slots), s.startEngines("replay", 1, 3, 8)
+		serve, replay = s.startEngines("serving", s.slots), s.startEngines("replay", s.replay...)
 	}
 	s.up(serve, replay)
-	s.run(slots*len(serve)*5/4, func() bool {
+	s.run(s.clients*len(serve)*5/4, func() bool {
 		time.Sleep(100 * time.Millisecond)
 		return true
 	})
@@ -88,9 +108,9 @@ func TestHostileClientsGetNobodyAccused(t *testing.T) {
 func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 	s := newSoak(t)
 	s.faults = true
-	serve := s.startEngines("serving", size([]int{slots}, []int{slots, slots})...)
-	replay := s.startEngines("replay", size([]int{3}, []int{1, 3, 8})...)
-	s.up(serve, replay, size(nil, []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"})...)
+	serve := s.startEngines("serving", size([]int{s.slots}, []int{s.slots, s.slots})...)
+	replay := s.startEngines("replay", size([]int{min(3, s.slots)}, s.replay)...)
+	s.up(serve, replay, size(nil, s.flags)...)
 	random, done := rand.New(rand.NewPCG(*seed, 0)), map[string]int{}
 	faults := []struct {
 		name string
@@ -105,7 +125,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		}},
 	}
 	round := 0
-	s.run(size(3, 2*slots), func() bool {
+	s.run(size(3, 2*s.clients), func() bool {
 		// The first six rounds have each fault on each side.
 		e := s.engines[[]int{random.IntN(len(serve)), len(serve) + random.IntN(len(replay))}[round%2]]
 		fault := faults[round/2%len(faults)]
@@ -123,7 +143,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 func newSoak(t *testing.T) *soak {
 	enginetest.Dir(t)
 	t.Parallel()
-	return &soak{t: t, cluster: harness.New(t), evidence: evidence{
+	return &soak{t: t, cluster: harness.New(t), setup: chosenSetup(), evidence: evidence{
 		sent: map[audit.Hash][]string{}, outcomes: map[string]int{}, received: map[audit.Salt][]byte{},
 		openings: map[audit.Hash]*link.JointOpening{}, opened: map[audit.Hash]bool{},
 	}}
@@ -132,8 +152,8 @@ func newSoak(t *testing.T) *soak {
 // startEngines starts one engine for each number of slots, and returns their URLs.
 func (s *soak) startEngines(role string, slots ...int) (urls []string) {
 	for _, n := range slots {
-		config := enginetest.Config{Slots: n, Context: *contextSize}
-		e := &engine{Server: enginetest.Start(s.t, config), role: role, config: config}
+		config := enginetest.Config{VLLM: *onVLLM, SmolLM2: *onSmolLM2, Slots: n, Context: *contextSize}
+		e := &engine{Server: enginetest.Launch(s.t, config), role: role, config: config}
 		s.engines, urls = append(s.engines, e), append(urls, e.URL)
 	}
 	return urls
@@ -164,6 +184,9 @@ func (s *soak) up(serve, replay []string, flags ...string) {
 	}
 	for _, url := range replay {
 		flags = append(flags, "--replay-engine="+model+"="+url)
+	}
+	for _, e := range s.engines {
+		e.AwaitHealth()
 	}
 	s.cluster.Up(flags...)
 	s.checker = s.cluster.As("checker-0")

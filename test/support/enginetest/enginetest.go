@@ -162,10 +162,18 @@ type Server struct {
 // Start runs a server, and waits until it has loaded its model.
 func Start(t testing.TB, c Config) *Server {
 	t.Helper()
+	s := Launch(t, c)
+	s.AwaitHealth()
+	return s
+}
+
+// Launch is Start without the wait, so that several servers can load at once.
+func Launch(t testing.TB, c Config) *Server {
+	t.Helper()
 	s := &Server{t: t, port: freePort(t), log: filepath.Join(t.TempDir(), "engine.log")}
 	s.URL = "http://127.0.0.1:" + s.port
 	t.Cleanup(s.Kill)
-	s.Restart(c)
+	s.launch(c)
 	return s
 }
 
@@ -187,6 +195,12 @@ func freePort(t testing.TB) string {
 func (s *Server) Restart(c Config) {
 	s.t.Helper()
 	s.Kill()
+	s.launch(c)
+	s.AwaitHealth()
+}
+
+func (s *Server) launch(c Config) {
+	s.t.Helper()
 	log, err := os.Create(s.log)
 	if err != nil {
 		s.t.Fatal(err)
@@ -201,6 +215,11 @@ func (s *Server) Restart(c Config) {
 	}
 	go func() { cmd.Wait(); close(exited) }()
 	s.cmd, s.exited = cmd, exited
+}
+
+// AwaitHealth waits until the server has loaded its model.
+func (s *Server) AwaitHealth() {
+	s.t.Helper()
 	if err := s.awaitHealth(); err != nil {
 		s.t.Fatalf("the engine %v:\n%s", err, s.Log())
 	}
