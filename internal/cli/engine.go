@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
@@ -45,6 +48,8 @@ type engineProfileCmd struct {
 	Hardware  string         `help:"The class of processors that give the same bits, such as \"x86-64 with AVX2\"."`
 	Timeout   time.Duration  `default:"1m" help:"How long the server may take over a token."`
 
+	TemplateKwargs []string `placeholder:"NAME" help:"More variables of the chat template that clients may set with chat_template_kwargs. They may set enable_thinking if the server takes it."`
+
 	TokenWork  uint64 `placeholder:"N" help:"For an accord that accounts for compute: the fewest multiply-adds that a generated token needs. The tap's nonce then goes into the system message (default: answers earn no credit)."`
 	PromptWork uint64 `placeholder:"N" help:"The same for a token of the prompt. Give it only if the chat template puts the system message before the tools."`
 }
@@ -57,6 +62,11 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	m, err := server.Describe(ctx, c.Engine.Model)
 	if err != nil {
 		return err
+	}
+	for _, name := range c.TemplateKwargs {
+		if f := wire.TemplateKwarg + wire.Feature(name); !slices.Contains(m.Accepts, f) {
+			m.Accepts = append(m.Accepts, f)
+		}
 	}
 	if c.TokenWork > 0 || c.PromptWork > 0 {
 		err = server.DeclareWork(ctx, m, c.TokenWork, c.PromptWork)
@@ -108,6 +118,7 @@ type engineCheckCmd struct {
 	Requests      int           `default:"1000" help:"How many requests to send. Send thousands before you rely on an engine."`
 	Concurrency   int           `default:"16" help:"How many to serve at once. It should fill the server's batches."`
 	Seed          *uint64       `help:"Chooses the prompts (default: at random)."`
+	Accord        string        `type:"existingfile" placeholder:"FILE" help:"The accord whose rate of sampling a pass is weighed against (default: 200 samples in 10s)."`
 	ServeKeyFile  string        `type:"existingfile" placeholder:"FILE" help:"A file with the serving engine's API key."`
 	ReplayKeyFile string        `type:"existingfile" placeholder:"FILE" help:"A file with the replay engine's API key."`
 	Timeout       time.Duration `default:"1m" help:"How long a server may take over a token."`
@@ -116,44 +127,59 @@ type engineCheckCmd struct {
 // problemsShown is how many of a soak's problems are printed.
 const problemsShown = 10
 
+// enoughDifferences is after how many answers that differ a check ends. One is enough to fail, and a few to see why.
+const enoughDifferences = 3
+
 func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	if c.Requests < 1 || c.Concurrency < 1 {
 		return errors.New("--requests and --concurrency must be at least 1")
 	}
-	config := soak.Config{Requests: c.Requests, Concurrency: c.Concurrency, Seed: uint64(rand.Uint32())}
-	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	policy := accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
+	if c.Accord != "" {
+		a, err := config.Load(c.Accord)
+		if err != nil {
+			return err
+		}
+		policy = a.Policy
+	}
+	run := soak.Config{Enough: enoughDifferences, Requests: c.Requests, Concurrency: c.Concurrency, Seed: uint64(rand.Uint32())}
+	run.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	if c.Seed != nil {
-		config.Seed = *c.Seed
+		run.Seed = *c.Seed
 	}
-	if config.Serve, err = connect(c.Serve, c.ServeKeyFile, c.Timeout); err != nil {
+	if run.Serve, err = connect(c.Serve, c.ServeKeyFile, c.Timeout); err != nil {
 		return err
 	}
-	if config.Replay, err = connect(c.Replay, c.ReplayKeyFile, c.Timeout); err != nil {
+	if run.Replay, err = connect(c.Replay, c.ReplayKeyFile, c.Timeout); err != nil {
 		return err
 	}
-	if config.Model, err = config.Replay.Describe(ctx, "the replay engine's model"); err != nil {
+	if run.Model, err = run.Replay.Describe(ctx, "the replay engine's model"); err != nil {
 		return err
 	}
-	m := config.Model
-	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, config.Seed)
-	wrongAnswer := inference.CheckKnownAnswers(ctx, config.Serve.Replayer(m), m)
+	m := run.Model
+	fmt.Printf("Replaying on %s %s, with a context of %d tokens. The seed is %d.\n", m.Engine, m.Build, m.Context, run.Seed)
+	wrongAnswer := inference.CheckKnownAnswers(ctx, run.Serve.Replayer(m), m)
 	if errors.Is(wrongAnswer, inference.ErrWrongAnswer) {
 		fmt.Printf("Even when idle, the serving engine differs: %v.\n", wrongAnswer)
 	} else if wrongAnswer != nil {
 		return fmt.Errorf("the serving engine: %w", engine.Explain(wrongAnswer))
 	}
-	report, err := soak.Run(ctx, config)
+	report, err := soak.Run(ctx, run)
 	if err != nil {
 		return err
 	}
 	if err := printSoak(report); err != nil {
 		return err
 	}
+	if run.Serve.JoinsTokens() || run.Replay.JoinsTokens() {
+		fmt.Println("WARNING: an engine joins several tokens into one event when it is busy. A client can then get an honest operator accused, " +
+			"by making the model write a malformed tool call. docs/engines.md says how to stop that.")
+	}
 	n := report.Count("")
 	switch {
 	case n[soak.Differed] > 0 || wrongAnswer != nil:
-		return Failed(fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator; docs/engines.md has the build and the flags that replay",
-			n[soak.Replayed], n[soak.Differed]))
+		return Failed(fmt.Errorf("FAILED: %d answers replayed and %d differed, and these engines could accuse an honest operator. %s",
+			n[soak.Replayed], n[soak.Differed], cause(report)))
 	case n[soak.Unreplayed] > 0:
 		return Failed(fmt.Errorf("FAILED: no answer differed, but the replay engine failed on %d, which would get no verdict; see its log", n[soak.Unreplayed]))
 	case !report.Passed():
@@ -161,7 +187,37 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 			n[soak.Replayed], n[soak.Failed])
 	}
 	fmt.Printf("PASSED: all %d answers replayed bit for bit. The engine declined %d other requests, as it may.\n", n[soak.Replayed], n[soak.Refused])
+	fmt.Println(remainingRisk(n[soak.Replayed], &policy))
 	return nil
+}
+
+// cause says whether the answers that differed did so because of the batch.
+func cause(report soak.Report) string {
+	var alone soak.Counts
+	for _, r := range report {
+		if r.Alone != nil {
+			alone[*r.Alone]++
+		}
+	}
+	switch {
+	case alone[soak.Differed] > 0:
+		return fmt.Sprintf("The batch is not the cause, or not the only one: %d differed again when tried alone. Compare the engines' weights, builds, flags and processors", alone[soak.Differed])
+	case alone[soak.Replayed] > 0:
+		return fmt.Sprintf("The batch is the cause: %d replayed when tried again alone, with no cached prompt. Use a batch-invariant mode, or batches of one; see docs/engines.md", alone[soak.Replayed])
+	}
+	return "Compare the engines' weights, builds, flags and processors"
+}
+
+// remainingRisk says what it shows that so many answers replayed, and none differed.
+func remainingRisk(answers int, p *audit.Policy) string {
+	const doubt = 0.05
+	share := 1 - math.Pow(doubt, 1/float64(answers)) // at which a pass would have had that chance
+	samplesPerSecond := float64(p.Samples) / p.Epoch.Seconds()
+	between := time.Duration(float64(time.Second) / (share * samplesPerSecond))
+	forADay := math.Ceil(-math.Log(doubt) * samplesPerSecond * (24 * time.Hour).Seconds())
+	return fmt.Sprintf("That shows, with 95%% confidence, that at most %.2g%% of such answers differ. At %d samples in %v, an honest operator could still be\n"+
+		"accused once in %v. To show once a day at most would take %.0f answers, so rely on the engine's design as well as on this check.",
+		100*share, p.Samples, p.Epoch, between.Round(100*time.Millisecond), forADay)
 }
 
 func printSoak(report soak.Report) error {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -158,6 +159,8 @@ func (d *demo) showStanding(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Later epochs may have closed meanwhile, and their samples would not add up with those that were printed.
+	reading.Epochs = slices.DeleteFunc(slices.Clone(reading.Epochs), func(e *audit.Summary) bool { return e.Epoch > d.reported })
 	s := reading.Standing(d.self.Accord(), time.Time{}, reading.Doubt(time.Now()))
 	fmt.Printf("   Standing: %s. %s\n", s.Overall, s.Because)
 	fmt.Printf("   %s\n\n", console.AnswersFigure(s.Claims.Answers))
@@ -198,7 +201,7 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 		var next []*audit.Summary
 		err := d.await(ctx, fmt.Sprintf("the verdicts of epoch %d", d.reported+1), d.reported+1, func(epochs []*audit.Summary) bool {
 			next = epochs
-			return len(next) > 0 && (next[0].Closed() || overtaken(next))
+			return len(next) > 0 && next[0].Closed()
 		})
 		if err != nil {
 			return sum, err
@@ -206,9 +209,6 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 		s, v := next[0], next[0].Verdicts()
 		fmt.Printf("   epoch %d: %4d exchanges sealed under root %.12s, %3d drawn: %3d match, %2d mismatch, %d not revealed\n",
 			s.Epoch, s.Totals.Exchanges, s.Root, v.Challenges, v.Match, v.Mismatch, v.Missed)
-		if v.Pending() > 0 {
-			fmt.Printf("            %d have no verdict, since their replays keep failing. They count as bad.\n", v.Pending())
-		}
 		sum = audit.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
 		d.reported++
 	}
@@ -228,17 +228,4 @@ func (d *demo) await(ctx context.Context, what string, from uint64, done func([]
 			return errors.Join(fmt.Errorf("waiting for %s: %w", what, context.Cause(ctx)), err)
 		}
 	}
-}
-
-// overtaken reports whether so many epochs after the first have closed that the first is not just slow. A cheating
-// operator can answer a request that the declared engine rejects, and a sample of that answer never gets a verdict.
-func overtaken(epochs []*audit.Summary) bool {
-	const enough = 10
-	closed := 0
-	for _, e := range epochs[1:] {
-		if e.Closed() {
-			closed++
-		}
-	}
-	return closed >= enough
 }

@@ -4,9 +4,10 @@
 #
 #   lab/engine/demo.sh DIR [more flags of tapseal demo]
 #
-# DIR is where install.sh built the server. The servers listen on $PORT (default 8081) and the four ports after it.
+# DIR is where install.sh builds the server, if it has not yet. The servers listen on $PORT (default 8081) and the four ports after it.
 set -euo pipefail
-dir=$(cd "${1:?usage: demo.sh DIR}" && pwd)
+"$(dirname "$0")/install.sh" "${1:?usage: demo.sh DIR}"
+dir=$(cd "$1" && pwd)
 shift
 cd "$(dirname "$0")/../.."
 operator=${PORT:-8081}

@@ -39,12 +39,16 @@ func TestEngineCheckPassesTheRecipeAndFailsTheStockFlags(t *testing.T) {
 		return harness.Run(t, "engine", "check", "--serve", serve.URL, "--replay", replay.URL, "--requests=32", "--seed=1")
 	}
 	serve, replay := enginetest.Start(t, recipe(16)), enginetest.Start(t, recipe(1))
-	wantResult(t, check(serve, replay), 0, "PASSED", "cancelled stream")
+	wantResult(t, check(serve, replay), 0, "PASSED", "cancelled stream", "At 200 samples in 10s, an honest operator could still be")
 
 	stock := enginetest.Config{Stock: true, Context: contextSize}
 	serve.Restart(stock)
 	replay.Restart(stock)
-	wantResult(t, check(serve, replay), 1, "FAILED", " differ")
+	wantResult(t, check(serve, replay), 1, "FAILED", " differ", "The batch is the cause")
+
+	serve.Restart(recipe(16).Nudged(t))
+	replay.Restart(recipe(1))
+	wantResult(t, check(serve, replay), 1, "FAILED", "The batch is not the cause")
 
 	serve.Kill()
 	wantResult(t, check(serve, replay), 2, "the serving engine")

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/internal/engine/soak"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -38,6 +37,22 @@ func newCluster(t *testing.T) *harness.Cluster {
 	enginetest.Dir(t)
 	t.Parallel()
 	return harness.New(t)
+}
+
+// startBoth starts two engines at once.
+func startBoth(t *testing.T, first, second enginetest.Config) (_, _ *enginetest.Server) {
+	a, b := enginetest.Launch(t, first), enginetest.Launch(t, second)
+	a.AwaitHealth()
+	b.AwaitHealth()
+	return a, b
+}
+
+// pace returns the flags of a cluster that an engine can keep up with.
+func pace(c enginetest.Config) []string {
+	if c.SmolLM2 {
+		return []string{"--epoch=10s", "--samples=4", "--policy=probe=30s"}
+	}
+	return nil
 }
 
 func engineFlags(serve, replay *enginetest.Server, more ...string) []string {
@@ -141,15 +156,24 @@ func TestALazyCheckerIsNamedOnARealEngine(t *testing.T) {
 func TestOtherWeightsAreCaught(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for kind, weights := range map[string]func(testing.TB) string{"quantised": enginetest.Quantised, "nudged": enginetest.Nudged} {
+	for kind, declared := range map[string]enginetest.Config{
+		"quantised":               {},
+		"nudged":                  {},
+		"nudged SmolLM2":          {SmolLM2: true},
+		"nudged, on vLLM":         {VLLM: true},
+		"nudged SmolLM2, on vLLM": {VLLM: true, SmolLM2: true, Slots: 1},
+	} {
 		t.Run(kind, func(t *testing.T) {
 			c := newCluster(t)
-			other := recipe(4)
-			other.Weights = weights(t)
-			serve, replay := enginetest.Start(t, other), enginetest.Start(t, recipe(2))
+			declared.Context = contextSize
+			other := declared.Nudged(t)
+			if kind == "quantised" {
+				other.Weights = enginetest.Quantised(t)
+			}
+			serve, replay := startBoth(t, other, declared)
 
 			// The gateways' own check keeps an operator from serving them by mistake.
-			c.Up(engineFlags(serve, replay)...)
+			c.Up(engineFlags(serve, replay, pace(declared)...)...)
 			wantError(t, harness.Post(c.Links[0], question(0, false)), http.StatusServiceUnavailable, "unavailable")
 			if log, _ := os.ReadFile(c.Node("gateway-0").Log); !strings.Contains(string(log), "known answers") || !strings.Contains(string(log), serve.URL) {
 				t.Errorf("the gateway does not say why it refuses:\n%s", log)
@@ -158,7 +182,7 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 
 			c.Up("--node-flag=gateway=--skip-engine-check")
 			ask(t, c, 12)
-			if sum := settleOrSetAside(t, c); sum.Mismatch == 0 || sum.RevealMissed > 0 {
+			if sum := c.Settle(); sum.Mismatch == 0 || sum.RevealMissed > 0 {
 				t.Errorf("verdicts: %+v", sum)
 			}
 			if standing := c.Standing(); standing.Standing != "not-compliant" {
@@ -168,28 +192,20 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 	}
 }
 
-// settleOrSetAside is [harness.Cluster.Settle] for an operator that serves other weights. Those can answer a request on
-// which the declared engine fails, and a sample of that answer never gets a verdict. So it waits until the only
-// challenges without one are those that the checkers have set aside, and fails the test if any was never revealed.
-func settleOrSetAside(t *testing.T, c *harness.Cluster) (sum harness.Epoch) {
-	t.Helper()
-	last, replicas := len(c.Epochs())+3, ledger.New(c.As("office-0"))
-	harness.Eventually(t, "every reveal", func() bool {
-		status, err := replicas.Status(t.Context())
-		return err == nil && status.Settled >= uint64(last)
-	})
-	harness.Eventually(t, "every verdict that can come", func() bool {
-		sum = harness.Epoch{}
-		for _, e := range c.Epochs()[:last] {
-			sum.Challenges += e.Challenges
-			sum.Match += e.Match
-			sum.Mismatch += e.Mismatch
-			sum.RevealMissed += e.RevealMissed
+// An engine with a longer context answers prompts that the declared one rejects.
+func TestAnAnswerThatTheDeclaredEngineRejectsIsAMismatch(t *testing.T) {
+	longtest.Only(t)
+	c := newCluster(t)
+	serve, replay := enginetest.Start(t, enginetest.Config{Context: 2 * contextSize}), enginetest.Start(t, recipe(2))
+	c.Up(engineFlags(serve, replay, "--node-flag=gateway=--skip-engine-check")...)
+	for i := range 4 {
+		if answer := harness.Post(c.Links[0], strings.Replace(question(i, i%2 == 0), "Tell", strings.Repeat(" the", contextSize), 1)); !answer.Whole() {
+			t.Fatalf("status %d, %s", answer.Status, answer.Response)
 		}
-		pending := sum.Challenges - sum.Match - sum.Mismatch - sum.RevealMissed
-		return float64(pending) <= c.Metric("checker-0", "checker_challenges_set_aside") && sum.Mismatch > 0
-	})
-	return sum
+	}
+	if sum := c.Settle(); sum.Mismatch == 0 || sum.Match+sum.Mismatch != sum.Challenges {
+		t.Errorf("verdicts: %+v", sum)
+	}
 }
 
 func TestAnEnginesRefusalsReachTheClient(t *testing.T) {

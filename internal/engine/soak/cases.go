@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Case is one request of a soak.
@@ -28,6 +29,7 @@ type Case struct {
 func (c *Case) Body() []byte {
 	body := fmt.Appendf(nil, `{"model":%s,"max_tokens":%d,"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"stream":%t,`,
 		quote(c.Model), c.MaxTokens, c.Temperature, c.TopP, c.FrequencyPenalty, c.PresencePenalty, c.Stream)
+	body = fmt.Appendf(body, `"top_k":%d,"min_p":%g,"repetition_penalty":%g,`, c.TopK, c.MinP, cmp.Or(c.RepetitionPenalty, 1))
 	if c.Seed != nil {
 		body = fmt.Appendf(body, `"seed":%d,`, int64(*c.Seed))
 	}
@@ -98,6 +100,13 @@ var kinds = []kind{
 		b.TopP = pick(b, float32(0), math.SmallestNonzeroFloat32, 0.5, 0.95, 1)
 		b.FrequencyPenalty, b.PresencePenalty = pick(b, float32(-2), 0, 0.3, 2), pick(b, float32(-2), 0, 0.3, 2)
 	}},
+	{"engines' settings", needs(wire.TopK, wire.MinP, wire.RepetitionPenalty, wire.EnableThinking), func(b *builder) {
+		b.TopK, b.MinP, b.RepetitionPenalty = pick(b, uint32(0), 1, 40, math.MaxInt32), pick(b, float32(0), 0.05, 1), pick(b, float32(0), 0.1, 1.1, 10)
+		b.options = pick(b, "", `"chat_template_kwargs":{"enable_thinking":false},`)
+	}},
+	{"malformed tool call", needs(audit.Tools), func(b *builder) { // a parser must make the same of it each time
+		b.options, b.question, b.Temperature = tools, "What is the weather in Oslo?", 1.5
+	}},
 	{"few tokens", nil, func(b *builder) { b.MaxTokens, b.Temperature = 1+b.Uint32N(3), pick(b, float32(0), 1) }},
 	{"tool result", needs(audit.Tools), func(b *builder) {
 		b.options, b.question = tools, "What is the weather in Oslo?"
@@ -120,7 +129,7 @@ var kinds = []kind{
 		// Most tokenizers make one token of each " the". So some of these prompts leave room for a few tokens,
 		// and some leave none.
 		b.before = message("system", strings.Repeat(" the", max(b.context-b.IntN(120), 0))) + ","
-		b.MaxTokens, b.IgnoreEOS, b.MayNotFit = 128, true, true
+		b.MaxTokens, b.IgnoreEOS, b.MayNotFit = pick(b, uint32(128), 4096), true, true
 	}},
 }
 

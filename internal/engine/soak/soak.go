@@ -9,11 +9,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +34,9 @@ type Config struct {
 	Requests      int
 	Concurrency   int
 	Seed          uint64
-	Log           *slog.Logger // is told why the serving engine failed a request
+	// Enough is after how many answers that differ the soak ends early, or 0 if it never does.
+	Enough int
+	Log    *slog.Logger // is told why the serving engine failed a request
 }
 
 // An Outcome is what became of one case.
@@ -52,12 +57,15 @@ type Result struct {
 	Case    *Case
 	Outcome Outcome
 	Detail  string // what differed or failed
+	// Alone is the outcome of a second try with both engines idle, for the first few cases that differed. If that
+	// replays, the batch was the cause.
+	Alone *Outcome
 }
 
 // Counts are numbers of cases by outcome.
 type Counts [outcomes]int
 
-// A Report is the results of a soak, in the order of their cases.
+// A Report is the results of a soak, in the order of their cases. It lacks those that an early end left unjudged.
 type Report []Result
 
 // Count counts the cases of one kind, or all of them if kind is empty.
@@ -104,30 +112,65 @@ func Run(ctx context.Context, c Config) (Report, error) {
 	report := make(Report, c.Requests)
 	answered := make(chan func(), c.Requests)
 	var replays sync.WaitGroup
+	var differed atomic.Int64
+	ended := func() bool { return ctx.Err() != nil || c.Enough > 0 && differed.Load() >= int64(c.Enough) }
 	for range max(c.Concurrency/4, 1) {
 		replays.Go(func() {
 			for replay := range answered {
-				replay()
+				if !ended() {
+					replay()
+				}
 			}
 		})
 	}
 	var serving errgroup.Group
 	serving.SetLimit(c.Concurrency)
-	for i := 0; i < c.Requests && ctx.Err() == nil; i++ {
+	for i := 0; i < c.Requests && !ended(); i++ {
 		serving.Go(func() error {
-			r := &report[i]
-			r.Number, r.Case = i, NewCase(c.Model, c.Seed, i)
-			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Headers: link.Headers{link.Authorization: c.Serve.Authorization()}}
-			x.TextSalt = sha256.Sum256(fmt.Append(nil, c.Seed, i)) // it seeds a case that has no seed, so a soak can be repeated
-			answer, extents := serve(ctx, pool, x, r.Case.CutAfter)
-			answered <- func() { r.Outcome, r.Detail = judge(ctx, c.Replay.Replayer(c.Model), r.Case, x, answer, extents) }
+			q := NewCase(c.Model, c.Seed, i)
+			x := c.exchange(i, q)
+			answer, extents := serve(ctx, pool, x, q.CutAfter)
+			answered <- func() {
+				outcome, detail := judge(ctx, c.Replay.Replayer(c.Model), q, x, answer, extents)
+				report[i] = Result{Number: i, Case: q, Outcome: outcome, Detail: detail}
+				if outcome == Differed {
+					differed.Add(1)
+				}
+			}
 			return nil
 		})
 	}
 	serving.Wait()
 	close(answered)
 	replays.Wait()
+	report = slices.DeleteFunc(report, func(r Result) bool { return r.Case == nil })
+	for i, tries := 0, 0; i < len(report) && tries < triesAlone; i++ {
+		if r := &report[i]; r.Outcome == Differed {
+			r.Alone = new(c.tryAlone(ctx, pool, r))
+			tries++
+		}
+	}
 	return report, ctx.Err()
+}
+
+// triesAlone is how many of the cases that differ are tried again.
+const triesAlone = 10
+
+// exchange returns a case as a tap would admit it.
+func (c *Config) exchange(number int, q *Case) *link.Exchange {
+	x := &link.Exchange{Number: uint64(number + 1), Date: link.DateOf(time.Now()), Request: q.Request, Headers: link.Headers{link.Authorization: c.Serve.Authorization()}}
+	x.TextSalt = sha256.Sum256(fmt.Append(nil, c.Seed, number)) // it seeds a case that has no seed, so a soak can be repeated
+	return x
+}
+
+// tryAlone serves and replays a case again, while the engines have nothing else to do. Their caches still have what they computed
+// of its prompt in a batch, so it tells them not to use that, in the words of vLLM and SGLang and in those of llama.cpp.
+func (c *Config) tryAlone(ctx context.Context, e inference.Engine, r *Result) Outcome {
+	x := c.exchange(r.Number, r.Case)
+	x.Prompt = fmt.Appendf(nil, `%s,"cache_salt":%q,"cache_prompt":false}`, x.Prompt[:len(x.Prompt)-1], rand.Text())
+	answer, extents := serve(ctx, e, x, 0) // to its end, which leaves the engine idle
+	outcome, _ := compare(ctx, c.Replay.Replayer(c.Model), x, answer, extents)
+	return outcome
 }
 
 // serve returns an exchange's answer as a tap would commit it, with the extent of the answer after each piece.
@@ -180,7 +223,9 @@ func compare(ctx context.Context, r inference.Replayer, x *link.Exchange, answer
 		job      = inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	)
 	hashes, _, err := job.Run(ctx, &accord, &recorder)
-	if err != nil {
+	if errors.Is(err, inference.ErrImpossible) {
+		return Differed, fmt.Sprintf("the replay did not get as far: %v", engine.Explain(err))
+	} else if err != nil {
 		return Unreplayed, fmt.Sprintf("the replay failed: %v", engine.Explain(err))
 	}
 	if !slices.Equal(hashes, link.HashPrefixes(&accord, x, answer, extents)) {
