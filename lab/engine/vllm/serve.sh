@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Serves a model from the vLLM that install.sh installed, on one thread. It takes most of a minute to start.
+# Serves a model from the vLLM that install.sh installed, on one thread. It takes about half a minute to start.
 #
 #   lab/engine/vllm/serve.sh DIR PORT BATCH [more flags of vLLM]
 #
@@ -16,7 +16,9 @@ export PYTHONPATH=$here PYTHONDONTWRITEBYTECODE=1
 export HF_HUB_OFFLINE=1 VLLM_NO_USAGE_STATS=1 VLLM_HOST_IP=127.0.0.1 GLOO_SOCKET_IFNAME=lo
 export VLLM_CPU_KVCACHE_SPACE=1 VLLM_CPU_OMP_THREADS_BIND=nobind OMP_NUM_THREADS=1
 export VLLM_CPU_ATTN_SPLIT_KV=0 # otherwise attention's sums are split by the size of the batch
+export VLLM_ENABLE_V1_MULTIPROCESSING=0 # with the executor below, this saves a process that would spin on a core of its own
 flags=(
+  --distributed-executor-backend uni
   --dtype bfloat16 --enforce-eager --max-model-len "$context" --generation-config vllm
   --enable-auto-tool-choice --tool-call-parser hermes --middleware one_token_at_a_time.Middleware
   # A seeded request whose prompt is split over two steps crashes this release on processors.

@@ -48,6 +48,7 @@ type setup struct {
 }
 
 func chosenSetup() setup {
+	quick := []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"}
 	// SmolLM2 takes a second or two over an answer, and the checkers' usual probes alone would keep its engines busy.
 	slow := []string{"--epoch=10s", "--policy=probe=30s", "--node-flag=gateway=--engine-timeout=30s", "--node-flag=replayer=--engine-timeout=2m"}
 	switch {
@@ -55,8 +56,10 @@ func chosenSetup() setup {
 		return setup{slots: 1, clients: 2, replay: []int{1, 1, 1, 1, 1, 1}, flags: slow}
 	case *onSmolLM2:
 		return setup{slots: 16, clients: 4, replay: []int{1, 3, 8, 1, 3, 8}, flags: slow}
+	case *onVLLM: // whose steps take about as long for one request as for sixteen, so that a checker with one slot would fall far behind
+		return setup{slots: 16, clients: 8, replay: []int{3, 8, 16}, flags: quick}
 	}
-	return setup{slots: 16, clients: 16, replay: []int{1, 3, 8}, flags: []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"}}
+	return setup{slots: 16, clients: 16, replay: []int{1, 3, 8}, flags: quick}
 }
 
 // full reports whether this is a full run, which wants eight cores. A short one suits two.

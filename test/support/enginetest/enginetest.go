@@ -100,7 +100,7 @@ func (c Config) Nudged(t testing.TB) Config {
 
 // Config says how to run a server. The zero value is the recipe of docs/engines.md, with four slots.
 type Config struct {
-	VLLM    bool   // in place of llama-server; it takes most of a minute to start
+	VLLM    bool   // in place of llama-server; it takes about half a minute to start
 	SmolLM2 bool   // in place of the test model
 	Weights string // a path
 	Slots   int
