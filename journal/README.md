@@ -179,3 +179,4 @@ Entries are left as they were written. The older ones use these words, and paths
 | turnout | participation | turns | fair queue |
 - [New weights under the same name](model-updates.md): the tap names the profile, and four rules go.
 - [Explaining a mismatch](explain.md): what vaults keep, and how verdicts reach them.
+- [vLLM, and a real model](vllm.md): batches of one on processors, a middleware against joined tokens, and a verdict for answers that the engine rejects.

@@ -71,7 +71,7 @@ Nor did 1,000 clients with prompts just under that size. Each figure is from one
 
 Because the guard is a pure function of the request, an answer to a request that it rejects is now a mismatch. That would accuse an honest operator whose gateway had older rules than the checkers' replayers.
 So the rules' version is part of every known answer, and a node with other rules abstains. Nothing but a comment makes whoever changes a rule raise that version.
-A server's own rejection still gives no verdict: it may pass, and another server might not repeat it.
+A server's own rejection gave no verdict at first, and [is now a mismatch too](vllm.md#an-answer-that-the-checkers-engine-rejects).
 
 ## What is left
 

@@ -11,7 +11,7 @@ a stream that crosses a seal is opened in both epochs.
 
 ## Every run
 
-On virtual machines with 8 AMD EPYC cores each. [The guide](../docs/engines.md#the-soak) has the commands. Three rehearsals of under 2,000 requests passed, and are left out.
+On virtual machines with 8 AMD EPYC cores each. The commands were `go test ./test/engines/soak -run Hostile -answers 12000 -seed 4 -context 2048`, and `-run Failing -answers 3000 -seed 4`. Three rehearsals of under 2,000 requests passed, and are left out.
 
 | Code | Test | Distinct answers that matched | Result |
 |---|---|---|---|

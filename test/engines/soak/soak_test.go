@@ -45,6 +45,7 @@ type setup struct {
 	clients int   // for each serving engine
 	replay  []int // the slots of each replay engine
 	flags   []string
+	calm    time.Duration // is added to the second between faults, if engines need longer than that to give their known answers
 }
 
 func chosenSetup() setup {
@@ -55,7 +56,7 @@ func chosenSetup() setup {
 	case *onSmolLM2 && *onVLLM: // which replays only without batches
 		return setup{slots: 1, clients: 2, replay: []int{1, 1, 1, 1, 1, 1}, flags: slow}
 	case *onSmolLM2:
-		return setup{slots: 16, clients: 4, replay: []int{1, 3, 8, 1, 3, 8}, flags: slow}
+		return setup{slots: 16, clients: 4, replay: []int{1, 3, 8, 1, 3, 8}, flags: slow, calm: 20 * time.Second}
 	case *onVLLM: // whose steps take about as long for one request as for sixteen, so that a checker with one slot would fall far behind
 		return setup{slots: 16, clients: 8, replay: []int{3, 8, 16}, flags: quick}
 	}
@@ -133,7 +134,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		e := s.engines[[]int{random.IntN(len(serve)), len(serve) + random.IntN(len(replay))}[round%2]]
 		fault := faults[round/2%len(faults)]
 		round++
-		time.Sleep(time.Second)
+		time.Sleep(time.Second + s.calm)
 		s.restartDead()
 		fault.do(e)
 		s.restartDead()
