@@ -1,26 +1,29 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http/httputil"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// A conn is a connection on the short path, which is this package's own minimal HTTP/1.1 server
-// (see the package comment). The client has sent only simple requests so far, as [parseSimpleHead] defines
-// them. At its first other request, or its first large one, the connection is handed to net/http for good.
+// A conn is a client's connection. It speaks HTTP/1.1, unless the client begins with the preface of HTTP/2.
 //
-// The connection's goroutine reads requests, and writes only refusals. Answers are written by the server's
+// The connection's goroutine reads requests, and writes only the server's own responses. Answers are written by the server's
 // shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
 // it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
 // connection that is streaming an answer holds no read buffer, apart from the one inside crypto/tls.
@@ -29,6 +32,7 @@ type conn struct {
 	socket      *socket
 	server      *server
 	reply       atomic.Pointer[reply] // the response in progress, or nil
+	unread      []byte                // what has arrived, and is not yet parsed
 	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
 }
 
@@ -36,9 +40,15 @@ type buffer [smallBody]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// newConn prepares a connection for the short path, which includes the TLS handshake if the server has TLS.
-// If the handshake failed, it returns a connection for net/http instead.
-func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general net.Conn) {
+// newConn prepares a connection, which includes the TLS handshake if the server has TLS. If that fails, or the server
+// already has [Options.MaxConns], it closes the connection and returns nil.
+func (s *server) newConn(ctx context.Context, accepted net.Conn) *conn {
+	socket := &socket{server: s}
+	socket.Init(accepted, s.ClientTimeout)
+	if s.conns.Add(1) > int64(s.MaxConns) {
+		socket.Close()
+		return nil
+	}
 	c := &conn{Conn: socket, socket: socket, server: s}
 	if s.TLS != nil {
 		secure := tls.Server(socket, s.TLS)
@@ -47,49 +57,55 @@ func (s *server) newConn(ctx context.Context, socket *socket) (_ *conn, general 
 		err := secure.HandshakeContext(ctx)
 		socket.handshaking = false
 		if err != nil {
-			s.awaitTick()
-			return nil, secure // net/http meets the same error, and tells a client that spoke cleartext so
+			if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
+				defer context.AfterFunc(ctx, func() { socket.Close() })()
+				c.answer(new(head), nil, errCleartext)
+			} else {
+				s.awaitTick()
+			}
+			socket.Close()
+			return nil
 		}
 		c.Conn = secure
 	}
-	socket.ordinary = false
-	return c, nil
+	socket.SetMode(nonblock.Direct)
+	return c
 }
 
-// run serves the connection, and returns nil once it is closed. If a request needs net/http, it returns a
-// connection from which that request can be read again.
-func (c *conn) run(ctx context.Context) net.Conn {
+// run serves the connection until it is closed, or ctx ends.
+func (c *conn) run(ctx context.Context) {
 	unwatch := context.AfterFunc(ctx, func() { c.socket.Close() })
 	defer unwatch()
-	c.extendIdleDeadline()
 	for open := true; open; {
-		buf, n := c.receive()
-		if buf == nil || !c.awaitReply(ctx) {
-			break
-		}
-		if bytes.HasPrefix(buf[:n], []byte("PRI ")) { // the preface of HTTP/2, with or without TLS; "Upgrade: h2c" is ignored
-			unread := bytes.NewReader(bytes.Clone(buf[:n]))
-			buffers.Put(buf)
-			unwatch() // it says goodbye first
-			c.serveHTTP2(ctx, unread)
-			return nil
-		}
-		h, body, simple := parseSimpleHead(buf[:n])
-		pipelined := len(body) > h.length
-		if !simple || h.length > min(c.server.MaxBody, largestStep) || pipelined {
-			if c.socket.flush() != nil {
-				break
-			}
-			c.socket.ordinary = true
-			_ = c.SetDeadline(time.Time{})
-			return c.server.newGeneralConn(c.Conn.(halfCloser), bytes.Clone(buf[:n]))
-		}
-		open = c.serve(h, body)
-		buffers.Put(buf)
 		c.extendIdleDeadline()
+		buf := c.receive()
+		for open = buf != nil; open && c.skipEmptyLines(); {
+			open = c.awaitReply(ctx) && c.readHead(buf)
+			if open && bytes.HasPrefix(c.unread, []byte("PRI ")) { // HTTP/2, with or without TLS; "Upgrade: h2c" is ignored
+				unread := bytes.NewReader(bytes.Clone(c.unread))
+				c.unread = nil
+				buffers.Put(buf)
+				unwatch() // it says goodbye first
+				c.serveHTTP2(ctx, unread)
+				return
+			}
+			open = open && c.serve()
+			if len(c.unread) > 0 {
+				c.server.turns.wait(generalStep) // one read can bring hundreds of requests
+			}
+		}
+		if buf != nil {
+			c.unread = nil
+			buffers.Put(buf)
+		}
 	}
 	c.disconnect()
-	return nil
+}
+
+// skipEmptyLines drops the line ends that some clients send after a body, and reports whether anything is left.
+func (c *conn) skipEmptyLines() bool {
+	c.unread = bytes.TrimLeft(c.unread, "\r\n")
+	return len(c.unread) > 0
 }
 
 // awaitReply waits until no response is in progress, and returns false if ctx ends first. Responses must not
@@ -127,26 +143,30 @@ func (c *conn) extendIdleDeadline() {
 	}
 }
 
-// receive waits for bytes, and returns them in a buffer from the pool. The buffer is nil if the client has
+// receive waits for bytes, and puts them in c.unread, in a buffer from the pool. That buffer is nil if the client has
 // left, or has been idle for too long.
-func (c *conn) receive() (buf *buffer, n int) {
+func (c *conn) receive() (buf *buffer) {
+	var err error
 	read := func(uintptr) (done bool) {
-		var err error
 		buf = buffers.Get().(*buffer)
-		n, err = c.readArrived(buf[:])
-		if n == 0 {
+		c.unread, err = c.readArrived(buf[:])
+		if len(c.unread) == 0 {
 			buffers.Put(buf)
-			buf = nil
+			buf, c.unread = nil, nil
 		}
-		return n > 0 || err != errWouldBlock
+		return buf != nil || err != errWouldBlock
 	}
 	// A client that is waiting for an answer is not idle. So the deadline ends the connection only if no
 	// answer was in progress when the wait began.
 	for {
 		awaitingAnswer := c.reply.Load() != nil
-		err := c.socket.raw.Read(read)
-		if !awaitingAnswer || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return buf, n
+		if raw := c.socket.Raw; raw != nil {
+			err = raw.Read(read)
+		} else {
+			read(0) // which waits, and holds the buffer meanwhile
+		}
+		if buf != nil || !awaitingAnswer || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return buf
 		}
 		c.extendIdleDeadline()
 	}
@@ -154,60 +174,179 @@ func (c *conn) receive() (buf *buffer, n int) {
 
 // readArrived reads what has arrived, and does not wait for the client to send more. If it returns no bytes and
 // errWouldBlock, then neither TLS nor the kernel has any, and it is safe to wait for the socket.
-func (c *conn) readArrived(b []byte) (n int, err error) {
+func (c *conn) readArrived(b []byte) (_ []byte, err error) {
+	n := 0
 	c.socket.reading = readReady
 	for err == nil && n < len(b) { // TLS returns one record at a time
 		var more int
-		more, err = c.Read(b[n:])
+		more, err = c.Conn.Read(b[n:])
 		n += more
 		c.socket.reading = readNothing
 	}
 	c.socket.reading = readBlocking
-	return n, err
+	return b[:n], err
 }
 
-// serve reads the rest of a request, of which body holds what came with the headers, and starts its call or
-// refuses it. It does not wait for the answer. It reports whether the connection can carry another request.
-func (c *conn) serve(h head, body []byte) bool {
-	s := c.server
-	missing := int64(h.length - len(body))
-	reserved, ok := s.admit()
-	if !ok {
-		return c.refuse(openai.ErrOverloaded, missing)
+// Read returns what is unread, and after that waits for the client.
+func (c *conn) Read(b []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(b)
 	}
-	var e *openai.Error
-	if missing > 0 {
-		rest := &io.LimitedReader{R: c.Conn, N: missing}
-		body, e = s.readBody(io.MultiReader(bytes.NewReader(body), rest), h.length, c.SetReadDeadline, &reserved)
-		missing, c.deadlineSet = rest.N, time.Time{}
+	n := copy(b, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// replaceDeadline sets a read deadline in place of the idle one.
+func (c *conn) replaceDeadline(t time.Time) error {
+	c.deadlineSet = time.Time{}
+	return c.SetReadDeadline(t)
+}
+
+const endOfHead = "\r\n\r\n"
+
+// readHead reads into buf until c.unread has a whole head, or more than one may have. It returns false if the client stalls.
+func (c *conn) readHead(buf *buffer) bool {
+	for searched := 0; len(c.unread) < maxHeader && !bytes.Contains(c.unread[max(searched-len(endOfHead), 0):], []byte(endOfHead)); {
+		if searched == 0 {
+			c.unread = append(buf[:0], c.unread...)
+			_ = c.replaceDeadline(time.Now().Add(c.server.ClientTimeout))
+		}
+		searched = len(c.unread)
+		n, _ := c.Conn.Read(buf[searched:])
+		if n == 0 {
+			return false
+		}
+		c.unread = buf[:searched+n]
 	}
-	r := newReply(c, reserved)
-	if len(body) > smallStep {
-		s.turns.wait(costlyStep)
-	}
-	if e == nil {
-		r.call, e = s.start(h.dialect, body, &h.headers, h.receipts, r.wake)
-	}
-	if e != nil {
-		reserved.release()
-		return c.refuse(e, missing)
-	}
-	c.reply.Store(r)
-	r.disown(1) // only now may a writer use the reply, because r.call is set
 	return true
 }
 
-// refuse sends an error response, and discards the bytes of the request's body that are still missing. It
-// reports whether the connection can carry another request.
-func (c *conn) refuse(e *openai.Error, missing int64) bool {
-	c.server.rejected(e.Code)
+// serve reads one request, and starts its call or answers it. It does not wait for the backend. It reports whether the
+// connection can carry another request.
+func (c *conn) serve() bool {
+	s, end := c.server, bytes.Index(c.unread, []byte(endOfHead))+len(endOfHead)
+	if end < len(endOfHead) || end > maxHeader {
+		return c.answer(new(head), nil, errHeaders)
+	}
+	h, ok := parseHead(string(c.unread[:end]))
+	c.unread = c.unread[end:]
+	if !ok {
+		return c.answer(&h, nil, errMalformed)
+	}
+	reserved, wanted, json, e := s.admit(&h)
+	if !wanted {
+		return c.answer(&h, json, e)
+	}
+	body, e := c.readBody(&h, &reserved)
+	r := newReply(c, h.form, reserved)
+	if e == nil {
+		r.call, e = c.startInTurn(&h, body, r.wake)
+	}
+	if e != nil {
+		reserved.release()
+		return c.answer(&h, nil, e)
+	}
+	c.reply.Store(r)
+	r.disown(1)    // only now may a writer use the reply, because r.call is set
+	if h.closing { // The reply closes the connection. Until then, watch whether the client leaves.
+		_ = c.replaceDeadline(time.Time{})
+		_, _ = io.CopyN(io.Discard, c, maxDrain)
+	}
+	return !h.closing
+}
+
+// readBody returns a request's body. It leaves in h.length how much of that is still to come, or -1 if that is unknown.
+func (c *conn) readBody(h *head, reserved *reservation) (body []byte, e *openai.Error) {
+	s := c.server
+	if h.awaitsContinue {
+		s.awaitTick()
+		_, _ = io.WriteString(c.Conn, "HTTP/1.1 100 Continue\r\n\r\n") // if it fails, so does the next read
+		h.awaitsContinue = false
+	}
+	switch {
+	case h.length < 0:
+		in := bufio.NewReader(c)
+		body, e = s.readBody(httputil.NewChunkedReader(in), -1, c.replaceDeadline, reserved)
+		if e != nil || !skipTrailers(in) {
+			return nil, cmp.Or(e, errBody)
+		}
+		next, _ := in.Peek(in.Buffered())
+		c.unread, h.length = slices.Concat(next, c.unread), 0
+	case h.length > len(c.unread):
+		rest := &io.LimitedReader{R: c, N: int64(h.length)}
+		body, e = s.readBody(rest, h.length, c.replaceDeadline, reserved)
+		h.length = int(rest.N)
+	default:
+		body, c.unread, h.length = c.unread[:h.length], c.unread[h.length:], 0
+	}
+	return body, e
+}
+
+// startInTurn waits until a request may be parsed, and then starts its call. A large one gives up if its client leaves.
+func (c *conn) startInTurn(h *head, body []byte, wake func()) (*Call, *openai.Error) {
+	s := c.server
+	if len(body) > largestStep {
+		gone, unwatch := c.watch()
+		began := s.large.begin(gone)
+		unwatch()
+		if !began {
+			return nil, errBody
+		}
+		defer s.large.end()
+	} else if len(body) > smallStep {
+		s.turns.wait(costlyStep)
+	}
+	return s.start(h, body, wake)
+}
+
+// watch returns a channel that is closed if the client leaves before it sends anything more. The caller must not read until
+// it has called unwatch.
+func (c *conn) watch() (_ <-chan struct{}, unwatch func()) {
+	gone, next := make(chan struct{}), make(chan []byte)
+	_ = c.replaceDeadline(time.Time{})
+	go func() {
+		b := make([]byte, 1)
+		n, err := c.Conn.Read(b)
+		if err != nil {
+			close(gone)
+		}
+		next <- b[:n]
+	}()
+	return gone, func() {
+		_ = c.SetReadDeadline(time.Now())
+		c.unread = slices.Concat(c.unread, <-next)
+	}
+}
+
+// maxDrain is how much a client may send that the server only discards. Many clients read nothing until they have sent
+// the whole body, and would see a broken connection instead of an error if the server did not read it.
+const maxDrain = 8 * openai.MaxBody
+
+// answer sends a response of the server's own: the error if there is one, or else the JSON, or else no content. It then discards
+// what is still to come of the request's body, and reports whether the connection can carry another request.
+func (c *conn) answer(h *head, json []byte, e *openai.Error) bool {
+	endUnknown := h.length < 0 || h.length > maxDrain || h.length > 0 && h.awaitsContinue
+	h.closing = h.closing || endUnknown || closesConnection(e)
 	c.server.awaitTick()
-	_ = c.SetReadDeadline(time.Now().Add(c.server.ClientTimeout))
-	c.deadlineSet = time.Time{}
-	_, err := c.Write(appendRefusal(e, make([]byte, 0, 512)))
-	if err != nil || c.socket.flush() != nil || closesConnection(e) {
+	_ = c.replaceDeadline(time.Now().Add(c.server.ClientTimeout))
+	_, err := c.Write(c.server.appendPart(make([]byte, 0, 512), &h.form, output{body: json, refusal: e, last: true}, false, true))
+	if err != nil || c.socket.Flush() != nil {
 		return false
 	}
-	_, err = io.CopyN(io.Discard, c.Conn, missing)
-	return err == nil
+	if h.closing {
+		c.closeWrite()
+		h.length = maxDrain
+	}
+	_, err = io.CopyN(io.Discard, c, int64(h.length))
+	return err == nil && !h.closing
+}
+
+// closeWrite tells the client that nothing more will be sent.
+func (c *conn) closeWrite() {
+	for _, layer := range []net.Conn{c.Conn, c.socket.Conn.Conn} {
+		if layer, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = layer.CloseWrite()
+		}
+	}
 }

@@ -121,9 +121,9 @@ func runBusyClients(t *testing.T, scheme string, serverTLS, clientTLS *tls.Confi
 func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
 	const timeout, smuggled = 100 * time.Millisecond, "GET /v1/models HTTP/1.1\r\nHost: x\r\n\r\n"
 	for name, start := range map[string]string{
-		"short path": head(len(smuggled)),
-		"HTTP/1.0":   strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
-		"net/http":   strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
+		"plain":    head(len(smuggled)),
+		"HTTP/1.0": strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
+		"unusual":  strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
 	} {
 		s := newStage(t, api.Options{MaxCalls: 1, ClientTimeout: timeout})
 		s.dial(head(len(streamed)) + streamed)
@@ -178,6 +178,73 @@ func FuzzConnection(f *testing.F) {
 		}
 		if calls := started.Load() - before; calls > requests {
 			t.Fatalf("%d calls from %d requests", calls, requests)
+		}
+	})
+}
+
+// nginx speaks HTTP/1.0 to a server unless it is told otherwise.
+func TestAStreamInHTTP10HasNoChunksAndEndsWithItsConnection(t *testing.T) {
+	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
+		request := strings.Replace(head(len(streamed)), "1.1\r\nHost: x", "1.0", 1) + streamed
+		_, in := s.dial(request)
+		call := await(s.T, s.calls)
+		call.Release(&link.Piece{Text: []byte("a")}, nil)
+		response := s.read(in)
+		call.Release(&link.Piece{Text: []byte("b"), Finish: wire.Stop}, nil)
+		got, err := openaiclient.ReadAnswer([]byte(s.body(response)))
+		if err != nil || !got.Done || string(got.Text) != "ab" || response.TransferEncoding != nil {
+			s.Errorf("got %+v in %v: %v", got, response.TransferEncoding, err)
+		}
+
+		conn, _ := s.dial(request)
+		await(s.T, s.calls)
+		conn.Close()
+		if why := await(s.T, s.cancels); why != wire.ClientGone {
+			s.Error(why)
+		}
+	})
+}
+
+func TestRequestsMayArriveCutAtAnyByte(t *testing.T) {
+	s := newStage(t, api.Options{})
+	requests := "HEAD /v1/models HTTP/1.1\r\nHost: x\r\n\r\n" + head(len(unstreamed)) + unstreamed + "\r\n" +
+		start + "Transfer-Encoding: chunked\r\n\r\n" + strings.TrimSuffix(chunked, "\r\n") + "A-Trailer: b\r\n\r\n" + listModels
+	go func() {
+		for range 2 * len(requests) {
+			(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		}
+	}()
+	conn, in := s.dial("")
+	for cut := range requests {
+		io.WriteString(conn, requests[:cut])
+		time.Sleep(time.Millisecond) // if this is too short, the test is only more lenient
+		io.WriteString(conn, requests[cut:])
+		for i, want := range []int{405, 200, 200, 200} {
+			r, err := http.ReadResponse(in, &http.Request{Method: []string{"HEAD", "POST", "POST", "GET"}[i]})
+			if err != nil || r.StatusCode != want || (s.body(r) == "") != (i == 0) {
+				t.Fatalf("cut at %d, response %d: %v, %v", cut, i, r, err)
+			}
+		}
+	}
+}
+
+func TestAnOversizedHeadIsRefused(t *testing.T) {
+	s := newStage(t, api.Options{})
+	for _, size := range []int{16 << 10, 1 << 20} {
+		_, in := s.dial(start + "A: " + strings.Repeat("b", size) + "\r\n\r\n")
+		s.wantError(s.read(in), http.StatusRequestHeaderFieldsTooLarge, "invalid_header")
+	}
+}
+
+func TestARequestMayFollowALargeOneAtOnce(t *testing.T) {
+	withAndWithoutTLS(t, api.Options{}, func(s *stage) {
+		large := unstreamed + strings.Repeat(" ", 1<<20)
+		_, in := s.dial(head(len(large)) + large + listModels)
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
+		for range 2 {
+			if r := s.read(in); r.StatusCode != http.StatusOK || s.body(r) == "" {
+				s.Fatal(r.Status)
+			}
 		}
 	})
 }

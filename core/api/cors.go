@@ -14,13 +14,13 @@ import (
 // itself. A page can use only an API key that it already has.
 func originHeaders(method string) []string {
 	if method != http.MethodOptions {
-		return []string{"access-control-allow-origin", "*", "access-control-expose-headers", openai.ReceiptHeader + ", Retry-After"}
+		return []string{"Access-Control-Allow-Origin", "*", "Access-Control-Expose-Headers", openai.ReceiptHeader + ", Retry-After"}
 	}
 	return []string{
-		"access-control-allow-origin", "*",
+		"Access-Control-Allow-Origin", "*",
 		// Each library adds headers of its own, so all are allowed. The wildcard does not cover Authorization.
-		"access-control-allow-headers", "*, Authorization",
-		"access-control-allow-methods", "GET, POST",
-		"access-control-max-age", "7200",
+		"Access-Control-Allow-Headers", "*, Authorization",
+		"Access-Control-Allow-Methods", "GET, POST",
+		"Access-Control-Max-Age", "7200",
 	}
 }

@@ -14,7 +14,6 @@ import (
 // test/clients has the same with a real browser.
 func TestAPageOfAnyOriginMayReadAnswersAndErrors(t *testing.T) {
 	overEachProtocol(t, api.Options{}, func(s *stage) {
-		// The answer comes first, while the connection is still on the short path.
 		pending := s.post(unstreamed, "Origin", "https://app.example")
 		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, []byte("R"))
 		for _, r := range []*http.Response{await(s.T, pending), await(s.T, s.post("{", "Origin", "null"))} {

@@ -18,6 +18,8 @@ var (
 	errStalled   = &openai.Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
 	errWeStalled = new(*openai.ErrUnavailable) // a copy, since it closes the connection
 	errBody      = &openai.Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
+	errMalformed = &openai.Error{Status: 400, Code: "invalid_header", Message: "The request is not strict HTTP/1.1. It needs one Host, at most one length, no folded lines, and CRLF after each line."}
+	errCleartext = &openai.Error{Status: 400, Code: "invalid_header", Message: "This server speaks only HTTPS."}
 	errHeaders   = &openai.Error{Status: 431, Code: "invalid_header", Message: "The request's headers are larger than 16 KiB."}
 	errReceipts  = &openai.Error{Status: 400, Code: "invalid_header", Message: "The header " + openai.ReceiptsHeader + " must be " + openai.EveryRelease + ", or absent."}
 )
@@ -61,5 +63,5 @@ func timedOut(deadline time.Time) *openai.Error {
 // closesConnection reports whether the connection must be closed after this error, because the server did
 // not read the whole body and cannot tell where the next request begins.
 func closesConnection(e *openai.Error) bool {
-	return e == errStalled || e == errWeStalled || e == errBody || e == errTooLarge
+	return e == errStalled || e == errWeStalled || e == errBody || e == errTooLarge || e == errHeaders || e == errMalformed || e == errCleartext
 }

@@ -1,154 +1,147 @@
 package api
 
 import (
-	"bytes"
+	"cmp"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file is the HTTP/1.1 syntax of the short path, the minimal server in conn.go. It parses the head of a
-// request, which is the request line and the headers, and it writes the framing of responses.
+// This file has what HTTP/1.1 and HTTP/2 share: what a request's head means, and which headers its response gets.
 
-const (
-	requestLine          = "POST " + openai.CompletionsPath + " HTTP/1.1\r\n"
-	responsesRequestLine = "POST " + openai.ResponsesPath + " HTTP/1.1\r\n"
-)
-
-// A head holds those headers of a request that the server uses.
+// A head holds what the server uses of a request's method, path and headers.
 type head struct {
-	length   int          // Content-Length
-	receipts string       // ReceiptsHeader
-	headers  link.Headers // for the operator
-	dialect  openai.Dialect
+	form
+	path           string
+	length         int          // of the body, or -1 if that is not declared
+	agent          string       // User-Agent
+	receipts       string       // ReceiptsHeader
+	awaitsContinue bool         // the client may not send the body until it gets "100 Continue"
+	headers        link.Headers // for the operator
 }
 
-// parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.
-// It reports whether they are complete and simple. A simple request asks for an answer on a kept-alive
-// HTTP/1.1 connection, with one Content-Length, and with nothing that two HTTP parsers could read
-// differently, such as a folded line, a repeated length or Transfer-Encoding. A browser's request, which
-// has an Origin, is not simple either, because its response needs more headers.
-//
-// It never rejects a request. Anything that is not simple is left for net/http to judge.
-func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
-	h.dialect = openai.Chat{}
-	rest, ok := bytes.CutPrefix(data, []byte(requestLine))
-	if !ok {
-		h.dialect = openai.Responses{}
-		rest, ok = bytes.CutPrefix(data, []byte(responsesRequestLine))
-	}
-	var hosts, lengths, receipts, agents int
-	for ok && len(data)-len(rest) < maxHeader {
-		var line []byte
-		line, rest, ok = bytes.Cut(rest, []byte("\r\n"))
-		if len(line) == 0 {
-			return h, rest, ok && hosts == 1 && lengths == 1 && receipts <= 1 && agents <= 1
-		}
-		name, value, found := bytes.Cut(line, []byte(":"))
-		if !found || !isName(name) || !isPrintable(value) {
-			break
-		}
-		value = bytes.Trim(value, " ")
-		switch is := func(s string) bool { return len(name) == len(s) && bytes.EqualFold(name, []byte(s)) }; {
-		case is("Host"):
-			hosts++
-		case is("Content-Length"):
-			n, err := strconv.ParseUint(string(value), 10, 31)
-			h.length = int(n)
-			lengths++
-			ok = ok && err == nil
-		case is(openai.ReceiptsHeader):
-			h.receipts = string(value)
-			receipts++
-		case is("User-Agent"):
-			if h.dialect != (openai.Chat{}) {
-				h.dialect = openai.ResponsesFor(string(value))
-			}
-			agents++
-		case is("Connection"):
-			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
-		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"), is("Origin"):
-			ok = false
-		default:
-			if place := h.headers.Place(string(name)); place != nil {
-				*place = string(value)
-			}
-		}
-	}
-	return head{}, nil, false
+// A form is the part of a head on which the form of the response depends.
+type form struct {
+	method   string
+	fromPage bool // the request has an Origin
+	old      bool // it is in HTTP/1.0, which has no chunks
+	closing  bool // the HTTP/1 connection ends with the response
 }
 
-// isName reports whether a header's name consists only of letters, digits and hyphens.
-func isName(name []byte) bool {
-	for _, c := range name {
-		if c != '-' && (c < '0' || c > '9') && (c|0x20 < 'a' || c|0x20 > 'z') {
-			return false
-		}
-	}
-	return len(name) > 0
-}
-
-func isPrintable(value []byte) bool {
-	for _, c := range value {
-		if c < ' ' || c > '~' {
-			return false
+// add takes in one header, and returns false if that makes the request malformed.
+func (h *head) add(name, value string) bool {
+	switch is := matcher(name); {
+	case is("Content-Length"):
+		n, err := strconv.ParseUint(value, 10, strconv.IntSize-1)
+		first := h.length < 0
+		h.length = int(n)
+		return err == nil && first
+	case is(openai.ReceiptsHeader):
+		h.receipts = cmp.Or(h.receipts, value)
+	case is("User-Agent"):
+		h.agent = cmp.Or(h.agent, value)
+	case is("Origin"):
+		h.fromPage = true
+	case is("Expect"):
+		h.awaitsContinue = strings.EqualFold(value, "100-continue") && !h.old
+	default:
+		if place := h.headers.Place(name); place != nil {
+			*place = value
 		}
 	}
 	return true
 }
 
-// appendStatus appends a status line and a Date header. It leaves the last line open: each further header
-// starts with its own line break.
-func appendStatus(b []byte, status int) []byte {
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
-	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nDate: "...)
-	return time.Now().UTC().AppendFormat(b, http.TimeFormat)
+// matcher returns a function that compares a header's name with another.
+func matcher(name string) func(string) bool {
+	return func(other string) bool { return len(name) == len(other) && strings.EqualFold(name, other) }
 }
 
-// appendJSONBody appends the last headers of a response, and then its body.
-func appendJSONBody(b, body []byte) []byte {
-	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
-	b = strconv.AppendInt(b, int64(len(body)), 10)
-	return append(append(b, "\r\n\r\n"...), body...)
-}
-
-// appendRefusal appends the error as a whole HTTP/1.1 response.
-func appendRefusal(e *openai.Error, b []byte) []byte {
-	b = appendStatus(b, e.Status)
-	if e.RetryAfter != "" {
-		b = append(append(b, "\r\nRetry-After: "...), e.RetryAfter...)
-	}
-	if closesConnection(e) {
-		b = append(b, "\r\nConnection: close"...)
-	}
-	return appendJSONBody(b, e.AppendJSON(make([]byte, 0, 256)))
-}
-
-// appendHTTP appends the output as the next part of an HTTP/1.1 response. A stream uses chunked encoding,
-// and its headers go before the first part.
-func (out *output) appendHTTP(b []byte, stream, first bool) []byte {
+// admit decides a request from its head. If the body is wanted, it returns a reservation for the call. Otherwise it
+// returns the server's own response: an error, or else some JSON, or else no content.
+func (s *server) admit(h *head) (t reservation, wanted bool, json []byte, e *openai.Error) {
 	switch {
-	case out.refusal != nil:
-		return appendRefusal(out.refusal, b)
-	case len(out.body) == 0:
-		return b
-	case !stream:
-		b = appendStatus(b, http.StatusOK)
-		if out.receipt != "" {
-			b = append(append(b, "\r\n"+openai.ReceiptHeader+": "...), out.receipt...)
+	case h.fromPage && h.method == http.MethodOptions: // a browser's preflight
+	case h.method != http.MethodPost || openai.DialectAt(h.path, "") == nil:
+		json, e = s.lookUp(h.method, h.path)
+	case h.length > s.MaxBody:
+		e = errTooLarge
+	case s.calls.Add(1) > int64(s.MaxCalls) || s.Overloaded != nil && s.Overloaded():
+		s.calls.Add(-1)
+		e = openai.ErrOverloaded
+	default:
+		t, wanted = reservation{server: s}, true
+	}
+	return t, wanted, json, e
+}
+
+// lookUp returns the JSON, or the error, for any request that does not ask a model.
+func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
+	name, oneModel := strings.CutPrefix(path, "/v1/models/")
+	switch {
+	case strings.HasPrefix(path, openai.ResponsesPath+"/") || strings.HasPrefix(path, "/v1/conversations"):
+		return nil, errNotStored
+	case openai.DialectAt(path, "") != nil:
+		return nil, errMethod
+	case !oneModel && path != "/v1/models":
+		return nil, errNotFound
+	case method != http.MethodGet:
+		return nil, errMethod
+	case !oneModel:
+		return appendModels(nil, s.backend.Models()), nil
+	case s.model(name) != nil:
+		return appendModel(nil, name), nil
+	}
+	return nil, openai.ErrUnknownModel
+}
+
+func appendModels(b []byte, models []*wire.Model) []byte {
+	b = append(b, `{"object":"list","data":[`...)
+	for i, m := range models {
+		if i > 0 {
+			b = append(b, ',')
 		}
-		return appendJSONBody(b, out.body)
-	case first:
-		b = append(appendStatus(b, http.StatusOK),
-			"\r\nContent-Type: text/event-stream\r\nCache-Control: no-cache\r\nTransfer-Encoding: chunked\r\n\r\n"...)
+		b = appendModel(b, m.Name)
 	}
-	b = append(strconv.AppendInt(b, int64(len(out.body)), 16), "\r\n"...)
-	b = append(append(b, out.body...), "\r\n"...)
-	if out.last {
-		b = append(b, "0\r\n\r\n"...)
+	return append(b, "]}"...)
+}
+
+func appendModel(b []byte, name string) []byte {
+	return append(openai.AppendString(append(b, `{"id":`...), name), `,"object":"model","created":0,"owned_by":"operator"}`...)
+}
+
+// describe returns the status of a response, and appends pairs of names and values to headers. first is the response's first
+// part, and describe makes any refusal in it the body. stream says whether the client asked for a stream.
+func (s *server) describe(headers []string, f form, first *output, stream bool) (status int, _ []string) {
+	status, headers = http.StatusOK, append(headers, "Date", time.Now().UTC().Format(http.TimeFormat))
+	if e := first.refusal; e != nil {
+		s.rejected(e.Code)
+		status, first.body = e.Status, e.AppendJSON(nil)
+		if e.RetryAfter != "" {
+			headers = append(headers, "Retry-After", e.RetryAfter)
+		}
 	}
-	return b
+	switch {
+	case len(first.body) == 0:
+		status = http.StatusNoContent
+	case first.refusal == nil && stream:
+		headers = append(headers, "Content-Type", "text/event-stream", "Cache-Control", "no-cache")
+	default:
+		headers = append(headers, "Content-Type", "application/json", "Content-Length", strconv.Itoa(len(first.body)))
+	}
+	if first.receipt != "" {
+		headers = append(headers, openai.ReceiptHeader, first.receipt)
+	}
+	if f.fromPage {
+		headers = append(headers, originHeaders(f.method)...)
+	}
+	if f.method == http.MethodHead {
+		first.body = nil
+	}
+	return status, headers
 }

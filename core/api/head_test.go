@@ -2,67 +2,82 @@ package api
 
 import (
 	"bufio"
-	"bytes"
-	"io"
+	"cmp"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 )
 
-const plainHeaders = "Host: x\r\ncontent-length:  2 \r\n"
+const (
+	requestLine  = "POST /v1/responses?a=b HTTP/1.1\r\n"
+	plainHeaders = "Host: x\r\ncontent-length:  2 \r\n"
+)
 
 var heads = map[string]bool{
 	plainHeaders: true,
 	plainHeaders + "Connection: Keep-Alive\r\nAuthorization: Bearer a\r\nTapseal-Receipts:\r\nX-Stainless-OS: b\r\n": true,
 	plainHeaders + "x-api-key:\r\nX-API-Key: a\r\nX-Api-Key: b\r\n":                                                  true,
+	plainHeaders + "Connection: a, Close\r\nOrigin: http://a\r\nExpect: 100-continue\r\n":                            true,
+	plainHeaders + "Not_Plain:\té\r\nUser-Agent: ai-sdk/5\r\n":                                                       true,
+	"Host: x\r\n": true,
+	"Host: x\r\nTransfer-Encoding: Chunked\r\n": true,
 
-	"Host: x\r\n":                                    false,
-	"Content-Length: 2\r\n":                          false,
-	"Host: x\r\nContent-Length: +2\r\n":              false,
-	"Host: x\r\nContent-Length: 2, 2\r\n":            false,
-	"Host: x\r\nContent-Length: 4294967298\r\n":      false,
-	plainHeaders + "Content-Length: 2\r\n":           false,
-	plainHeaders + "Transfer-Encoding: chunked\r\n":  false,
-	plainHeaders + "Transfer-Encoding : chunked\r\n": false,
-	plainHeaders + "A: b\nTransfer-Encoding: c\r\n":  false,
-	plainHeaders + " folded: a\r\n":                  false,
-	plainHeaders + "Connection: close\r\n":           false,
-	plainHeaders + "Origin: http://a\r\n":            false,
-	plainHeaders + "Expect: 100-continue\r\n":        false,
+	"Content-Length: 2\r\n":                                                   false,
+	"Host: x\r\nContent-Length: +2\r\n":                                       false,
+	"Host: x\r\nContent-Length: 2, 2\r\n":                                     false,
+	"Host: x\r\nContent-Length: 18446744073709551618\r\n":                     false,
+	"Host: x\r\nTransfer-Encoding: gzip, chunked\r\n":                         false,
+	"Host: x\r\nTransfer-Encoding: chun\u212aed\r\n":                          false,
+	"Host: x\r\nTransfer-Encoding: chunked\r\nTransfer-Encoding: chunked\r\n": false,
+	plainHeaders + "Host: y\r\n":                                              false,
+	plainHeaders + "Content-Length: 2\r\n":                                    false,
+	plainHeaders + "Transfer-Encoding: chunked\r\n":                           false,
+	plainHeaders + "Transfer-Encoding : chunked\r\n":                          false,
+	plainHeaders + "A: b\nTransfer-Encoding: c\r\n":                           false,
+	plainHeaders + "A: b\rC: d\r\n":                                           false,
+	plainHeaders + " folded: a\r\n":                                           false,
 }
 
-func TestOnlyAWholeUnambiguousHeadIsSimple(t *testing.T) {
+func TestOnlyAnUnambiguousHeadIsAccepted(t *testing.T) {
 	for headers, want := range heads {
-		data := []byte(requestLine + headers + "\r\n")
-		for n := range len(data) + 1 {
-			if _, _, simple := parseSimpleHead(data[:n]); simple != (want && n == len(data)) {
-				t.Errorf("%q: simple is %v", data[:n], simple)
-			}
+		if _, ok := parseHead(requestLine + headers + "\r\n"); ok != want {
+			t.Errorf("%q: accepted is %v", headers, ok)
 		}
 	}
 }
 
-// FuzzSimpleHead holds that net/http reads every simple head as we do, and ends it in the same place.
-func FuzzSimpleHead(f *testing.F) {
+// FuzzHead holds that net/http reads every head that we accept as we do, and ends it in the same place.
+func FuzzHead(f *testing.F) {
 	for headers := range heads {
-		f.Add(requestLine + headers + "\r\n{}")
-		f.Add(responsesRequestLine + headers + "User-Agent: ai-sdk/5\r\n\r\n{}")
+		f.Add(requestLine + headers)
+		f.Add("GET http://x/v1/models/%41 HTTP/1.0\r\n" + headers)
 	}
 	f.Fuzz(func(t *testing.T, request string) {
-		data := []byte(request)
-		got, rest, simple := parseSimpleHead(data)
-		if !simple {
+		text, _, _ := strings.Cut(request+endOfHead, endOfHead)
+		got, ok := parseHead(text + endOfHead)
+		if !ok || got.method == http.MethodConnect { // net/http reads its target in another way, and we refuse that method
 			return
 		}
-		in := bufio.NewReader(bytes.NewReader(data))
+		in := bufio.NewReader(strings.NewReader(text + endOfHead))
 		twin, err := http.ReadRequest(in)
 		if err != nil {
 			t.Fatal(err)
 		}
-		want := head{int(twin.ContentLength), twin.Header.Get(openai.ReceiptsHeader), *headersOf(twin), openai.DialectAt(twin.URL.Path, twin.UserAgent())}
-		if after, _ := io.ReadAll(in); got != want || twin.Close || !bytes.Equal(rest, after) {
-			t.Fatalf("read %+v and %q, not %+v and %q", got, rest, want, after)
+		first := func(name string) string { return cmp.Or(twin.Header.Values(name)...) }
+		old := twin.ProtoMinor == 0
+		want := head{
+			form: form{method: twin.Method, fromPage: twin.Header["Origin"] != nil, old: old, closing: twin.Close || old},
+			path: twin.URL.Path, length: int(twin.ContentLength), agent: first("User-Agent"), receipts: first(openai.ReceiptsHeader),
+			awaitsContinue: got.awaitsContinue,
+		}
+		for i, name := range link.HeaderNames {
+			want.headers[i] = first(name)
+		}
+		if got != want || in.Buffered() > 0 {
+			t.Fatalf("read %+v, not %+v with %d bytes left", got, want, in.Buffered())
 		}
 	})
 }

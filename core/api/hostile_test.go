@@ -55,9 +55,9 @@ func TestARequestWithTwoLengthsClosesItsConnection(t *testing.T) {
 	}
 	withAndWithoutTLS(t, api.Options{ClientTimeout: time.Minute}, func(s *stage) {
 		for _, request := range requests {
-			for _, onGeneralPath := range []bool{false, true} {
+			for _, afterAnother := range []bool{false, true} {
 				conn, in := s.dial("")
-				if onGeneralPath {
+				if afterAnother {
 					io.WriteString(conn, listModels)
 					s.body(s.read(in))
 				}

@@ -311,12 +311,12 @@ func (c *http2Conn) flush(w *writer) {
 	if len(w.wire) > 0 {
 		_, err = c.conn.Write(w.wire)
 	}
-	if err == nil && !last && c.socket.caughtUp() {
+	if err == nil && !last && c.socket.CaughtUp() {
 		c.disown(seen)
 		return
 	}
 	go func() {
-		if c.socket.flush() == nil && err == nil && !last {
+		if c.socket.Flush() == nil && err == nil && !last {
 			c.disown(seen)
 			return
 		}

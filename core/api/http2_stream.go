@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,9 +26,7 @@ type stream struct {
 	closed bool
 
 	// The request.
-	head        // its length is -1 if none was declared
-	method      string
-	fromPage    bool        // it has an Origin
+	head
 	reservation reservation // zero if it has none
 	began       time.Time
 	body        []byte
@@ -58,63 +55,34 @@ var connectionHeaders = []string{"connection", "keep-alive", "proxy-connection",
 
 // open begins a stream, and answers it unless it asks a model.
 func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
-	s := c.server
-	st := &stream{conn: c, id: f.StreamID, method: f.PseudoValue("method"), ended: f.StreamEnded(), head: head{length: -1}}
+	st := &stream{conn: c, id: f.StreamID, ended: f.StreamEnded(), head: head{form: form{method: f.PseudoValue("method")}, length: -1}}
 	target, err := url.ParseRequestURI(f.PseudoValue("path"))
 	malformed := err != nil || st.method == "" || f.PseudoValue("scheme") == ""
-	var agent, expects string
 	for _, field := range f.RegularFields() {
-		switch field.Name {
-		case "content-length":
-			n, err := strconv.ParseUint(field.Value, 10, strconv.IntSize-1)
-			malformed = malformed || err != nil || st.length >= 0
-			st.length = int(n)
-		case "tapseal-receipts":
-			st.receipts = cmp.Or(st.receipts, field.Value)
-		case "user-agent":
-			agent = cmp.Or(agent, field.Value)
-		case "origin":
-			st.fromPage = true
-		case "expect":
-			expects = field.Value
-		default:
-			malformed = malformed || slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
-			if place := st.headers.Place(field.Name); place != nil {
-				*place = field.Value
-			}
-		}
+		forbidden := slices.Contains(connectionHeaders, field.Name) || field.Name == "te" && field.Value != "trailers"
+		malformed = malformed || forbidden || !st.add(field.Name, field.Value)
 	}
 	if malformed {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeProtocol}
 	} else if len(c.streams) == maxStreams {
 		return http2.StreamError{StreamID: st.id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.streams[st.id], c.lastID = st, st.id
-
-	st.dialect = openai.DialectAt(target.Path, agent)
-	switch {
-	case f.Truncated:
+	c.streams[st.id], c.lastID, st.path = st, st.id, target.Path
+	if f.Truncated {
 		st.answer(nil, errHeaders)
-	case st.fromPage && st.method == http.MethodOptions:
-		st.answer(nil, nil)
-	case st.dialect == nil || st.method != http.MethodPost:
-		st.answer(s.lookUp(st.method, target.Path))
-	case st.length > s.MaxBody:
-		st.answer(nil, errTooLarge)
-	default:
-		st.reservation, st.uploading = s.admit()
-		if !st.uploading {
-			st.answer(nil, openai.ErrOverloaded)
-			break
-		}
-		if strings.EqualFold(expects, "100-continue") {
-			c.headers(st.id, ":status", "100")
-			c.ringAtTick()
-		}
-		st.began, st.ended = time.Now(), false
-		return st.receive(nil, f.StreamEnded())
+		return nil
 	}
-	return nil
+	reserved, wanted, json, e := c.server.admit(&st.head)
+	if !wanted {
+		st.answer(json, e)
+		return nil
+	}
+	if st.awaitsContinue {
+		c.headers(st.id, http.StatusContinue, nil)
+		c.ringAtTick()
+	}
+	st.reservation, st.uploading, st.began, st.ended = reserved, true, time.Now(), false
+	return st.receive(nil, f.StreamEnded())
 }
 
 // receive takes the next part of the request's body, and copies it.
@@ -171,7 +139,7 @@ func (st *stream) startInTurn() {
 			return
 		}
 		c.mu.Unlock()
-		call, e := s.start(st.dialect, body, &st.headers, st.receipts, st.wake)
+		call, e := s.start(&st.head, body, st.wake)
 		c.mu.Lock()
 		st.call = call
 		switch {
@@ -223,54 +191,28 @@ func (st *stream) answer(json []byte, e *openai.Error) {
 	st.uploading, st.body = false, nil
 	st.setDeadline(time.Time{})
 	st.accept(output{body: json, refusal: e, last: true})
-	st.head, st.method = head{}, "" // It may have no reservation, and so must not keep the client's headers while it waits.
+	st.head = head{} // It may have no reservation, and so must not keep the client's headers while it waits.
 	st.enqueue()
 	st.conn.ringAtTick()
 }
 
 // accept makes out the next part of the response, and sends the headers before the first.
 func (st *stream) accept(out output) {
+	if !st.begun && (len(out.body) > 0 || out.last) {
+		status, headers := st.conn.server.describe(make([]string, 0, 20), st.form, &out, st.call != nil && st.call.stream)
+		st.conn.headers(st.id, status, headers)
+		st.begun = true
+	}
 	st.unsent, st.last = out.body, out.last
-	if st.begun || len(out.body) == 0 && !out.last {
-		return
-	}
-	st.begun = true
-	fields := append(make([]string, 0, 20), ":status", "200", "date", time.Now().UTC().Format(http.TimeFormat))
-	if e := out.refusal; e != nil {
-		st.conn.server.rejected(e.Code)
-		fields[1], st.unsent = strconv.Itoa(e.Status), e.AppendJSON(nil)
-		if e.RetryAfter != "" {
-			fields = append(fields, "retry-after", e.RetryAfter)
-		}
-	}
-	switch {
-	case len(st.unsent) == 0:
-		fields[1] = "204"
-	case out.refusal == nil && st.call != nil && st.call.stream:
-		fields = append(fields, "content-type", "text/event-stream", "cache-control", "no-cache")
-	default:
-		fields = append(fields, "content-type", "application/json", "content-length", strconv.Itoa(len(st.unsent)))
-	}
-	if out.receipt != "" {
-		fields = append(fields, receiptField, out.receipt)
-	}
-	if st.fromPage {
-		fields = append(fields, originHeaders(st.method)...)
-	}
-	if st.method == http.MethodHead {
-		st.unsent = nil
-	}
-	st.conn.headers(st.id, fields...)
 }
 
-const receiptField = "tapseal-receipt" // [openai.ReceiptHeader], as HTTP/2 spells it
-
-// headers adds pairs of names and values to the next write. They always fit in one frame. The caller holds c.mu.
-func (c *http2Conn) headers(id uint32, fields ...string) {
+// headers adds a status and pairs of names and values to the next write. They always fit in one frame. The caller holds c.mu.
+func (c *http2Conn) headers(id uint32, status int, fields []string) {
 	c.block.Reset()
+	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
 	for f := range slices.Chunk(fields, 2) {
 		// A receipt is never sent twice, so it is kept out of the table of earlier headers.
-		_ = c.encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: f[0] == receiptField})
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: strings.ToLower(f[0]), Value: f[1], Sensitive: f[0] == openai.ReceiptHeader})
 	}
 	c.frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, id, c.block.Bytes())
 }

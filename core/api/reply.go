@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// A reply carries one call's output to a [conn], on the short path. The server's [writers] do the writing.
+// A reply carries one call's output to a [conn], in HTTP/1. The server's [writers] do the writing.
 //
 // A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation
 // and begun. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
@@ -19,21 +19,22 @@ import (
 // Output that arrives during a write therefore all goes out together in the next one. After the last write
 // the count never returns to zero, so a finished reply cannot be queued again.
 type reply struct {
-	conn    *conn
-	to      net.Conn // this, socket and writers are copied from conn, to save a cache miss on each token
-	socket  *socket
-	writers *writers
-	call    *Call
-	done    chan struct{} // closed once nothing more will be written
+	conn   *conn
+	to     net.Conn // this, socket and server are copied from conn, to save a cache miss on each token
+	socket *socket
+	server *server
+	call   *Call
+	done   chan struct{} // closed once nothing more will be written
 
 	wakes       atomic.Int64
 	reservation reservation
+	form        form
 	begun       bool // the response's headers have been written
 }
 
 // newReply returns a reply that the caller owns. The caller must call disown(1) once it has set the call.
-func newReply(c *conn, t reservation) *reply {
-	r := &reply{conn: c, to: c.Conn, socket: c.socket, writers: &c.server.writers, reservation: t, done: make(chan struct{})}
+func newReply(c *conn, f form, t reservation) *reply {
+	r := &reply{conn: c, to: c.Conn, socket: c.socket, server: c.server, reservation: t, form: f, done: make(chan struct{})}
 	r.wakes.Store(1)
 	return r
 }
@@ -41,7 +42,7 @@ func newReply(c *conn, t reservation) *reply {
 // wake tells the reply that its call has output. It never blocks.
 func (r *reply) wake() {
 	if r.wakes.Add(1) == 1 {
-		r.writers.add(r, r.begun)
+		r.server.writers.add(r, r.begun)
 	}
 }
 
@@ -49,7 +50,7 @@ func (r *reply) wake() {
 // there have been more since, the reply goes back into the writers' queue.
 func (r *reply) disown(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
-		r.writers.add(r, r.begun)
+		r.server.writers.add(r, r.begun)
 	}
 }
 
@@ -59,13 +60,9 @@ func (r *reply) flush(w *writer) {
 	seen := r.wakes.Load()
 	out := r.call.take(w.body)
 	w.body = out.body
-	if out.refusal != nil {
-		r.conn.server.rejected(out.refusal.Code)
-	}
-	w.wire = out.appendHTTP(w.wire[:0], r.call.stream, !r.begun)
-	r.begun = r.begun || len(w.wire) > 0
-	if len(w.wire) > 0 {
-		if _, err := r.to.Write(w.wire); err != nil || !r.socket.caughtUp() {
+	if len(out.body) > 0 || out.refusal != nil {
+		w.wire, r.begun = r.server.appendPart(w.wire[:0], &r.form, out, r.call.stream, !r.begun), true
+		if _, err := r.to.Write(w.wire); err != nil || !r.socket.CaughtUp() {
 			go r.awaitClient(err, seen, out.last)
 			return
 		}
@@ -77,7 +74,7 @@ func (r *reply) flush(w *writer) {
 // not read the backlog in time.
 func (r *reply) awaitClient(err error, seen int64, last bool) {
 	if err == nil {
-		err = r.socket.flush()
+		err = r.socket.Flush()
 	}
 	if err != nil {
 		r.conn.disconnect()
@@ -86,7 +83,7 @@ func (r *reply) awaitClient(err error, seen int64, last bool) {
 }
 
 // finishWrite gives up ownership after a write. After the last write, it frees the connection for the next
-// response instead.
+// response instead, or closes it.
 func (r *reply) finishWrite(seen int64, last bool) {
 	if !last {
 		r.disown(seen)
@@ -95,4 +92,7 @@ func (r *reply) finishWrite(seen int64, last bool) {
 	r.reservation.release()
 	r.conn.reply.Store(nil)
 	close(r.done)
+	if r.form.closing {
+		go r.conn.Close()
+	}
 }

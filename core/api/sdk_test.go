@@ -10,11 +10,9 @@ import (
 
 	sdk "github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
-	"github.com/openai/openai-go/v3/responses"
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -82,30 +80,6 @@ func accumulate(t *testing.T, client *sdk.Client, p sdk.ChatCompletionNewParams,
 		t.Errorf("the client missed the end of %d tool calls", calls)
 	}
 	return &all.ChatCompletion, stream.Err()
-}
-
-func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
-	for _, start := range []func(*testing.T, api.Options) *stage{newStage, newTLSStage} {
-		registry := new(monitor.Metrics)
-		s := start(t, api.Options{Metrics: registry})
-		client := s.sdk()
-		go func() {
-			for range 2 {
-				(<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: wire.Stop}, nil)
-			}
-		}()
-		const general = "tapseal_http_general_connections_total"
-		if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-		input := responses.ResponseNewParams{Model: "nano", Input: responses.ResponseNewParamsInputUnion{OfString: sdk.String("hi")}}
-		if r, err := client.Responses.New(t.Context(), input); err != nil || r.OutputText() != "a" || metric(t, registry, general) != 0 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-		if _, err := client.Models.List(t.Context()); err != nil || metric(t, registry, general) != 1 {
-			t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
-		}
-	}
 }
 
 func (s *stage) sdk() sdk.Client {

@@ -14,10 +14,9 @@
 // Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
 // shutdown.
 //
-// Every connection starts on the short path (demux.go, conn.go, socket.go, head.go, reply.go and writers.go),
-// with or without TLS. That is a minimal HTTP/1.1 server for the usual request, which it serves more cheaply
-// than net/http. It hands whatever it does not recognise to the general path (handler.go), which is net/http.
-// journal/http-server.md has the measurements behind this design. HTTP/2 is served by http2.go.
+// The server is our own, because net/http takes a goroutine's wake-up and a write for each token: see
+// journal/http-server.md and http2.md. conn.go, http1.go and reply.go are HTTP/1.1, and http2.go and http2_stream.go are
+// HTTP/2. They share head.go, socket.go and writers.go.
 package api
 
 import (
@@ -26,16 +25,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"log"
 	"net"
-	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -46,7 +42,7 @@ const (
 	idleTimeout = 2 * time.Minute
 
 	// The first smallBody bytes of a body do not count against Options.MaxBytes, so that huge uploads
-	// cannot crowd out ordinary requests. It is also the size of the short path's read buffer.
+	// cannot crowd out ordinary requests. It is also the size of a connection's read buffer.
 	smallBody = 32 << 10
 )
 
@@ -76,7 +72,7 @@ type Options struct {
 	Cut    func()        // called after the drain, to have the backend fail the calls that are still in progress
 }
 
-// A server holds the state that the short path, the general path and HTTP/2 share. It is safe for concurrent use.
+// A server holds the state that all connections share. It is safe for concurrent use.
 type server struct {
 	Options
 	backend Backend
@@ -88,7 +84,6 @@ type server struct {
 	conns        atomic.Int64 // open sockets
 	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	stopping     atomic.Bool
-	handedOver   atomic.Int64
 
 	rejected, abandoned func(why string) // each adds one to a metric
 }
@@ -113,7 +108,6 @@ func newServer(backend Backend, o Options) *server {
 	o.Metrics.Gauge("http_calls", "Requests being uploaded or answered.", monitor.Of(s.calls.Load))
 	o.Metrics.Gauge("http_large_body_bytes", "Bytes that large requests hold.", monitor.Of(s.bytes.Load))
 	o.Metrics.Gauge("http_unwritten_replies", "Replies with output that waits for a writer.", monitor.Of(s.writers.waiting))
-	o.Metrics.Counter("http_general_connections_total", "Connections that left the short path.", monitor.Of(s.handedOver.Load))
 	s.rejected = o.Metrics.CounterBy("code", "http_errors_total", "Responses with an error status.")
 	s.abandoned = o.Metrics.CounterBy("finish_reason", "http_cancelled_total", "Calls cancelled because their client left or read too slowly.")
 	return s
@@ -131,39 +125,32 @@ func maxConns() int {
 }
 
 // Serve answers clients on l until ctx ends. It then drains, closes l and every connection, and returns nil.
-// Only TCP connections take the short path, speak HTTP/2, and count against [Options.MaxConns].
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
-	web := &http.Server{
-		Handler:           s,
-		ReadHeaderTimeout: s.ClientTimeout,
-		WriteTimeout:      s.ClientTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeader,
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ConnState:         func(c net.Conn, _ http.ConnState) { setHandled(c, false) }, // it changes only between handlers
-
-		DisableGeneralOptionsHandler: true,
-
-		ErrorLog: log.New(io.Discard, "", 0), // net/http's log could quote what clients send
-	}
 	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer context.AfterFunc(ctx, func() { s.drain(web); stop() })()
+	defer context.AfterFunc(ctx, func() { s.drain(); stop() })()
+	context.AfterFunc(serving, func() { l.Close() })
 	var running sync.WaitGroup
-	running.Go(func() {
-		<-serving.Done()
-		web.Close()
-		l.Close()
-	})
-	err := web.Serve(s.newDemuxListener(serving, l, &running))
-	if ctx.Err() != nil {
-		err = nil // this is a requested shutdown, and stop will be called when the drain ends
-	} else {
-		stop()
+	defer running.Wait()
+	for {
+		accepted, err := l.Accept()
+		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno.Temporary() { // such as a lack of files
+			time.Sleep(10 * time.Millisecond)
+			continue
+		} else if err != nil && ctx.Err() != nil {
+			return nil // this is a requested shutdown, and stop is called when the drain ends
+		} else if err != nil {
+			stop()
+			return err
+		}
+		s.turns.wait(connectingStep)
+		running.Go(func() {
+			if c := s.newConn(serving, accepted); c != nil {
+				running.Go(func() { c.run(serving) }) // A TLS handshake has left this goroutine with a large stack.
+			}
+		})
 	}
-	running.Wait()
-	return err
 }
 
 // cutTimeout is how long a server waits for calls that were cut to get their errors.
@@ -174,7 +161,7 @@ const cutTimeout = 250 * time.Millisecond
 // It takes new calls meanwhile. The next process cannot have the address until this one has gone, so to refuse them
 // would stop the link for the whole drain. A load balancer that has another link stops sending them once it has
 // noticed, and Options.Linger gives it time to.
-func (s *server) drain(web *http.Server) {
+func (s *server) drain() {
 	deadline := time.Now().Add(s.Drain)
 	time.Sleep(min(s.Linger, s.Drain))
 	s.awaitIdle(deadline)
@@ -184,9 +171,6 @@ func (s *server) drain(web *http.Server) {
 		s.Cut()
 	}
 	s.awaitIdle(end)
-	ctx, cancel := context.WithDeadline(context.Background(), end)
-	defer cancel()
-	_ = web.Shutdown(ctx) // net/http sends the end of a response after its handler has returned
 }
 
 // awaitIdle returns once no call is in progress, or at the deadline.
@@ -211,15 +195,6 @@ type reservation struct {
 	bytes  int64
 }
 
-// admit returns a reservation for one more call, or false if the server already has MaxCalls or the backend is overloaded.
-func (s *server) admit() (reservation, bool) {
-	if s.calls.Add(1) > int64(s.MaxCalls) || s.Overloaded != nil && s.Overloaded() {
-		s.calls.Add(-1)
-		return reservation{}, false
-	}
-	return reservation{server: s}, true
-}
-
 // enlarge gives a body more capacity, up to limit, and reports whether that fits in MaxBytes. The bytes stay
 // reserved either way, until release is called.
 func (t *reservation) enlarge(body *[]byte, limit int) bool {
@@ -241,16 +216,16 @@ func (t *reservation) release() {
 	}
 }
 
-// start parses a request's body, which it does not keep, and hands the call to the backend. receipts
-// is the value of [openai.ReceiptsHeader]. The call invokes wake
+// start parses a request's body, which it does not keep, and hands the call to the backend. The call invokes wake
 // whenever it has output, possibly before start returns.
-func (s *server) start(d openai.Dialect, body []byte, headers *link.Headers, receipts string, wake func()) (*Call, *openai.Error) {
+func (s *server) start(h *head, body []byte, wake func()) (*Call, *openai.Error) {
 	if s.stopping.Load() {
 		return nil, openai.ErrUnavailable
 	}
-	if receipts != "" && receipts != openai.EveryRelease {
+	if h.receipts != "" && h.receipts != openai.EveryRelease {
 		return nil, errReceipts
 	}
+	d := openai.DialectAt(h.path, h.agent)
 	request, err := openai.Parse(d, body, s.MaxTokens)
 	if err != nil {
 		return nil, clientError(err)
@@ -272,8 +247,8 @@ func (s *server) start(d openai.Dialect, body []byte, headers *link.Headers, rec
 	call := &Call{
 		Salt:         salt,
 		Request:      request.Request,
-		Headers:      *headers,
-		EveryRelease: request.Stream && receipts != "",
+		Headers:      h.headers,
+		EveryRelease: request.Stream && h.receipts != "",
 		stream:       request.Stream,
 		wake:         wake,
 		encoder:      d.NewEncoder(request, salt),

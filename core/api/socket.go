@@ -5,37 +5,24 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
+	"sync/atomic"
 	"syscall"
-	"time"
 
-	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/nonblock"
 )
 
-// A socket is a client's TCP connection, which can be read and written without blocking. It lies beneath
-// crypto/tls, which must never see half of a record written. So Write always takes everything: what the
-// kernel has no room for goes into a backlog, which a goroutine sends as the client catches up.
+// A socket is a client's connection beneath TLS, which can be read and written without blocking.
 //
-// The backlog is bounded by its writers. A [reply] writes nothing more until the backlog is gone. And Read
+// Its backlog is bounded by its writers. A [reply] writes nothing more until the backlog is gone. And Read
 // waits for the same, since a client can make TLS write by sending it a key update.
 type socket struct {
-	halfCloser
-	raw    syscall.RawConn
+	nonblock.Conn
 	server *server
-
-	// ordinary makes the socket behave like any other connection, for the TLS handshake and for net/http. It
-	// changes only while nobody else uses the socket, and there is no backlog.
-	ordinary bool
+	closed atomic.Bool
 
 	// Owned by the goroutine that reads.
 	reading     readMode
 	handshaking bool
-
-	mu      sync.Mutex
-	fd      int // of the connection, or -1 once it is closed; going through raw would cost each token three cache misses
-	backlog []byte
-	cleared chan struct{} // nil if there is no backlog; closed once it has been sent, or has failed
-	err     error         // why a backlog could not be sent; no write succeeds after that
 }
 
 // A readMode says how far [socket.Read] goes to find bytes.
@@ -51,41 +38,21 @@ const (
 // crypto/tls can carry on after one.
 var errWouldBlock = os.ErrDeadlineExceeded
 
-// newSocket returns a socket that starts out ordinary. It fails if the server already has [Options.MaxConns].
-func newSocket(tcp *net.TCPConn, server *server) (*socket, error) {
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	if server.conns.Add(1) > int64(server.MaxConns) {
-		server.conns.Add(-1)
-		return nil, openai.ErrOverloaded
-	}
-	s := &socket{halfCloser: tcp, raw: raw, server: server, ordinary: true}
-	_ = raw.Control(func(fd uintptr) { s.fd = int(fd) }) // cannot fail, since nobody else could have closed it
-	return s, nil
-}
-
 func (s *socket) Close() error {
-	s.mu.Lock()
-	if s.fd >= 0 {
+	if !s.closed.Swap(true) {
 		s.server.conns.Add(-1)
 	}
-	s.fd = -1 // first, because another connection can get the number as soon as this one is closed
-	s.mu.Unlock()
-	return s.halfCloser.Close()
+	return s.Conn.Close()
 }
 
-// Read returns bytes only when it is their turn to be handled. Whatever a client makes the server do, in TLS, in HTTP/2 or
-// on the short path, begins here.
+// Read returns bytes only when it is their turn to be handled. Whatever a client makes the server do, in TLS or in
+// either version of HTTP, begins here.
 func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.read(b)
 	switch turns := &s.server.turns; {
 	case n == 0:
 	case s.handshaking:
 		turns.wait(connectingStep)
-	case s.ordinary:
-		turns.wait(generalStep)
 	case n > smallStep:
 		turns.wait(costlyStep)
 	default:
@@ -98,13 +65,13 @@ func (s *socket) read(b []byte) (n int, err error) {
 	if s.reading == readNothing {
 		return 0, errWouldBlock
 	}
-	if s.flush() != nil {
+	if s.Flush() != nil {
 		return 0, net.ErrClosed
 	}
-	if s.reading == readBlocking {
-		return s.halfCloser.Read(b)
+	if s.reading == readBlocking || s.Raw == nil {
+		return s.Conn.Read(b)
 	}
-	closed := s.raw.Control(func(fd uintptr) {
+	closed := s.Raw.Control(func(fd uintptr) {
 		for err = syscall.EINTR; err == syscall.EINTR; {
 			n, err = syscall.Read(int(fd), b)
 		}
@@ -120,67 +87,5 @@ func (s *socket) read(b []byte) (n int, err error) {
 	return 0, net.ErrClosed
 }
 
-// Write never blocks, unless the socket is ordinary.
-func (s *socket) Write(b []byte) (int, error) {
-	if s.ordinary {
-		return s.halfCloser.Write(b)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.err != nil {
-		return 0, s.err
-	}
-	if s.cleared != nil {
-		s.backlog = append(s.backlog, b...)
-		return len(b), nil
-	}
-	n, _ := syscall.Write(s.fd, b) // if it fails, sendBacklog will meet the same error
-	if n < len(b) {
-		s.backlog, s.cleared = append(s.backlog, b[max(n, 0):]...), make(chan struct{})
-		go s.sendBacklog()
-	}
-	return len(b), nil
-}
-
-// sendBacklog writes until the backlog is empty, or the timeout has passed.
-func (s *socket) sendBacklog() {
-	_ = s.SetWriteDeadline(time.Now().Add(s.server.ClientTimeout))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for len(s.backlog) > 0 && s.err == nil {
-		next := s.backlog
-		s.backlog = nil
-		s.mu.Unlock()
-		_, err := s.halfCloser.Write(next)
-		s.mu.Lock()
-		s.err = err
-	}
-	close(s.cleared)
-	s.backlog, s.cleared = nil, nil
-}
-
-// caughtUp reports whether the kernel has taken all that was written.
-func (s *socket) caughtUp() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.cleared == nil && s.err == nil
-}
-
-// flush waits until the kernel has taken all that was written before it, or returns why it never will.
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if cleared := s.cleared; cleared != nil {
-		s.mu.Unlock()
-		<-cleared
-		s.mu.Lock()
-	}
-	return s.err
-}
-
 // timedOut reports whether the client failed to read a backlog in time.
-func (s *socket) timedOut() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return errors.Is(s.err, os.ErrDeadlineExceeded)
-}
+func (s *socket) timedOut() bool { return errors.Is(s.Err(), os.ErrDeadlineExceeded) }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -29,10 +28,9 @@ func (d dribbler) Write(b []byte) (n int, err error) {
 	return n, err
 }
 
-func TestRecordsThatArriveInPartsStayOnTheShortPath(t *testing.T) {
+func TestRecordsThatArriveInPartsAreServed(t *testing.T) {
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-		registry := new(monitor.Metrics)
-		s := newTLSStage(t, api.Options{Metrics: registry, ClientTimeout: time.Minute})
+		s := newTLSStage(t, api.Options{ClientTimeout: time.Minute})
 		config := s.tls
 		config.MaxVersion, s.tls = version, nil
 		tcp, _ := s.dial("")
@@ -47,9 +45,6 @@ func TestRecordsThatArriveInPartsStayOnTheShortPath(t *testing.T) {
 			if got := s.body(s.read(in)); !strings.Contains(string(call.Request.Prompt), word) || !strings.Contains(got, word) {
 				t.Errorf("%s: the prompt was %s, and the answer %s", tls.VersionName(version), call.Request.Prompt, got)
 			}
-		}
-		if n := metric(t, registry, "tapseal_http_general_connections_total"); n != 0 {
-			t.Errorf("%s: %v connections were passed on", tls.VersionName(version), n)
 		}
 	}
 }
@@ -93,7 +88,7 @@ func TestAClientThatStopsReadingOneLargeReleaseIsASlowReader(t *testing.T) {
 
 func TestAnOpenStreamKeepsNoCopyOfItsRequest(t *testing.T) {
 	// Both ends hold about 13 KB together, and crypto/tls keeps 42 more once it has read a full record. The request's body, or
-	// the short path's read buffer, would add at least 32.
+	// the connection's read buffer, would add at least 32.
 	const streams, limit = 100, 64 << 10
 	s := newTLSStage(t, api.Options{ClientTimeout: time.Minute})
 	s.tls.DynamicRecordSizingDisabled = true

@@ -36,7 +36,7 @@ const (
 	cheapStep stepKind = iota
 	costlyStep
 	connectingStep // accepting a connection, or its TLS handshake
-	generalStep    // a step of HTTP/2 or of net/http, where one read can bring hundreds of requests
+	generalStep    // a frame of HTTP/2 or a pipelined request, since one read can bring hundreds of requests
 	stepKinds
 )
 
@@ -116,8 +116,7 @@ func (t *turns) queued() int64 {
 }
 
 // largeTurns limits the parsing and hashing of requests of more than largestStep bytes, each of which can take a few tenths
-// of a second, to half of the threads that the process runs at the time. Such requests never take the short path, which would
-// not notice if their clients left while they wait.
+// of a second, to half of the threads that the process runs at the time.
 type largeTurns struct {
 	first   chan struct{} // has room for one value, which the request that has waited longest puts there
 	running atomic.Int32

@@ -12,7 +12,7 @@ import (
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
 const writerBatch = 16
 
-// writers is a small pool of goroutines that write to the sockets of the short path and of HTTP/2. They start
+// writers is a small pool of goroutines that write to the clients' sockets. They start
 // on demand, and exit when the queues are empty. The tap releases output for many clients at the same
 // moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
 //

@@ -35,10 +35,10 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 // TLS handshake (ALPN): a framed stream (stream.go), or the exchange of amendments (gossip.go).
 // ServerHandshake serves those itself, and returns only when the call has ended.
 func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	under := &socket{Conn: raw}
+	under := newSocket(raw)
 	// Server.Stop waits for every handshake. Close the connection when the server stops, so that a stranger
 	// who stalls a handshake cannot delay that.
-	unwatch := context.AfterFunc(h.server.running, func() { raw.Close() })
+	unwatch := context.AfterFunc(h.server.running, func() { under.Close() })
 	secure, auth, err := h.TransportCredentials.ServerHandshake(under)
 	unwatch()
 	if err != nil {

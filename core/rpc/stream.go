@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -95,11 +96,11 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 	if err != nil {
 		return nil, err
 	}
-	under, config := &socket{Conn: raw}, e.TLS(name)
+	under, config := newSocket(raw), e.TLS(name)
 	config.NextProtos = []string{streamProtocol + method}
 	secure := tls.Client(under, config)
 	if err := secure.HandshakeContext(attempt); err != nil {
-		raw.Close()
+		under.Close()
 		e.introduce(attempt, name)
 		return nil, err
 	}
@@ -119,7 +120,7 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 func (e *Endpoint) newStream(ctx context.Context, peer wire.Node, conn io.ReadWriteCloser, under *socket) *Stream {
 	s := &Stream{endpoint: e, peer: peer, conn: conn, reader: conn, socket: under}
 	s.ctx, s.fail = context.WithCancelCause(context.WithValue(ctx, streamKey{}, s))
-	s.check(under.takeOver())
+	under.takeOver()
 	go func() {
 		defer conn.Close()
 		s.heartbeat()
@@ -197,12 +198,14 @@ func (s *Stream) post(messages ...proto.Message) {
 	s.check(s.socket.push())
 }
 
-// SendMsg is like Post, but has backpressure: it first waits while more than streamWindow bytes are queued
-// for the peer.
+// SendMsg is like Post, but has backpressure: if more than streamWindow bytes are queued for the peer, it first
+// waits until they have left.
 func (s *Stream) SendMsg(m any) error {
-	s.waiting.Add(1)
-	s.socket.await()
-	s.waiting.Add(-1)
+	if queued, _ := s.socket.Push(); queued > streamWindow {
+		s.waiting.Add(1)
+		s.check(s.socket.Flush())
+		s.waiting.Add(-1)
+	}
 	s.Post(m.(proto.Message))
 	return context.Cause(s.ctx)
 }
@@ -225,7 +228,7 @@ func (s *Stream) queue(kind byte, appendBody func([]byte) ([]byte, error)) {
 		_, err = s.conn.Write(packet)
 	}
 	s.check(err)
-	s.out = emptied(packet)
+	s.out = nonblock.Emptied(packet)
 }
 
 // RecvMsg waits for the next message. After an error, which may be the handler's status, the stream has ended.
@@ -237,7 +240,7 @@ func (s *Stream) RecvMsg(m any) error {
 	defer s.waiting.Add(-1)
 	for {
 		kind, body, err := readPacket(s.reader, s.in)
-		s.in = emptied(body)
+		s.in = nonblock.Emptied(body)
 		switch {
 		case err != nil:
 			return s.check(err)

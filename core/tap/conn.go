@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/nonblock"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -23,7 +24,6 @@ const (
 	batchInterval = 500 * time.Microsecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
-	keptBatch     = 1 << 20  // bytes in the largest buffer that is kept for the next batch of them
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 	maxLacks      = 32 << 10 // bytes of conn.lacks, which every admission searches
 )
@@ -126,10 +126,7 @@ func (c *conn) send(ctx context.Context) error {
 		batch := c.batch
 		c.batch, c.queued = link.RequestBatch{}, 0
 		c.session.mu.Unlock()
-		if cap(data) > keptBatch {
-			data = nil
-		}
-		data = canon.Append(data[:0], batch.Code)
+		data = canon.Append(nonblock.Emptied(data), batch.Code)
 	}
 }
 

@@ -32,7 +32,7 @@ func within(name string, trees ...string) bool {
 // allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"audit", "core/wire", "core/canon", "core/config", "core/monitor", "core/socket", "core/quorum", "internal/accord", "core/node", "internal/ledger",
+		"audit", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/quorum", "internal/accord", "core/node", "internal/ledger",
 		"internal/disk", "internal/nodedisk", "core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/raftkvpb", "proto/tickpb", "core/proto/replicapb",
 		"js", // only files, which the console sends to browsers

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/tapseal/tapseal/core/nonblock"
 )
 
 var mergeFor, _ = time.ParseDuration(os.Getenv("TAPSEAL_MERGE"))
@@ -17,7 +19,7 @@ var mergeFor, _ = time.ParseDuration(os.Getenv("TAPSEAL_MERGE"))
 // serveHTTP2 serves a connection with the server that net/http bundles.
 func (c *conn) serveHTTP2(ctx context.Context, unread io.Reader) {
 	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
-	c.socket.ordinary = true
+	c.socket.SetMode(nonblock.Blocking)
 	_ = c.SetDeadline(time.Time{})
 	// With the default window of a megabyte, a busy connection would spend writes on renewing it.
 	stock := &http2.Server{MaxUploadBufferPerConnection: 1 << 30, MaxReadFrameSize: 16 << 10, IdleTimeout: idleTimeout}

@@ -327,7 +327,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// TryWrite is a write that must not block, for which package rpc would make a system call on a real connection.
+// TryWrite is a write that must not block, for which package nonblock would make a system call on a real connection.
 func (c *conn) TryWrite(b []byte) int {
 	n, _ := c.Write(b)
 	return n

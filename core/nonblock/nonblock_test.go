@@ -1,4 +1,4 @@
-package api
+package nonblock
 
 import (
 	"io"
@@ -21,17 +21,14 @@ func TestAWriteToAClosedSocketReachesNoOtherClient(t *testing.T) {
 		t.Cleanup(func() { client.Close() })
 		return client
 	}
-	server := newServer(nil, Options{})
-	accept := func() *socket {
+	accept := func() *Conn {
 		tcp, err := l.AcceptTCP()
 		if err != nil {
 			t.Fatal(err)
 		}
-		s, err := newSocket(tcp, server)
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.ordinary = false
+		s := new(Conn)
+		s.Init(tcp, 0)
+		s.SetMode(Direct)
 		return s
 	}
 	for range 100 { // Something else in the process may take the descriptor first.
@@ -42,7 +39,7 @@ func TestAWriteToAClosedSocketReachesNoOtherClient(t *testing.T) {
 		next := accept()
 		reused := next.fd == fd
 		_, _ = old.Write([]byte("a secret"))
-		if old.flush() == nil {
+		if old.Flush() == nil {
 			t.Error("the write did not fail")
 		}
 		next.Close()

@@ -1,33 +1,21 @@
 package api
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// maxDrain is how much of a refused request's body the server reads and discards. Many clients read nothing
-// until they have sent the whole body, and would otherwise see a broken connection instead of the error.
-const maxDrain = 8 * openai.MaxBody
-
-// ServeHTTP is the general path, on net/http. It serves every request in HTTP/1 that the short path
-// ([conn]) leaves to it.
+// ServeHTTP serves one request for the stock server.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.turns.wait(generalStep) // one read can bring hundreds of requests
-	setHandled(r.Context().Value(connKey{}), true)
-	if !r.ProtoAtLeast(1, 1) { // net/http ignores such a request's Transfer-Encoding, and a proxy might not
-		w.Header().Set("Connection", "close")
-	}
 	d := openai.DialectAt(r.URL.Path, r.UserAgent())
 	wantsAnswer := d != nil && r.Method == http.MethodPost
 	if !wantsAnswer || r.Header.Get("Expect") != "" { // "100 Continue" is a response too
@@ -45,7 +33,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if wantsAnswer {
-		if e := s.complete(d, w, r, control); e != nil {
+		if e := s.complete(w, r, control); e != nil {
 			s.awaitTick()
 			s.refuse(w, r, control, e)
 		}
@@ -56,35 +44,17 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// lookUp returns the JSON, or the error, for any request that does not ask a model.
-func (s *server) lookUp(method, path string) ([]byte, *openai.Error) {
-	name, oneModel := strings.CutPrefix(path, "/v1/models/")
-	switch {
-	case strings.HasPrefix(path, openai.ResponsesPath+"/") || strings.HasPrefix(path, "/v1/conversations"):
-		return nil, errNotStored
-	case openai.DialectAt(path, "") != nil:
-		return nil, errMethod
-	case !oneModel && path != "/v1/models":
-		return nil, errNotFound
-	case method != http.MethodGet:
-		return nil, errMethod
-	case !oneModel:
-		return appendModels(nil, s.backend.Models()), nil
-	case s.model(name) != nil:
-		return appendModel(nil, name), nil
-	}
-	return nil, openai.ErrUnknownModel
-}
-
 // complete serves one request for an answer. If it returns an error, it has written nothing, and the caller sends
 // the error.
-func (s *server) complete(d openai.Dialect, w http.ResponseWriter, r *http.Request, control *http.ResponseController) *openai.Error {
-	if r.ContentLength > int64(s.MaxBody) {
-		return errTooLarge
+func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.ResponseController) *openai.Error {
+	h := &head{form: form{method: r.Method}, path: r.URL.Path}
+	for name := range r.Header {
+		h.add(name, r.Header.Get(name))
 	}
-	reserved, ok := s.admit()
-	if !ok {
-		return openai.ErrOverloaded
+	h.length = int(r.ContentLength)
+	reserved, wanted, _, e := s.admit(h)
+	if !wanted {
+		return e
 	}
 	defer reserved.release()
 	_ = control.SetWriteDeadline(time.Time{}) // only writes are timed, never the wait for the backend
@@ -95,7 +65,7 @@ func (s *server) complete(d openai.Dialect, w http.ResponseWriter, r *http.Reque
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, e := s.startInTurn(d, body, r, func() {
+	call, e := s.startInTurn(h, body, r, func() {
 		select {
 		case woken <- struct{}{}:
 		default:
@@ -150,7 +120,7 @@ func (s *server) complete(d openai.Dialect, w http.ResponseWriter, r *http.Reque
 }
 
 // startInTurn waits until the request may be parsed, and then starts it, unless its client has left by then.
-func (s *server) startInTurn(d openai.Dialect, body []byte, r *http.Request, wake func()) (*Call, *openai.Error) {
+func (s *server) startInTurn(h *head, body []byte, r *http.Request, wake func()) (*Call, *openai.Error) {
 	if len(body) > largestStep {
 		if s.large.begin(r.Context().Done()) {
 			defer s.large.end()
@@ -161,16 +131,7 @@ func (s *server) startInTurn(d openai.Dialect, body []byte, r *http.Request, wak
 	if r.Context().Err() != nil {
 		panic(http.ErrAbortHandler)
 	}
-	return s.start(d, body, headersOf(r), r.Header.Get(openai.ReceiptsHeader), wake)
-}
-
-// headersOf returns those headers of a request that the operator gets.
-func headersOf(r *http.Request) *link.Headers {
-	var headers link.Headers
-	for i, name := range link.HeaderNames {
-		headers[i] = cmp.Or(r.Header.Values(name)...)
-	}
-	return &headers
+	return s.start(h, body, wake)
 }
 
 // refuse answers a request for an answer with an error, and then discards what is left of the
@@ -207,19 +168,4 @@ func writeJSON(w http.ResponseWriter, status int, body []byte) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // a client that has gone needs nothing more
-}
-
-func appendModels(b []byte, models []*wire.Model) []byte {
-	b = append(b, `{"object":"list","data":[`...)
-	for i, m := range models {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = appendModel(b, m.Name)
-	}
-	return append(b, "]}"...)
-}
-
-func appendModel(b []byte, name string) []byte {
-	return append(openai.AppendString(append(b, `{"id":`...), name), `,"object":"model","created":0,"owned_by":"operator"}`...)
 }
