@@ -86,7 +86,7 @@ a fuzzer that cannot sign never gets past the first check.
 | `lab/load` | `FuzzReadResponse` 540,865 |
 | `lab/model` | `FuzzReplay` 2,290,171 |
 | `internal/office/console` | **`FuzzAddresses`** 403,717; `FuzzComplaint` 499,814 |
-| `core/openai` | `FuzzAppendString` 264,012; **`FuzzConnection`** 59,955; `FuzzParseRequest` 332,623; `FuzzSimpleHead` 287,846; `FuzzReadAnswer` 333,548 |
+| `core/openai` | `FuzzAppendString` 264,012; **`FuzzConnection`** 59,955; `FuzzParseRequest` 332,623; `FuzzHead` 287,846; `FuzzReadAnswer` 333,548 |
 | `internal/operator/retention` | `FuzzSegment` 413,557 |
 | `internal/operator/shard` | `FuzzParse` 2,716,859 |
 | `internal/operator/vault/store` | `FuzzFiles` 926,642 |

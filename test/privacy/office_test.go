@@ -32,9 +32,9 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// allMethods returns the full name of every method of every service in proto/.
+// allMethods returns the full name of every method of every service in proto/ and core/proto/.
 func allMethods(t *testing.T) (methods []string) {
-	unseen := must(filepath.Glob("../../proto/*/*.proto"))
+	unseen := slices.Concat(must(filepath.Glob("../../proto/*/*.proto")), must(filepath.Glob("../../core/proto/*/*.proto")))
 	for file := range protoregistry.GlobalFiles.RangeFiles {
 		i := slices.IndexFunc(unseen, func(path string) bool { return strings.HasSuffix(path, "/"+file.Path()) })
 		if i < 0 {

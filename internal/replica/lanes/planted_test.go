@@ -113,7 +113,7 @@ func TestFalseNumbersGetThroughPlantedFaults(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"catch up with one source's numbers", "numbers.go", "len(numbers)-2", "len(numbers)-1"},
 		{"give up a number on one word", "join.go", "knew >= 2", "knew >= 1"},
-		{"let a reply spoil sets that it is not in", "../../../proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
+		{"let a reply spoil sets that it is not in", "../../../core/proto/lanepb/quorum.go", "s.Has(j) &&", "j >= 0 &&"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarAboutIncarnations$", fmt.Sprint("-schedules=", longSchedules))
