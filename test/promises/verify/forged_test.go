@@ -80,7 +80,7 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 	public := func(of string) []byte { return key(of)[32:] }
 	amendment := func(number, from uint64, operator, office string) []byte {
 		body := slices.Concat(u64(number), u64(from), name(""), make([]byte, 5*32), u64(1), make([]byte, 8*8+4*4+5*8+4+40+1), u32(0),
-			u32(1), name("checker-0"), name("checker"), public("a new key"), name(""), name(""), u32(0))
+			u32(1), name("checker-0"), name("checker"), public("a new key"), name(""), name(""), u32(0), name(""))
 		signed := a.sign("amendment", office, body, ed25519.Sign(key(operator), append(a.domain("agreement"), body...)))
 		return fmt.Appendf(nil, "[[amendment]]\nsigned = '%s'", base64.StdEncoding.EncodeToString(append(name("amendment"), signed...)))
 	}
