@@ -14,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
+	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
@@ -120,7 +121,7 @@ func (r recording) spoilt() (all []recording) {
 var (
 	allPythonLibraries = []string{"openai", "async_openai", "langchain", "litellm", "agents", "pydantic_ai"}
 
-	streamedStructure = quickStart{"streamed structured", 1, `"response_format":{"type":"json_schema"`}
+	pythonQuickStarts = slices.Concat(quickStarts, []quickStart{{"streamed structured", 1, `"response_format":{"type":"json_schema"`}})
 )
 
 // pythonLibraries returns the named libraries of testdata/python. Their scripts get the given settings in their environment.
@@ -143,11 +144,15 @@ func pythonLibraries(t *testing.T, names []string, settings ...string) map[strin
 func TestTheQuickStartsOfThePythonLibrariesWork(t *testing.T) {
 	t.Parallel()
 	libraries := pythonLibraries(t, allPythonLibraries)
-	c := harness.Start(t, "--taps=1", "--vaults=3")
+	runPythonQuickStarts(t, harness.Start(t, "--taps=1", "--vaults=3"), "nano", pythonQuickStarts, libraries)
+}
+
+// runPythonQuickStarts also demands that every sample matches afterwards, and that every receipt holds.
+func runPythonQuickStarts(t *testing.T, c *harness.Cluster, model string, cases []quickStart, libraries map[string]library) {
 	link := serve(t, harness.Retrying(c.Links[0]).ServeHTTP)
-	answers := runQuickStarts(t, link, "nano", slices.Concat(quickStarts, []quickStart{streamedStructure}), libraries)
+	answers := runQuickStarts(t, link, model, cases, libraries)
 	byTool := []quickStart{{"structured by tool", 1, `"tool_choice":"required"`}}
-	answers = append(answers, runQuickStarts(t, link, "nano", byTool, pythonLibraries(t, []string{"pydantic_ai"}))...)
+	answers = append(answers, runQuickStarts(t, link, model, byTool, map[string]library{"pydantic_ai": libraries["pydantic_ai"]})...)
 	c.WantClean()
 	c.WantSealed(answers...)
 }
@@ -166,4 +171,15 @@ func TestThePythonLibrariesCheckReceiptsAndFailClosed(t *testing.T) {
 	testCheckedLibraries(t, func(t *testing.T, user receipt.Config) map[string]library {
 		return pythonLibraries(t, names, "TAPSEAL_CONSOLE="+user.Console, "TAPSEAL_ACCORD="+user.AccordID)
 	})
+}
+
+// The small trained model neither reasons nor reads images.
+func TestTheQuickStartsOfThePythonLibrariesWorkOnVLLM(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	libraries := pythonLibraries(t, allPythonLibraries)
+	server := enginetest.Start(t, enginetest.Config{VLLM: true})
+	c := harness.Start(t, "--taps=1", "--vaults=3", "--engine", realModel+"="+server.URL, "--replay-engine", realModel+"="+server.URL)
+	cases := slices.DeleteFunc(slices.Clone(pythonQuickStarts), func(q quickStart) bool { return q.name == "image" || q.name == "reasoning" })
+	runPythonQuickStarts(t, c, realModel, cases, libraries)
 }

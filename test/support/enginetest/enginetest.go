@@ -170,15 +170,15 @@ func Start(t testing.TB, c Config) *Server {
 // Launch is Start without the wait, so that several servers can load at once.
 func Launch(t testing.TB, c Config) *Server {
 	t.Helper()
-	s := &Server{t: t, port: freePort(t), log: filepath.Join(t.TempDir(), "engine.log")}
+	s := &Server{t: t, port: FreePort(t), log: filepath.Join(t.TempDir(), "engine.log")}
 	s.URL = "http://127.0.0.1:" + s.port
 	t.Cleanup(s.Kill)
 	s.launch(c)
 	return s
 }
 
-// freePort returns a port below those that the kernel hands out, so that it stays free across a restart.
-func freePort(t testing.TB) string {
+// FreePort returns a port below those that the kernel hands out, so that it stays free across a restart.
+func FreePort(t testing.TB) string {
 	for range 100 {
 		port := strconv.Itoa(5000 + rand.IntN(4000))
 		listener, err := net.Listen("tcp", "127.0.0.1:"+port)

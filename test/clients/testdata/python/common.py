@@ -1,6 +1,7 @@
 """What the quick-starts of all the libraries ask, and how their results are checked."""
 
 import os
+from typing import Literal
 
 import tapseal
 from pydantic import BaseModel
@@ -15,9 +16,10 @@ IMAGE = "data:image/png;base64,iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAAD
 
 
 class CalendarEvent(BaseModel):
-    name: str
-    date: str
-    participants: list[str]
+    # A small model might never end a free string or a list.
+    name: Literal["science fair", "concert"]
+    day: Literal["Friday", "Saturday"]
+    is_public: bool
 
 
 def get_weather(city: str) -> str:
