@@ -178,7 +178,9 @@ func TestTheQuickStartsOfThePythonLibrariesWorkOnVLLM(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	libraries := pythonLibraries(t, allPythonLibraries)
-	server := enginetest.Start(t, enginetest.Config{VLLM: true})
+	// Left free to, so small a model fills its context with the white space between two members of an object.
+	compactJSON := []string{"--structured-outputs-config", `{"backend":"xgrammar","disable_any_whitespace":true}`}
+	server := enginetest.Start(t, enginetest.Config{VLLM: true, Flags: compactJSON})
 	c := harness.Start(t, "--taps=1", "--vaults=3", "--engine", realModel+"="+server.URL, "--replay-engine", realModel+"="+server.URL)
 	cases := slices.DeleteFunc(slices.Clone(pythonQuickStarts), func(q quickStart) bool { return q.name == "image" || q.name == "reasoning" })
 	runPythonQuickStarts(t, c, realModel, cases, libraries)
