@@ -174,6 +174,7 @@ func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
 	c := harness.Start(t, "--vaults=3", withToken, "--release-tick=100ms", "--pace=100")
 	user := asUser(t, c)
 	saved := slices.Concat(saveAnswers(t, checkInGo, user, c.Links[0]), saveAnswers(t, checkInJavaScript, user, c.Links[0]))
+	t.Run("Python", func(t *testing.T) { saveAnswers(t, checkInPython("sync"), user, c.Links[0]) })
 	waitForAll(t, "sealed", user, writeLines(t, saved...))
 	for _, e := range proveWithEach(t, user, saved) {
 		var proof audit.Inclusion
