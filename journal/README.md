@@ -180,3 +180,5 @@ Entries are left as they were written. The older ones use these words, and paths
 - [New weights under the same name](model-updates.md): the tap names the profile, and four rules go.
 - [Explaining a mismatch](explain.md): what vaults keep, and how verdicts reach them.
 - [vLLM, and a real model](vllm.md): batches of one on processors, a middleware against joined tokens, and a verdict for answers that the engine rejects.
+| [python](python.md) | How does a Python user refuse an answer with no receipt? | One argument: an HTTP client that checks each event once, with a running hash |
+| [accounts](accounts.md) | How does an operator do keys, limits and billing? | Five more refusals, nine headers, signed keys, and a meter outside that reads receipts |
