@@ -4,9 +4,10 @@ import litellm
 import with_openai
 from common import EVENT_TEXT, MODEL, QUESTION, CalendarEvent, user, want_event, want_text
 
-# LiteLLM only pretends to stream the Responses API for a model that it does not know.
+# LiteLLM only pretends to stream the Responses API for a model that it does not know. Once it knows one, it must be told of
+# its reasoning too.
 MODEL = f"openai/{MODEL}"
-litellm.register_model({MODEL: {"litellm_provider": "openai", "supports_native_streaming": True}})
+litellm.register_model({MODEL: {"litellm_provider": "openai", "supports_reasoning": True, "supports_native_streaming": True}})
 
 
 class Chat(with_openai.Chat):
