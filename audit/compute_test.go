@@ -215,22 +215,3 @@ func TestTheBoundOnOtherWorkCoversTheTraining(t *testing.T) {
 		t.Errorf("with nothing held back, the unexplained share covered the training in %d of %d trials", shareCovered, trials/2)
 	}
 }
-
-func TestASalvagedFailureViolatesTheComputeClaimOnceAndOnlyInItsPeriod(t *testing.T) {
-	a, e := computeAccord(t), busyEvidence()
-	salvaged := *e.Epochs[2]
-	salvaged.ByCredit = audit.Verdicts{Challenges: 3000, Match: 2998, Mismatch: 2}
-	e.Salvaged = []*audit.Summary{&salvaged}
-	want := func(when string, state audit.ClaimState, because string) {
-		t.Helper()
-		c := audit.Assess(a, e).Claims
-		if c.Compute.State != state || !strings.Contains(c.Compute.Because, because) || c.Answers.State != audit.Holds {
-			t.Errorf("%s: answers %s, and compute %s: %s", when, c.Answers.State, c.Compute.State, c.Compute.Because)
-		}
-	}
-	want("only salvaged", audit.Violated, "2 random samples found credit")
-	e.Epochs[2].ByCredit = salvaged.ByCredit
-	want("also in the ledger", audit.Violated, "2 random samples found credit")
-	e.From = e.Epochs[4].Time
-	want("before the period", audit.Holds, "")
-}

@@ -30,6 +30,8 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Attestation) },
 	func() Fact { return new(Note) },
 	func() Fact { return new(Published) },
+	func() Fact { return new(Endorsement) },
+	func() Fact { return new(Certificate) },
 }
 
 // ParseFact decodes a fact of any kind, which it does not verify.

@@ -132,10 +132,6 @@ type Evidence struct {
 	// miscounted.
 	Epochs []*Summary
 
-	// Salvaged are counts, made in the same way, of epochs whose verdicts may be missing from Epochs because the ledger could
-	// not be read. Only their mismatches and missed reveals are used.
-	Salvaged []*Summary
-
 	// Probes returns an upper bound on how many exchanges in the epochs from first to last were the
 	// checkers' own probes: see [ProbesIn]. If it is nil, all traffic counts as customers'.
 	Probes func(first, last uint64) uint64
@@ -230,7 +226,7 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
-	failures := describeFailures(e.withSalvaged(due), "did not match the declared model", ByRequest, ByByte)
+	failures := describeFailures(due, "did not match the declared model", ByRequest, ByByte)
 	stalled := e.stalled(a)
 	switch {
 	case failures != "":
@@ -250,18 +246,6 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		}
 	}
 	return c
-}
-
-// withSalvaged returns the given epochs, followed by the period's salvaged ones whose failures they do not already show.
-func (e Evidence) withSalvaged(epochs []*Summary) []*Summary {
-	all := slices.Clone(epochs)
-	for _, epoch := range e.Salvaged {
-		counted := slices.ContainsFunc(epochs, func(d *Summary) bool { return d.Epoch == epoch.Epoch && d.Failures() > 0 })
-		if !counted && e.Coverage.reaches(epoch, e.From) && !e.Coverage.isAfter(epoch.Epoch) {
-			all = append(all, epoch)
-		}
-	}
-	return all
 }
 
 // describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
@@ -143,24 +142,6 @@ func (ch *Challenge) code(c *canon.Coder) {
 	ch.Proof.Code(c)
 	canon.Optional(c, &ch.Reveal, wire.CodeSigned)
 	canon.List(c, &ch.Votes, wire.CodeSigned)
-}
-
-// Add merges verified reveals and votes of the challenge into it, and reports whether that changed it. If there are
-// several reveals, it keeps the one that most checkers voted on. It does not modify the old list of votes.
-func (ch *Challenge) Add(reveals []*Reveal, votes []Vote) (changed bool) {
-	old, all := *ch, slices.Concat(votes, ch.Votes)
-	slices.SortStableFunc(all, func(v, w Vote) int { return strings.Compare(v.Signer, w.Signer) })
-	if old.Reveal != nil {
-		reveals = slices.Concat([]*Reveal{old.Reveal}, reveals)
-	}
-	for i, r := range reveals {
-		cast := slices.DeleteFunc(slices.Clone(all), func(v Vote) bool { return v.Blob != r.Blob })
-		cast = slices.CompactFunc(cast, func(v, w Vote) bool { return v.Signer == w.Signer })
-		if i == 0 || len(cast) > len(ch.Votes) {
-			ch.Reveal, ch.Votes = r, cast
-		}
-	}
-	return ch.Reveal != old.Reveal || !slices.Equal(ch.Votes, old.Votes)
 }
 
 // Verdict returns the challenge's verdict, or Undecided.

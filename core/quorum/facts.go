@@ -2,16 +2,19 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -27,24 +30,21 @@ const maxBatchBytes = 8 << 20
 // used up its quota of bytes (see package rpc). This is half of that quota, so an upload is never held up halfway.
 const MaxUploads = wire.LargestOpening
 
-// Submit writes signed facts, such as votes or an amendment, to the ledger. It returns one result for each
-// fact: nil if the ledger has stored it, now or earlier, and otherwise ErrConflict, ErrFrozen or
-// ErrRejected.
+// Submit gives the replicas an amendment to decide on, or else facts to save, such as votes. It returns one result for each: nil if
+// a majority has it on disk, and otherwise ErrConflict, ErrFrozen or ErrRejected. A fact is refused only if two replicas refuse it.
+// After any error some replicas may have the facts, which then spread.
 func (c *Client) Submit(ctx context.Context, facts ...wire.Fact) ([]error, error) {
-	return c.Send(ctx, replicapb.ReplicaClient.Submit, facts)
-}
-
-// A writing is a method of the replicas that takes facts.
-type writing func(replicapb.ReplicaClient, context.Context, *replicapb.Submission, ...grpc.CallOption) (*replicapb.Results, error)
-
-func (c *Client) Send(ctx context.Context, method writing, facts []wire.Fact) ([]error, error) {
 	var results []error
 	for chunk := range slices.Chunk(facts, MaxBatch) {
 		batch := new(replicapb.Submission)
 		for _, f := range chunk {
 			batch.Facts = append(batch.Facts, wire.Marshal(f))
 		}
-		some, err := c.submit(ctx, method, batch)
+		if _, isAmendment := chunk[0].(*wire.Amendment); isAmendment {
+			reply, err := c.submit(ctx, replicapb.ReplicaClient.Submit, batch)
+			return reply.results, err
+		}
+		some, err := c.save(ctx, batch.Facts)
 		if err != nil {
 			return nil, err
 		}
@@ -53,28 +53,89 @@ func (c *Client) Send(ctx context.Context, method writing, facts []wire.Fact) ([
 	return results, nil
 }
 
-func (c *Client) submit(ctx context.Context, method writing, batch *replicapb.Submission) ([]error, error) {
-	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]error, error) {
-		reply, err := method(r, ctx, batch)
-		if err != nil {
+// save sends encoded facts to every replica, twice. Whenever that fails, it tries again without those that have been refused.
+func (c *Client) save(caller context.Context, facts [][]byte) ([]error, error) {
+	ctx, cancel := context.WithTimeout(caller, CallTimeout)
+	defer time.AfterFunc(PollHold, cancel) // The slowest replica should get the facts too.
+	var mu sync.Mutex                      // guards the next two
+	results, refusedBy := make([]error, len(facts)), make([]string, len(facts))
+	if c.Replicas == nil {
+		return nil, fmt.Errorf("%w: the operator's nodes may save no facts", ErrRejected)
+	}
+	for started := time.Now(); ; {
+		var batch replicapb.Submission
+		var indexes []int
+		mu.Lock()
+		known := slices.Clone(results)
+		mu.Unlock()
+		for i, data := range facts {
+			if known[i] == nil {
+				batch.Facts, indexes = append(batch.Facts, data), append(indexes, i)
+			}
+		}
+		if len(indexes) == 0 {
+			return known, nil
+		}
+		_, err := Twice(ctx, c.Replicas, func(ctx context.Context, replica string) (run uint64, refusal error) {
+			reply, err := c.Pinned(replica).submit(ctx, replicapb.ReplicaClient.Save, &batch)
+			if errors.Is(err, ErrRejected) {
+				reply.results = slices.Repeat([]error{err}, len(indexes))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for j, result := range reply.results {
+				if i := indexes[j]; result != nil {
+					if len(c.Replicas) == 1 || refusedBy[i] != "" && refusedBy[i] != replica {
+						results[i] = cmp.Or(results[i], result)
+					}
+					refusedBy[i], refusal = replica, result
+				}
+			}
+			return reply.run, cmp.Or(err, refusal)
+		})
+		if err == nil {
+			return known, nil
+		}
+		mu.Lock()
+		stuck := slices.Equal(known, results)
+		mu.Unlock()
+		if stuck && (len(c.Replicas) == 1 || time.Since(started) > unresponsiveTimeout || !sleep.For(ctx, RetryDelay)) {
 			return nil, err
 		}
-		if len(reply.Results) != len(batch.Facts) {
-			return nil, errors.New("the answer has the wrong number of results")
+	}
+}
+
+// A writing is a method of the replicas that takes facts.
+type writing func(replicapb.ReplicaClient, context.Context, *replicapb.Submission, ...grpc.CallOption) (*replicapb.Results, error)
+
+// An acknowledgement is one replica's answer to a writing.
+type acknowledgement struct {
+	results []error
+	run     uint64
+}
+
+func (c *Client) submit(ctx context.Context, method writing, batch *replicapb.Submission) (acknowledgement, error) {
+	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (ack acknowledgement, _ error) {
+		reply, err := method(r, ctx, batch)
+		if err != nil {
+			return ack, err
 		}
-		results := make([]error, len(reply.Results))
+		if len(reply.Results) != len(batch.Facts) {
+			return ack, errors.New("the answer has the wrong number of results")
+		}
+		ack = acknowledgement{make([]error, len(reply.Results)), reply.Run}
 		for i, result := range reply.Results {
 			switch result.Code {
 			case replicapb.Result_STORED:
 			case replicapb.Result_CONFLICT:
-				results[i] = ErrConflict
+				ack.results[i] = ErrConflict
 			case replicapb.Result_FROZEN:
-				results[i] = ErrFrozen
+				ack.results[i] = ErrFrozen
 			default:
-				results[i] = fmt.Errorf("%w: %s", ErrRejected, result.Reason)
+				ack.results[i] = fmt.Errorf("%w: %s", ErrRejected, result.Reason)
 			}
 		}
-		return results, nil
+		return ack, nil
 	})
 }
 
@@ -84,11 +145,9 @@ type Opening struct {
 	Blob  []byte
 }
 
-// Reveal stores each opening on a majority of replicas, and then writes its reveal fact, signed as self. The results
-// are as for [Client.Submit]. ErrConflict means that the challenge was settled without this opening, because another
-// arrived first or the deadline passed. ErrRejected is not always final: a replica also answers with it while it is
-// storing a rival opening of the challenge, or is deleting blobs to make room. The opening should then be offered
-// again.
+// Reveal has one replica store each opening on a majority, and get a certificate for its reveal, which is signed as self. The
+// results are as for [Client.Submit]. ErrConflict means that the challenge was settled without this opening, because another
+// arrived first or the deadline passed.
 //
 // Put openings that have the same blob next to each other. Up to MaxBatch of them then go in one call,
 // which sends the blob once.
@@ -117,7 +176,7 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 		if err != nil {
 			return nil, err
 		}
-		results = append(results, some...)
+		results = append(results, some.results...)
 	}
 	return results, nil
 }

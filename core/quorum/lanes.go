@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
@@ -34,7 +35,7 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 }
 
 // OpenLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
-// earlier ones. If another process with the same key claims that number first, OpenLane tries the next,
+// earlier ones. If another process with the same key claims that number too, OpenLane tries the next,
 // so no two processes ever get the same lane. It retries through any outage, until ctx ends.
 //
 // It takes only a majority's word, so that a liar cannot give it a lane that has been used.
@@ -52,28 +53,15 @@ func (c *Client) OpenLane(ctx context.Context) (wire.LaneID, error) {
 		rand.Read(claim.Nonce[:])
 		claim.Mask = c.LaneMask(claim.Lane)
 		c.Self.Sign(claim)
-		id, err := Retry(ctx, func() (wire.LaneID, error) { return c.reserveLane(ctx, claim) })
-		if !errors.Is(err, ErrConflict) {
-			return id, err
+		results, err := Retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
+		if err != nil {
+			return wire.LaneID{}, err
 		}
+		if !errors.Is(results[0], ErrConflict) {
+			return claim.Lane, results[0]
+		}
+		sleep.For(ctx, time.Duration(claim.Nonce[0])*time.Millisecond) // Two processes that claim at once can both lose.
 	}
-}
-
-// submitClaim returns the claim's lane once one replica says that the ledger has taken the claim.
-func (c *Client) submitClaim(ctx context.Context, claim *wire.LaneClaim) (wire.LaneID, error) {
-	results, err := c.Submit(ctx, claim)
-	if err != nil {
-		return wire.LaneID{}, err
-	}
-	return claim.Lane, results[0]
-}
-
-// reserveLane is like submitClaim, but needs a majority. Each honest replica among them has synced the claim to its own disk.
-func (c *Client) reserveLane(ctx context.Context, claim *wire.LaneClaim) (wire.LaneID, error) {
-	_, err := FromMajority(ctx, c, func(ctx context.Context, replica *Client) (wire.LaneID, error) {
-		return replica.submitClaim(ctx, claim)
-	})
-	return claim.Lane, err
 }
 
 // LaneMask returns the [wire.LaneClaim.Mask] of one of self's lanes.

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,70 @@ func FromMajority[T any](caller context.Context, c *Client, ask func(context.Con
 		}
 	}
 	return values, nil
+}
+
+// Twice writes something to a majority of the replicas, and returns their names. write must be idempotent, and return the run of
+// the replica that acknowledged it. A run is a random number that names a process. Twice leaves slow calls running.
+//
+// One acknowledgement from each would not do. A replica could acknowledge, lose its disk, and catch up from others that the write
+// has yet to reach. So Twice asks again, until there was one moment at which a majority had all acknowledged and were all still
+// running. A replica that catches up after that moment is sure to copy the write.
+func Twice(ctx context.Context, replicas []string, write func(ctx context.Context, replica string) (run uint64, _ error)) ([]string, error) {
+	// Moments are counted in answers. A replica's run is known to have held the write from one moment until another.
+	type holder struct {
+		run         uint64
+		from, until int
+		asked       int // the moment at which its call began, or -1 if it has none under way
+	}
+	type answer struct {
+		replica int
+		run     uint64
+		err     error
+	}
+	holders, errs := make([]holder, len(replicas)), make([]error, len(replicas))
+	answers, majority := make(chan answer, len(replicas)), len(replicas)/2+1
+	ask := func(i, now int) {
+		holders[i].asked = now
+		go func() {
+			run, err := write(ctx, replicas[i])
+			answers <- answer{i, run, err}
+		}()
+	}
+	for i := range replicas {
+		ask(i, 0)
+	}
+	for now, newest, failed := 1, 0, 0; failed <= len(replicas)-majority; now++ {
+		a := <-answers
+		if h := &holders[a.replica]; a.err != nil || a.run == 0 {
+			failed++
+			errs[a.replica] = fmt.Errorf("%s: %v", replicas[a.replica], cmp.Or(a.err, errors.New("it has not caught up")))
+		} else if a.run == h.run {
+			h.until, h.asked = h.asked, -1
+		} else {
+			*h, newest = holder{run: a.run, from: now, asked: -1}, now
+		}
+		acknowledged := 0
+		for _, moment := range holders {
+			var names []string
+			for i, h := range holders {
+				if h.run != 0 && h.from <= moment.from && moment.from <= h.until {
+					names = append(names, replicas[i])
+				}
+			}
+			if len(names) >= majority {
+				return names, nil
+			}
+			if moment.run != 0 {
+				acknowledged++
+			}
+		}
+		for i, h := range holders {
+			if acknowledged >= majority && h.asked < 0 && h.until < newest {
+				ask(i, now)
+			}
+		}
+	}
+	return nil, unavailable(ctx, errs)
 }
 
 // AgreedLinks is like [Client.Links], but asks a majority of the replicas: see [AgreeOnLinks].

@@ -41,6 +41,12 @@ func (t *Attestation) Verify(a *Accord) error {
 	return a.CheckSigned(t, AnyEpoch, Checker)
 }
 
+// Replaces reports whether t is later than other, by the same checker and of the same profile. A checker that crashed may have
+// signed one version twice, and then the one that says that it is unable counts.
+func (t *Attestation) Replaces(other *Attestation) bool {
+	return t.Version > other.Version || t.Version == other.Version && other.Able && !t.Able
+}
+
 // Attestations holds the latest known attestation of each profile by each checker, all verified.
 type Attestations []Attestation
 
@@ -63,7 +69,7 @@ func (ts Attestations) With(news ...Attestation) Attestations {
 	for _, t := range news {
 		if i := ts.index(t.Profile, t.Signer); i < 0 {
 			ts = append(ts, t)
-		} else if t.Version > ts[i].Version {
+		} else if t.Replaces(&ts[i]) {
 			ts[i] = t
 		}
 	}

@@ -43,7 +43,7 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 	return a.CheckSigned(s, AnyEpoch, Tap)
 }
 
-// A LaneClaim is a tap's request to open a lane. The ledger accepts only one claim for each lane, so
+// A LaneClaim is a tap's request to open a lane. A majority acknowledges at most one claim for each lane, so
 // each lane has only one writer.
 type LaneClaim struct {
 	Lane  LaneID

@@ -12,8 +12,8 @@
 //
 //   - A vote is a function of the ledger and the revealed blob alone, so honest checkers agree however
 //     late they run.
-//   - It votes only on a reveal that a majority of the replicas saw first, so never on both a miss and an
-//     opening of one challenge (see [audit.Revealed]).
+//   - It votes only on a reveal that a majority of the replicas has certified, so never on both a miss and an
+//     opening of one challenge.
 //   - Every reveal gets a vote, unless its epoch is frozen first, which happens a while after the other
 //     two checkers have given every challenge a verdict.
 //   - When a step fails through the checker's own fault, the checker retries and does not vote. When
@@ -73,12 +73,6 @@ const (
 // write is an fsync on every replica, which customers' requests would have to wait behind.
 const voteEvery = 200 * time.Millisecond
 
-// saveEvery is the same for giving votes to every replica. That only guards against a liar, so no verdict waits for it.
-const saveEvery = time.Second
-
-// unsavedBatches is how many batches of votes may wait for a majority of replicas to save them, before voting waits too.
-const unsavedBatches = 256
-
 // Options change what a checker does.
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
@@ -103,7 +97,6 @@ type checker struct {
 	fetching *semaphore.Weighted // limited to fetchers
 	openings *semaphore.Weighted // limited to openingBytes
 	votes    chan *audit.Vote    // signed votes that wait for submit
-	unsaved  chan []audit.Fact   // batches of votes that were submitted, and wait for save
 
 	attestations atomic.Pointer[audit.Attestations] // of all the checkers; nil until the ledger has answered
 
@@ -122,7 +115,6 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
-		unsaved:  make(chan []audit.Fact, unsavedBatches),
 	}
 	c.registerMetrics()
 	templates, err := readTemplates(o.Probes)
@@ -134,7 +126,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
-	for _, stage := range []func(context.Context){c.draw, c.take, c.retryAside, c.submit, c.save, c.followAttestations, c.attest, probes.run} {
+	for _, stage := range []func(context.Context){c.draw, c.take, c.retryAside, c.submit, c.followAttestations, c.attest, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()
@@ -148,7 +140,6 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_slots", "Slots that replayers offer.", load(&c.pool.slots))
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
-	c.self.Gauge("checker_vote_batches_unsaved", "Batches of votes that a majority of replicas has yet to save outside the ledger.", func() float64 { return float64(len(c.unsaved)) })
 	c.voted = c.self.CounterBy("outcome", "checker_votes_total", "Votes written to the ledger.")
 	c.self.Counter("checker_faults_total", "Steps that failed through no fault of the operator's.", monitor.Of(c.faults.Load))
 	c.self.Counter("checker_replays_total", "Replays that a slot took. One serves every challenge on an exchange in an epoch.", load(&c.pool.begun))
@@ -328,22 +319,21 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 	return blob, release, nil
 }
 
-// submit writes the queued votes to the ledger in batches, until ctx ends. The ledger's accepting a
+// submit writes the queued votes to the ledger in batches, until ctx ends. A majority's saving a
 // vote is the commit point. After a crash before it, the challenge is judged again, with the same
 // result.
 func (c *checker) submit(ctx context.Context) {
 	for {
-		var votes []*audit.Vote
+		var batch []audit.Fact
 		select {
 		case vote := <-c.votes:
-			votes = append(votes, vote)
+			batch = append(batch, vote)
 		case <-ctx.Done():
 			return
 		}
 		for range len(c.votes) {
-			votes = append(votes, <-c.votes)
+			batch = append(batch, <-c.votes)
 		}
-		batch := c.confirmed(ctx, votes)
 		failpoint.At("vote")
 		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
@@ -353,44 +343,8 @@ func (c *checker) submit(ctx context.Context) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
 		}
-		select {
-		case c.unsaved <- batch:
-		case <-ctx.Done():
-		}
 		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
 			sleep.For(ctx, voteEvery)
-		}
-	}
-}
-
-// confirmed waits for the replicas to say which reveals they have seen, and returns the votes that may leave the checker.
-func (c *checker) confirmed(ctx context.Context, votes []*audit.Vote) (batch []audit.Fact) {
-	results, _ := c.ledger.Confirm(ctx, votes...) // There are none if ctx has ended.
-	for i, err := range results {
-		if err == nil {
-			batch = append(batch, votes[i])
-		} else if !errors.Is(err, ledger.ErrFrozen) {
-			c.fault(fmt.Errorf(`%s: the replicas have seen different reveals; see "A lying replica" in docs/operate/replicas.md`, votes[i].Key()))
-		}
-	}
-	return batch
-}
-
-// save gives the submitted votes to every replica, until a majority has saved them outside the ledger. The one replica
-// that submit asked could have lied about the result, or could erase them later.
-func (c *checker) save(ctx context.Context) {
-	for {
-		select {
-		case batch := <-c.unsaved:
-			for len(c.unsaved) > 0 && len(batch) < ledger.MaxBatch {
-				batch = append(batch, <-c.unsaved...)
-			}
-			retry(ctx, c, func() (any, error) { return nil, c.ledger.SaveVotes(ctx, batch...) })
-			if len(batch) < ledger.MaxBatch/2 {
-				sleep.For(ctx, saveEvery)
-			}
-		case <-ctx.Done():
-			return
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (w witness) Save(_ context.Context, s *pb.Submission) (*pb.Results, error) 
 	var p audit.Probe
 	err := audit.Unmarshal(s.Facts[0], &p)
 	w.probes <- p
-	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, err
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}, Run: 1}, err
 }
 
 func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
@@ -137,7 +137,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			nodes := nodetest.New(t, nil, func(terms *audit.Terms) {
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = c.link
 			})
-			w := witness{probes: make(chan audit.Probe, 8)}
+			w := witness{probes: make(chan audit.Probe, 64)}
 			for _, name := range nodes.Accord.Names(audit.Replica) {
 				replica := nodes.Self(name)
 				srv := replica.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})

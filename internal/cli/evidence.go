@@ -22,7 +22,7 @@ type exportCmd struct {
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch, from 1."`
 	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
 	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
-	Saved      bool   `help:"Write the evidence of a mismatch or missed reveal that the replicas have saved outside the ledger. It may lack some votes. For when the ledger cannot be read."`
+	Saved      bool   `help:"Write the fullest evidence that any replica has saved. It may lack some votes. For when no majority of the replicas can answer."`
 }
 
 var errEpochZero = errors.New(`there is no epoch 0: epochs count from 1, and "tapseal epochs" lists them`)
@@ -51,7 +51,7 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 		return audit.Checkpoint(published, self.Accord())
 	}
 	if c.Saved {
-		bundle, err := ledger.New(self).Failure(ctx, c.Epoch)
+		bundle, err := ledger.New(self).SavedBundle(ctx, c.Epoch)
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/process"
+	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
@@ -67,17 +68,14 @@ func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
 		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err
 	}
 	r, inLanes := lanes.Check(c.Data, a)
-	view, inLedger := raftkv.Check(c.Data)
-	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inLedger, fs.ErrNotExist) {
+	entries, inFacts := replica.CheckFacts(c.Data, a)
+	_, inRaft := raftkv.Check(c.Data)
+	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inFacts, fs.ErrNotExist) && errors.Is(inRaft, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
-	}
-	facts := 0
-	if inLedger == nil {
-		facts = view.Count("")
 	}
 	return []fsckRow{
 		{"lanes", fmt.Sprintf("%d lanes, %d records, %d bytes of blobs", r.Lanes, r.Records, r.BlobBytes), texts(append(r.Problems, inLanes)...)},
-		{"ledger", fmt.Sprintf("%d facts", facts), texts(inLedger)},
+		{"ledger", fmt.Sprintf("%d entries", entries), texts(inFacts, inRaft)},
 	}, nil
 }
 

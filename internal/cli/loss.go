@@ -67,7 +67,7 @@ func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
 	if seal == nil {
 		return 0, root, err
 	}
-	return seal.Epoch, seal.Root(), nil
+	return seal.Seal.Epoch, seal.Seal.Root(), nil
 }
 
 // checkLost returns nil only if some replica reports that the history is lost. Replicas that are merely

@@ -1,8 +1,7 @@
 // Package ledger is the client of the replicas for every node but the taps: vaults, checkers, the office and the command
 // line. It adds their calls to those of package quorum, which has the failover and the calls that a tap needs.
 //
-// The calls that a lying replica must not be able to decide ask several: see majority.go and reveals.go. Those in
-// failures.go read what each replica has saved for itself, and need no quorum.
+// The calls that a lying replica must not be able to decide ask several: see majority.go.
 //
 // The operator's nodes cannot reach the replicas. Their client asks the taps instead, and has only the calls that a
 // tap passes on, and those in relay.go.

@@ -10,7 +10,7 @@ import (
 // Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. Only the office may
 // call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
 // which they cannot notice by themselves. They then stop permanently, and the error wraps [ErrHistoryLost].
-func (c *Client) Remind(ctx context.Context, accepted *audit.Seal) error {
+func (c *Client) Remind(ctx context.Context, accepted *audit.Published) error {
 	req := new(replicapb.Data)
 	if accepted != nil {
 		req.Data = audit.Marshal(accepted)

@@ -6,30 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 )
 
 // This file has the calls that must not rest on one replica, because it could drop or leave out evidence.
 
-// SaveVotes submits votes to every replica, and returns once a majority has answered. An honest replica answers only
-// when it has synced to its own disk those that the ledger takes. From then on, one liar cannot erase them.
-//
-// Call [quorum.Client.Submit] first, so that the replicas do not all propose the same writes, and for the facts' results.
-func (c *Client) SaveVotes(ctx context.Context, facts ...audit.Fact) error {
-	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]error, error) { return replica.Submit(ctx, facts...) })
-	return err
-}
-
-// Save sends probes, probe reports or notes to every replica, and returns once a majority has them all on disk. The
-// error is ErrRejected if two replicas refuse one. After any error some replicas may have the facts, which then spread.
+// Save is like [quorum.Client.Submit], for a caller that needs all of the facts saved. The error is ErrRejected if one is refused.
 func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
-	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]error, error) {
-		results, err := replica.Send(ctx, replicapb.ReplicaClient.Save, facts)
-		return nil, cmp.Or(err, cmp.Or(results...))
-	})
-	return err
+	results, err := c.Submit(ctx, facts...)
+	return cmp.Or(err, cmp.Or(results...))
 }
 
 // CatchUp is like [quorum.Client.Amendments], but asks a majority of the replicas, so that one cannot hide an amendment.
@@ -52,6 +43,28 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 		return nil, err
 	}
 	return c.fullestBundle(epoch, answers)
+}
+
+// SavedBundle is like [Client.Bundle], but needs only one replica, which need not have caught up.
+func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+	answers, errs := make([][]byte, len(c.Replicas)), make([]error, len(c.Replicas))
+	var asking sync.WaitGroup
+	for i, name := range c.Replicas {
+		asking.Go(func() {
+			answers[i], errs[i] = call(ctx, c.Pinned(name), func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+				return c.ReadEpoch(ctx, func(ctx context.Context, req *replicapb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error) {
+					req.Alone = true
+					return r.Bundle(ctx, req)
+				}, epoch)
+			})
+		})
+	}
+	asking.Wait()
+	bundle, err := c.fullestBundle(epoch, answers)
+	if err != nil {
+		return nil, errors.Join(append(errs, err)...)
+	}
+	return bundle, nil
 }
 
 // fullness ranks a bundle by its failed verdicts, and then by its reveals and votes. Failures come first, or a liar could
@@ -90,4 +103,15 @@ func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, e
 		}
 	}
 	return nil, fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
+}
+
+// LastArchived returns the last epoch that a replica can prove to be archived, or 0. All the epochs up to it are closed.
+func (c *Client) LastArchived(ctx context.Context) (uint64, error) {
+	p, err := quorum.Fetch[audit.Certificate](ctx, c.Client, func(r replicapb.ReplicaClient, ctx context.Context, _ *replicapb.Cursor, _ ...grpc.CallOption) (*replicapb.Facts, error) {
+		return r.Archived(ctx, new(replicapb.Empty))
+	}, 0)
+	if len(p.Facts) != 1 || !p.Facts[0].Decides(audit.Archive) {
+		return 0, err
+	}
+	return p.Facts[0].Slot.Epoch, nil
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	queueMemory = 1 << 15
 )
 
-// A Queue lists a checker's work: the reveals of any epoch on which it has not voted, roughly in the order in which they
+// A Queue lists a checker's work: the certified reveals of any epoch on which it has not voted, roughly in the order in which they
 // were written. It is not safe for concurrent use.
 //
 // A replica could leave reveals out, so that the checker looks absent. So the queue asks the replicas in turn, and keeps a
@@ -44,7 +45,7 @@ func (c *Client) Unvoted() *Queue {
 	return &Queue{client: own, turn: c.Patience(), turnEnds: time.Now().Add(c.Patience()), cursors: map[string]uint64{}, recent: map[revealID]bool{}}
 }
 
-// Next returns from 1 to MaxBatch reveals that it has not returned before.
+// Next returns some reveals that it has not returned before.
 // It waits for them, through any outage, until ctx ends.
 func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 	for {
@@ -77,7 +78,7 @@ func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
 		if err != nil {
 			return answer{}, err
 		}
-		reveals, err := quorum.Verified[audit.Reveal](ctx, q.client.Client, r, reply)
+		reveals, err := q.certified(ctx, r, reply)
 		return answer{name, reply.Cursor, reveals}, err
 	})
 	if err != nil {
@@ -85,6 +86,30 @@ func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
 	}
 	q.cursors[a.replica] = a.cursor
 	return a.reveals, nil
+}
+
+// certified returns the reveals in a reply. Each must be in the batch of the certificate before it.
+func (q *Queue) certified(ctx context.Context, r replicapb.ReplicaClient, reply *replicapb.Facts) (reveals []audit.Reveal, _ error) {
+	a, err := q.client.AccordWith(ctx, r, reply.Amendments)
+	if err != nil {
+		return nil, err
+	}
+	batch := map[string]audit.Reveal{} // by their encodings
+	for _, data := range reply.Facts {
+		if reveal, ok := batch[string(data)]; ok {
+			reveals = append(reveals, reveal)
+			continue
+		}
+		var f audit.Certificate
+		if audit.Unmarshal(data, &f) != nil || !f.Decides(audit.Reveals) || f.Verify(a) != nil {
+			return nil, errors.New("the answer has a reveal that no certificate names")
+		}
+		named, _ := audit.ParseBatch(f.Value) // An honest replica has checked it.
+		for _, reveal := range named {
+			batch[string(audit.Marshal(&reveal))] = reveal
+		}
+	}
+	return reveals, nil
 }
 
 // repeated reports whether the queue has had a reveal before, and remembers it.

@@ -17,10 +17,10 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// Unvoted lists the fake's facts one at a time. A fake with none is a liar, which tells the caller to skip everything.
+// Unvoted lists the fake's facts two at a time. A fake with none is a liar, which tells the caller to skip everything.
 func (f *fake) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	if req.After < uint64(len(f.facts)) {
-		return &pb.Facts{Facts: f.facts[req.After:][:1], Cursor: req.After + 1}, nil
+		return &pb.Facts{Facts: f.facts[req.After:][:2], Cursor: req.After + 2}, nil
 	}
 	sleep.For(ctx, 10*time.Millisecond)
 	return &pb.Facts{Cursor: math.MaxUint64}, nil
@@ -33,16 +33,45 @@ func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
 		for index := range uint32(3) {
 			r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
 			c.Sign(r, "tap-0")
-			reveals = append(reveals, audit.Marshal(r))
+			reveals = append(reveals, audit.Marshal(c.Certified(audit.Slot{Matter: audit.Reveals, Epoch: 1, Number: uint64(index)}, audit.Batch{*r}.Marshal())), audit.Marshal(r))
 		}
 		queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
 		queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
 		queue.client.Preferred.Store(2)             // beginning with the liar.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		for index := range uint32(len(reveals)) {
+		for index := range uint32(3) {
 			if got, err := queue.Next(ctx); err != nil || len(got) != 1 || got[0].Index != index {
 				t.Fatalf("in place of reveal %d: %v, %v", index, got, err)
+			}
+		}
+	})
+}
+
+// The liar shows the checker a valid opening that has lost to a rival (P9).
+func TestACheckerIsGivenOnlyRevealsThatACertificateNames(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, slot := nodetest.New(t, nil), audit.Slot{Matter: audit.Reveals, Epoch: 1}
+		opening, rival := audit.Reveal{Epoch: 1, Blob: audit.Hash{1}}, audit.Reveal{Epoch: 1, Blob: audit.Hash{2}}
+		c.Sign(&opening, "tap-0")
+		c.Sign(&rival, "tap-0")
+		certified, forged := c.Certified(slot, audit.Batch{opening}.Marshal()), c.Certified(slot, audit.Batch{rival}.Marshal())
+		endorsed := *forged
+		endorsed.Cosigned = false
+		for i := range endorsed.Others {
+			e := endorsed.Endorsement()
+			c.Sign(e, endorsed.Others[i].Signer)
+			endorsed.Others = []audit.Signed{e.Signed}
+		}
+		e := endorsed.Endorsement()
+		c.Sign(e, endorsed.Signer)
+		endorsed.Signed, forged.Others = e.Signed, nil
+		liar := new(fake)
+		client := serve(t, c, liar, nil, nil).Pinned("replica-0")
+		for name, proof := range map[string]audit.Fact{"none": &rival, "another's": certified, "one signature": forged, "endorsements": &endorsed} {
+			liar.facts = [][]byte{audit.Marshal(proof), audit.Marshal(&rival)}
+			if reveals, err := client.Unvoted().nextPage(t.Context()); err == nil {
+				t.Errorf("with %s for a certificate, the checker gets %v", name, reveals)
 			}
 		}
 	})

@@ -15,7 +15,7 @@ import (
 // checked that the seal continues the history that it already knows (see step in office.go), and it
 // refuses any history that contradicts that seal.
 //
-// The file has a header, the seal, and the SHA-256 of both. The header names the format's version and the
+// The file has a header, the seal with its cosignatures, and the SHA-256 of both. The header names the format's version and the
 // accord.
 const acceptedFile = "accepted"
 
@@ -24,7 +24,7 @@ func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accep
 // LastAccepted returns the last accepted seal, or nil if there is none. If the file is damaged,
 // LastAccepted renames the file and returns nil. The office then checks the chain of roots from the first
 // epoch, as it does with an empty disk.
-func LastAccepted(self *node.Self) (*audit.Seal, error) {
+func LastAccepted(self *node.Self) (*audit.Published, error) {
 	folder := nodedisk.Of(self)
 	content, err := disk.Load(folder, acceptedFile)
 	if disk.Classify(err) == disk.Absent {
@@ -34,7 +34,7 @@ func LastAccepted(self *node.Self) (*audit.Seal, error) {
 	}
 	data := content.Bytes
 	if end := len(data) - sha256.Size; end > 0 && sha256.Sum256(data[:end]) == audit.Hash(data[end:]) {
-		seal := new(audit.Seal)
+		seal := new(audit.Published)
 		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && audit.Unmarshal(body, seal) == nil {
 			return seal, nil
 		}
@@ -45,7 +45,7 @@ func LastAccepted(self *node.Self) (*audit.Seal, error) {
 
 // saveAccepted durably replaces the last accepted seal. The file's rename is the commit point: a crash
 // before it leaves the previous seal.
-func saveAccepted(self *node.Self, seal *audit.Seal) error {
+func saveAccepted(self *node.Self, seal *audit.Published) error {
 	data := append(acceptedHeader(self), audit.Marshal(seal)...)
 	sum := sha256.Sum256(data)
 	if err := nodedisk.Of(self).Mkdir(); err != nil {

@@ -41,7 +41,9 @@ var errRewritten = errors.New("the replicas' history contradicts the last root t
 type office struct {
 	self   *node.Self
 	ledger *ledger.Client
-	last   atomic.Pointer[audit.Seal] // the last accepted seal, or nil
+	last   atomic.Pointer[audit.Published] // the last accepted seal, or nil
+
+	stopped sync.Map // the names of the replicas that say that the history is lost
 
 	accepted, published, drawn atomic.Uint64         // the last epoch known to have reached each stage
 	lastErr                    atomic.Pointer[error] // why the last step failed; it points to a nil error if all is well
@@ -107,6 +109,7 @@ func (o *office) follow(ctx context.Context) {
 		if err := o.step(ctx); err != nil && ctx.Err() == nil {
 			o.self.Log.Error("cannot draw", "accepted", o.accepted.Load(), "error", err)
 			o.setErr(err)
+			o.ledger.AskAnother()
 			sleep.For(ctx, time.Second)
 		}
 	}
@@ -124,8 +127,8 @@ func (o *office) step(ctx context.Context) error {
 		return err
 	}
 	accepted := o.accepted.Load()
-	if status.Published < accepted {
-		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, accepted, status.Published)
+	if status.Published < accepted { // That is one replica's word. If it is true, the reminders raise the alarm.
+		return fmt.Errorf("the office accepted epoch %d, and a replica has only %d published", accepted, status.Published)
 	}
 	o.setErr(nil)
 	o.drawn.Store(status.Drawn)
@@ -153,22 +156,25 @@ func (o *office) step(ctx context.Context) error {
 		}
 	}
 	seal := &published.Seal
-	if err := extends(o.self.Accord(), o.last.Load(), between, seal); err != nil {
+	last := cmp.Or(o.last.Load(), new(audit.Published))
+	if err := extends(o.self.Accord(), &last.Seal, between, seal); err != nil && epoch > accepted+1 {
+		return err // The summaries are one replica's word too.
+	} else if err != nil {
 		return fmt.Errorf("%w: %v", errRewritten, err)
 	}
 	// Save the seal before drawing, so that the office can never draw for a root and then forget it.
-	if err := saveAccepted(o.self, seal); err != nil {
+	if err := saveAccepted(o.self, published); err != nil {
 		return err
 	}
-	o.accept(seal)
+	o.accept(published)
 	failpoint.At("accept")
 	return o.draw(ctx, seal)
 }
 
-// accept makes seal the last accepted one in memory, and clears any error or alarm.
-func (o *office) accept(seal *audit.Seal) {
-	o.last.Store(seal)
-	o.accepted.Store(seal.Epoch)
+// accept makes a seal the last accepted one in memory, and clears any error or alarm.
+func (o *office) accept(p *audit.Published) {
+	o.last.Store(p)
+	o.accepted.Store(p.Seal.Epoch)
 	o.lastErr.Store(new(error))
 }
 
@@ -178,7 +184,7 @@ func (o *office) accept(seal *audit.Seal) {
 // roots form a chain.
 func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *audit.Seal) error {
 	epoch, root := uint64(0), a.ID()
-	if last != nil {
+	if last != nil && last.Epoch > 0 {
 		epoch, root = last.Epoch, last.Root()
 	}
 	switch {

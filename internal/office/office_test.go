@@ -57,14 +57,14 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 
 func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 	o := new(office)
-	o.accept(new(audit.Seal))
+	o.accept(new(audit.Published))
 	o.setErr(errRewritten)
 	o.setErr(ledger.ErrUnavailable)
 	o.setErr(nil)
 	if o.alarm() == nil {
 		t.Error("replicas that rewrote history ended the alarm by going away and coming back")
 	}
-	o.accept(new(audit.Seal))
+	o.accept(new(audit.Published))
 	if o.alarm() != nil {
 		t.Error("the alarm outlasts a root that extends the last")
 	}
@@ -73,10 +73,10 @@ func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
 	self := nodetest.New(t, nil).Self("office-0")
 	seal := history(self.Accord(), 3, time.Second)[3]
-	if err := saveAccepted(self, seal); err != nil {
+	if err := saveAccepted(self, &audit.Published{Seal: *seal}); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := LastAccepted(self); err != nil || got.Root() != seal.Root() {
+	if got, err := LastAccepted(self); err != nil || got.Seal.Root() != seal.Root() {
 		t.Fatalf("loaded %v, %v", got, err)
 	}
 	path := filepath.Join(self.Dir, acceptedFile)

@@ -31,8 +31,8 @@ func (o *office) remind(ctx context.Context, replica string) {
 		if err == nil {
 			o.reminded.Store(replica, time.Now())
 		}
-		if errors.Is(err, ledger.ErrHistoryLost) && accepted != nil && o.alarm() == nil {
-			o.self.Log.Error("the replicas have stopped", "accepted", accepted.Epoch, "error", err)
+		if errors.Is(err, ledger.ErrHistoryLost) && accepted != nil && o.secondToStop(replica) && o.alarm() == nil {
+			o.self.Log.Error("the replicas have stopped", "accepted", accepted.Seal.Epoch, "error", err)
 			o.setErr(fmt.Errorf("%w: %w", errRewritten, ledger.ErrHistoryLost))
 		}
 		sleep.For(ctx, remindEvery)
@@ -54,4 +54,15 @@ func (o *office) checkInTouch() error {
 		return fmt.Errorf("cannot reach a majority of the replicas, and so cannot draw: see to %s, and the network to them", strings.Join(silent, ", "))
 	}
 	return nil
+}
+
+// secondToStop notes that a replica says that the history is lost, and reports whether another has said so too. One could be lying.
+func (o *office) secondToStop(replica string) bool {
+	o.stopped.Store(replica, nil)
+	for other := range o.stopped.Range {
+		if other != replica {
+			return true
+		}
+	}
+	return false
 }

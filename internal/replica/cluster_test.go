@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
@@ -39,10 +40,11 @@ type cluster struct {
 	replicas map[string]*replica
 	stops    map[string]func()
 
-	options    Options     // of each replica, from its next start
-	hooks      rpc.Hooks   // likewise
-	deaf       string      // a replica that, from its next start, takes no appends
-	ledgerDown atomic.Bool // no Raft message arrives
+	options     Options     // of each replica, from its next start
+	hooks       rpc.Hooks   // likewise
+	deaf        string      // a replica that, from its next start, takes no appends
+	raftDown    atomic.Bool // no Raft message arrives
+	copyingDown atomic.Bool // no replica lists its facts for another
 }
 
 func newCluster(t *testing.T, counts nodetest.Counts, policy func(*audit.Policy)) *cluster {
@@ -76,9 +78,12 @@ func (c *cluster) start(name string) {
 		delete(lanes, lanepb.Lanes_Append_FullMethodName)
 	}
 	self.RPC.Hooks = c.hooks
-	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes)
+	if c.hooks.Service == nil {
+		self.RPC.Hooks.Service = c.blockCopying
+	}
+	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes, ledgertime.Access)
 	r.options = c.options
-	r.ledger.Register(blockable{srv, &c.ledgerDown})
+	r.raft.Register(blockable{srv, &c.raftDown})
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -88,6 +93,32 @@ func (c *cluster) start(name string) {
 	})
 	c.replicas[name], c.stops[name] = r, func() { cancel(); running.Wait() }
 	c.t.Cleanup(c.stops[name])
+}
+
+// blockCopying makes a service refuse to list its facts while c.copyingDown is set.
+func (c *cluster) blockCopying(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+	blocked := *service
+	blocked.Methods = slices.Clone(service.Methods)
+	for i, m := range service.Methods {
+		blocked.Methods[i].Handler = func(impl any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+			if m.MethodName == "Saved" && c.copyingDown.Load() {
+				return nil, errors.New("blocked")
+			}
+			return m.Handler(impl, ctx, read, next)
+		}
+	}
+	return &blocked
+}
+
+// awaitReady waits until each of the named replicas, or else all, has caught up.
+func (c *cluster) awaitReady(names ...string) {
+	c.t.Helper()
+	if names == nil {
+		names = c.Accord.Names(audit.Replica)
+	}
+	for _, name := range names {
+		c.eventually(name+" is ready", func() bool { return c.replicas[name].self.Ready() == nil })
+	}
 }
 
 // blockable registers a service whose streams lose every message while a flag is set.
@@ -173,7 +204,7 @@ func (c *cluster) finding(cause audit.Cause, subject string) (found *audit.Findi
 // hasFinding reports whether a replica's own evidence gives a finding about a lane.
 func (c *cluster) hasFinding(replica string, cause audit.Cause, id audit.LaneID) bool {
 	topic := audit.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
-	saved, _ := c.replicas[replica].evidence.view().Get((&audit.Measurement{Topic: topic}).Key())
+	saved, _ := c.replicas[replica].store.View().Get((&audit.Measurement{Topic: topic}).Key())
 	f, err := audit.ParseFact(saved.Value)
 	return err == nil && audit.IncidentOf(f).Corroborated()
 }

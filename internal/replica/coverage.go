@@ -183,11 +183,9 @@ func (r *replica) recordCoverage() task {
 	var w watcher
 	var saved time.Time
 	started := time.Now()
-	return func(ctx context.Context, _ rules.State) error {
-		// Ask a quorum: a stale state would pair an old ledger time with the present.
-		state, err := r.read(ctx)
-		if err != nil {
-			return err
+	return func(_ context.Context, state rules.State) error {
+		if state.TimeIsOld { // The snapshot would pair an old ledger time with the present.
+			return nil
 		}
 		now, epoch := time.Now(), state.LastSealed()+1
 		s := snapshot{

@@ -14,7 +14,9 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -24,16 +26,16 @@ import (
 func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}, nil)
-		tap, liar := c.tap("tap-0"), c.replicas[eraser]
+		tap, liar := c.tap("tap-0"), c.replicas[liarName]
 		release := tap.serve(2)
 		c.sealed(release)
 		c.eventually("the liar has caught up", func() bool { return liar.lanes.Err() == nil })
 
 		forged := release
 		forged.Index += 100
-		must(t, liar.saveComplaint(&release))
+		liar.change(func(state rules.State) kv.Txn { return state.SaveComplaint(&release) })
 		must(t, liar.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: tap.id.Tap, Number: tap.id.Number}, Fork: new(audit.Fork)}))
-		c.pass(2 * safeguardEvery)
+		c.pass(2 * time.Second)
 		for _, shown := range []*audit.Release{nil, &release, &forged} {
 			_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: audit.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
 			want(t, err, lanes.ErrNoMajority)
@@ -51,7 +53,7 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 
 func TestFourReplicasFenceALaneThatHasAReceiptButWasNeverOpened(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 7}, Pieces: 1}
 		c.Sign(&release, "tap-0")
 		c.complain(release)
@@ -63,16 +65,16 @@ func TestFourReplicasFenceALaneThatHasAReceiptButWasNeverOpened(t *testing.T) {
 // of that lane, which is concealment (P9).
 func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		first := c.tap("tap-0")
 		first.serve(2)
 		first.kill()
-		for _, name := range honestReplicas {
+		for _, name := range c.honest() {
 			c.stops[name]()
 			c.start(name)
 			c.status()
 		}
-		c.tamper(kv.Txn{DeletePrefix: []string{"lane/", "open/"}})
+		c.eraseAll()
 		var second audit.LaneID
 		c.eventually("the tap has a lane", func() bool {
 			var err error
@@ -93,7 +95,7 @@ type spoiler struct {
 }
 
 func (spoiler) Saved(context.Context, *replicapb.Cursor) (*replicapb.Facts, error) {
-	return new(replicapb.Facts), nil
+	return &replicapb.Facts{Run: 1}, nil
 }
 
 func (s spoiler) Ask(_ context.Context, q *lanepb.Question) (*lanepb.Answer, error) {
@@ -111,18 +113,21 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		for name, r := range c.replicas {
 			c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
 		}
-		c.stops[eraser]()
-		self := c.Self(eraser)
-		store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
+		c.stops[liarName]()
+		self := c.Self(liarName)
+		store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access, ledgertime.Access)
 		store.Register(srv)
+		clock := ledgertime.New(self, func() error { return nil })
+		clock.Register(srv)
 		replicapb.RegisterReplicaServer(srv, spoiler{})
 		lanepb.RegisterLanesServer(srv, spoiler{head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
 		ctx, stop := context.WithCancel(c.ctx)
 		var running sync.WaitGroup
 		running.Go(func() { self.RPC.Serve(ctx, srv) })
 		running.Go(func() { store.Run(ctx) })
+		running.Go(func() { clock.Run(ctx) })
 		defer func() { stop(); running.Wait() }()
-		c.eventually("the liar takes part in the ledger", func() bool { return store.Err() == nil })
+		c.eventually("the liar takes part in Raft", func() bool { return store.Err() == nil })
 		c.stops["replica-3"]()
 
 		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}}
@@ -162,8 +167,8 @@ func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 			})
 		}
 		spoiled := &audit.LaneClaim{Lane: id}
-		c.Sign(spoiled, eraser)
-		c.tamper(kv.Txn{Put: []kv.Entry{{Key: spoiled.Key(), Value: audit.Marshal(spoiled)}}})
+		c.Sign(spoiled, liarName)
+		c.plant(spoiled)
 		c.eventually("the gap has a finding", func() bool {
 			return c.hasFinding("replica-1", audit.TapSilent, id)
 		})

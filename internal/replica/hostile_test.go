@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -22,14 +22,14 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		weights, checker := []byte("weights"), c.client("checker-0")
-		_, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: nil}, ledger.Opening{Index: 0, Blob: weights})
+		results, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: []byte{1}}, ledger.Opening{Index: 0, Blob: weights}, ledger.Opening{Index: 1})
 		must(t, err)
+		want(t, results[2], ledger.ErrRejected) // An empty blob could not be told from a missing one.
 		for index := range uint32(2) {
 			_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
 			want(t, err, ledger.ErrRejected)
 		}
-		// A checker must be able to fetch an empty blob too, or its challenge would never get a vote.
-		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(nil)})
+		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256([]byte{1})})
 		must(t, err)
 	})
 }
@@ -40,7 +40,7 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		r := c.replicas["replica-0"]
-		stale, err := r.read(c.ctx)
+		_, err := r.read(c.ctx)
 		must(t, err)
 		hungUp, cancel := context.WithCancel(c.ctx)
 		cancel()
@@ -48,14 +48,14 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 		var hashes []audit.Hash
 		var calls sync.WaitGroup
 		for call := range 8 {
-			var offers []rules.Offer
+			offers := new(pb.Submission)
 			for i := range 4 {
 				blob := fmt.Append(nil, call, i)
 				reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
 				c.Sign(reveal, "tap-0")
-				offers, hashes = append(offers, rules.Offer{Caller: "tap-0", Data: audit.Marshal(reveal), Blobs: rules.NewBlobSet(blob)}), append(hashes, reveal.Blob)
+				offers.Facts, offers.Blobs, hashes = append(offers.Facts, audit.Marshal(reveal)), append(offers.Blobs, blob), append(hashes, reveal.Blob)
 			}
-			calls.Go(func() { r.submit(hungUp, stale, offers) })
+			calls.Go(func() { r.reveal(hungUp, "tap-0", offers) })
 			if call == 3 {
 				calls.Wait()
 			}

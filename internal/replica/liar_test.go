@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -16,77 +19,251 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// The operator opens every challenge while one replica is down, and may then prune. The liar erases the reveals, and one
-// honest replica restarts. If that replica forgot the reveals, a majority would now sign that they never came (P9).
-func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		const liar, restarted, away = "replica-0", "replica-1", "replica-3"
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+// In these tests one replica lies (P9). The test makes its moves for it.
+const liarName = "replica-0"
+
+// forgetful are the options of a liar that denies every fact.
+var forgetful = Options{Forget: func(audit.Fact) bool { return true }}
+
+func patient(p *audit.Policy) { p.Samples, p.Grace.Duration = 4, time.Hour }
+
+// newClusterOfFour starts replicas that wait for every vote before they archive an epoch.
+func newClusterOfFour(t *testing.T) *cluster {
+	return newCluster(t, nodetest.Counts{audit.Replica: 4}, patient)
+}
+
+// withALiar runs a test on such a cluster, and on one of six.
+func withALiar(t *testing.T, test func(*testing.T, *cluster), edits ...func(*audit.Policy)) {
+	for _, replicas := range []int{4, 6} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {
+					for _, edit := range slices.Insert(edits, 0, patient) {
+						edit(p)
+					}
+				})
+				c.awaitReady()
+				test(t, c)
+			})
+		})
+	}
+}
+
+func (c *cluster) honest() []string { return c.Accord.Names(audit.Replica)[1:] }
+
+// restartLiar starts the liar again with other options.
+func (c *cluster) restartLiar(o Options) *replica {
+	c.stops[liarName]()
+	c.options = o
+	c.start(liarName)
+	c.options = Options{}
+	liar := c.replicas[liarName]
+	c.eventually("the liar is back", func() bool { return liar.lanes.Err() == nil && liar.raft.Err() == nil })
+	return liar
+}
+
+// eraseAll has the liar forget every fact, and take no more.
+func (c *cluster) eraseAll() {
+	c.stops[liarName]()
+	must(c.t, nodedisk.Of(c.Self(liarName)).Remove(saved.FileName))
+	c.restartLiar(forgetful)
+}
+
+// tamper has the liar replace what Raft has for a slot.
+func (c *cluster) tamper(slot audit.Slot, value []byte) {
+	c.eventually("the liar has written", func() bool {
+		_, err := c.replicas[liarName].raft.Commit(c.ctx, kv.Txn{Put: []kv.Entry{{Key: slot.String(), Value: value}}})
+		return err == nil
+	})
+}
+
+// plant puts a fact into the liar's store unchecked, for the others to copy.
+func (c *cluster) plant(f audit.Fact) {
+	c.replicas[liarName].change(func(rules.State) kv.Txn { return kv.Txn{Put: []kv.Entry{{Key: "planted", Value: audit.Marshal(f)}}} })
+	c.pass(2 * time.Second)
+}
+
+// endorsedSeal has the liar get a seal endorsed, for a slot that Raft does not have yet.
+func (c *cluster) endorsedSeal() (slot audit.Slot, proposal *audit.Certificate) {
+	liar := c.replicas[liarName]
+	c.eventually("a seal is endorsed", func() bool {
+		state := liar.local()
+		slot = state.NextSlot(audit.Chain, 0)
+		if chosen, _ := liar.chosen(slot); chosen != nil {
+			return false
+		}
+		var err error
+		cut := rules.Cut{Edges: state.Edges()}
+		if cut.Heads, cut.Reports, err = liar.lanes.CutForSeal(c.ctx, slot.Epoch, laneEdges(cut.Edges), state.ReportFilter()); err != nil {
+			return false
+		}
+		seal, err := state.NextSeal(cut)
+		if err != nil {
+			return false
+		}
+		proposal = &audit.Certificate{Slot: slot, Value: audit.Marshal(seal)}
+		signatures, err := liar.gather(c.ctx, proposal)
+		if err == nil {
+			proposal.SetSignatures(signatures)
+		}
+		return err == nil
+	})
+	return slot, proposal
+}
+
+// openedBatch returns a batch with a tap's opening of an epoch's first challenge, after storing that.
+func (c *cluster) openedBatch(epoch uint64, blob string) []byte {
+	hashes, err := c.replicas[liarName].lanes.PutBlobs(c.ctx, epoch, []byte(blob))
+	must(c.t, err)
+	r := audit.Reveal{Epoch: epoch, Blob: hashes[0]}
+	c.Sign(&r, "tap-0")
+	return audit.Batch{r}.Marshal()
+}
+
+// cosigners returns the honest replicas that cosign for a slot when the liar asks.
+func (c *cluster) cosigners(slot audit.Slot, among ...string) (names []string) {
+	for _, name := range among {
+		replica := pb.NewReplicaClient(c.Self(liarName).RPC.Dial(name))
+		if _, err := replica.Cosign(c.ctx, &pb.Data{Data: audit.Marshal(&audit.Certificate{Slot: slot})}); err == nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// The liar gets two rival openings endorsed. It has one cosigned, keeps that certificate to itself, and puts the other into Raft.
+func TestAReplicaCosignsOneValueForASlotEvenAfterARestart(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
-		c.stops[away]()
-		c.reveal(epoch, 0)
-		for _, name := range []string{liar, restarted, "replica-2"} {
-			replica := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial(name))
-			c.eventually(name+" tells the taps that the vaults may prune", func() bool {
-				reply, _ := replica.StandBy(c.ctx, new(pb.Data))
-				return reply.GetProgress().GetSettled() >= epoch
-			})
+		c.status()
+		slot := audit.Slot{Matter: audit.Reveals, Epoch: epoch}
+		var rivals [][]byte
+		for _, blob := range []string{"one", "another"} {
+			f := &audit.Certificate{Slot: slot, Value: c.openedBatch(epoch, blob)}
+			signatures, err := c.replicas[liarName].gather(c.ctx, f)
+			must(t, err)
+			f.SetSignatures(signatures)
+			rivals = append(rivals, audit.Marshal(f))
 		}
-
-		erase := kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "reveal/"}}
-		c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
-		c.start(away)
-		c.stops[liar]()
-		// The liar has no saved evidence and copies none, so that it denies the reveals.
-		must(t, nodedisk.Of(c.Self(liar)).Remove(saved.FileName))
-		c.options.Forget = func(audit.Fact) bool { return true }
-		c.start(liar)
-		c.options.Forget = nil
-		c.stops[restarted]()
-		c.start(restarted)
-		c.eventually(restarted+" remembers the reveals", func() bool { return c.replicas[restarted].revealed.Load().Settled >= epoch })
-
-		c.standBy()
-		c.eventually("the liar has signed its lapses", func() bool {
-			state := c.replicas[liar].local()
-			_, signed := state.View.Get((&audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}).Key())
-			return c.replicas[liar].commit(c.ctx, state.SignLapses(epoch, liar, nil)...) == nil && signed
-		})
-		c.pass(5 * time.Second)
-		if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
-			t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
+		c.tamper(slot, rivals[0])
+		first := c.cosigners(slot, c.honest()[:c.Accord.Majority()-1]...)
+		if len(first) != c.Accord.Majority()-1 {
+			t.Fatalf("only %v cosigned the first", first)
+		}
+		c.tamper(slot, rivals[1])
+		c.stops[first[0]]()
+		c.start(first[0])
+		c.awaitReady(first[0])
+		c.pass(3 * takeOver)
+		if again := c.cosigners(slot, first...); len(again) > 0 || c.replicas[first[0]].local().IsDecided(slot) {
+			t.Errorf("%v cosign the second too", again)
 		}
 	})
 }
 
-// The operator misses its deadline, and a tap signs its opening afterwards. The liar puts that in the place of the miss, and
-// the honest replicas restart. Checkers that could now vote on it would give the challenge a second verdict (P9).
+func TestNothingIsCosignedThatAMajorityHasNotCheckedAndDoesNotHold(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		slot, liar := audit.Slot{Matter: audit.Reveals, Epoch: epoch}, c.replicas[liarName]
+		miss, lost := audit.Reveal{Epoch: epoch}, audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
+		c.Sign(&miss, liarName)
+		c.Sign(&lost, "tap-0")
+		for what, reveal := range map[string]audit.Reveal{"a miss without lapses": miss, "an opening that nobody holds": lost} {
+			f := &audit.Certificate{Slot: slot, Value: audit.Batch{reveal}.Marshal()}
+			if _, err := liar.gather(c.ctx, f); err == nil {
+				t.Errorf("%s is endorsed", what)
+			}
+			own := f.Endorsement()
+			c.Sign(own, liarName)
+			f.SetSignatures(slices.Repeat([]audit.Signed{own.Signed}, c.Accord.Majority()))
+			c.tamper(slot, audit.Marshal(f))
+			if names := c.cosigners(slot, c.honest()...); len(names) > 0 {
+				t.Errorf("%v cosign %s", names, what)
+			}
+		}
+	})
+}
+
+// The operator opens every challenge while one replica is down, and may then prune. The liar erases the reveals, and one
+// honest replica restarts. If that replica forgot the reveals, a majority would now sign that they never came. Nor may the checkers,
+// who still get the reveals, be called overdue.
+func TestALiarThatErasesRevealsGetsNoMissAndNoCheckerBlamed(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
+		const restarted, away = "replica-1", "replica-3"
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		c.stops[away]()
+		n := c.reveal(epoch, 0)
+		c.start(away)
+		c.awaitReady()
+		c.tamper(audit.Slot{Matter: audit.Reveals, Epoch: epoch}, nil)
+		c.eraseAll()
+		c.stops[restarted]()
+		c.start(restarted)
+		c.awaitReady(restarted)
+
+		c.standBy()
+		c.checkAll(n)
+		c.pass(15 * time.Second)
+		for _, name := range c.honest() {
+			state := c.replicas[name].local()
+			if archive := state.Archive(epoch); archive == nil || archive.Summary.Verdicts().Match != uint32(n) {
+				t.Fatalf("%s has archived %+v", name, archive)
+			}
+		}
+		if slices.ContainsFunc(c.findings(), func(f *audit.Finding) bool { return f.Cause == audit.VerdictOverdue || f.Cause == audit.CheckerAbsent }) {
+			t.Error("the checkers are blamed")
+		}
+	}, func(p *audit.Policy) { p.Deadline.Duration, p.Overdue.Duration = time.Second, 12*time.Second })
+}
+
+// The others may have openings that the liar has kept from it.
+func TestAReplicaSignsNoLapseWhileOpeningsCouldBeHiddenFromIt(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		c.copyingDown.Store(true)
+		c.keepStating(audit.Standby{Offered: epoch})
+		c.eventually("the deadline has passed", func() bool {
+			r := c.replicas[lastSealer(c.replicas[liarName].local())]
+			return len(r.stopwatch.Lapsed(r.local())) > 0
+		})
+		sleep.For(c.ctx, 3*time.Second)
+		for name, r := range c.replicas {
+			if r.local().View.Count(audit.EpochPrefix(epoch)+"lapse/") > 0 {
+				t.Errorf("%s has signed", name)
+			}
+		}
+		c.copyingDown.Store(false)
+		c.await(func(s ledger.Status) bool { return s.Settled >= epoch })
+	}, func(p *audit.Policy) { p.Deadline.Duration = time.Second })
+}
+
+// The operator misses its deadline, and a tap signs its opening afterwards. The liar proposes that in the place of the miss, after
+// the honest replicas have restarted. Checkers that could now vote on it would give the challenge a second verdict.
 func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.standBy()
-		for name, r := range c.replicas {
-			c.eventually(name+" has seen the misses", func() bool { return r.revealed.Load().Settled >= epoch })
-		}
-
-		late := &audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
-		c.Sign(late, "tap-0")
-		swap := kv.Txn{Put: []kv.Entry{{Key: late.Key(), Value: audit.Marshal(late)}}}
-		c.eventually("the miss is replaced", func() bool { return c.replicas["replica-0"].commit(c.ctx, swap) == nil })
-		for _, name := range c.Accord.Names(audit.Replica)[1:] {
+		c.await(func(s ledger.Status) bool { return s.Settled >= epoch })
+		for _, name := range c.honest() {
 			c.stops[name]()
 			c.start(name)
-			c.status()
+			c.awaitReady(name)
 		}
-
-		results, err := c.client("checker-0").Confirm(c.ctx, &audit.Vote{Epoch: epoch}, &audit.Vote{Epoch: epoch, Blob: late.Blob})
-		must(t, err)
-		must(t, results[0])
-		want(t, results[1], ledger.ErrConflict)
-	})
+		for number := range uint64(2) {
+			f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Reveals, Epoch: epoch, Number: number}, Value: c.openedBatch(epoch, "late")}
+			if _, err := c.replicas[liarName].gather(c.ctx, f); err == nil {
+				t.Errorf("the opening is endorsed for %s", f.Slot)
+			}
+		}
+		vote := &audit.Vote{Epoch: epoch, Blob: sha256.Sum256([]byte("late")), Reason: audit.Replayed}
+		c.Sign(vote, "checker-0")
+		want(t, c.client("checker-0").Save(c.ctx, vote), ledger.ErrRejected)
+	}, func(p *audit.Policy) { p.Deadline.Duration = time.Second })
 }
 
 // No replica has a say in it, and it does not wait for the epoch's draw (P9).
@@ -105,23 +282,16 @@ func TestABudgetFindingFollowsFromTheSealsAlone(t *testing.T) {
 	})
 }
 
-// The liar freezes an epoch as soon as it has its verdicts, though the third checker should have an hour more (P9).
-func TestAnEarlyFreezeMakesNoCheckerAbsent(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+// The liar proposes a bundle as soon as the epoch has its verdicts, though the third checker should have an hour more.
+func TestNoEpochIsArchivedBeforeTheThirdCheckersGraceIsOver(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch, n := c.mismatchedEpoch()
-		c.reviewedBundle(epoch)
-		c.tamper(rules.Freeze(epoch))
-		c.eventually("the epoch is archived", func() bool { return c.replicas[eraser].local().LastArchived() >= epoch })
+		if c.archive(c.reviewedBundle(epoch), c.Accord.Names(audit.Replica)...) == nil {
+			t.Error("it is")
+		}
+		c.pass(3 * time.Second)
 		c.wantMismatches(epoch, n)
-
-		// A later finding shows that the replicas have had their chance to make this one.
-		c.pass(3 * safeguardEvery)
-		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
-		findings, err := c.office.Findings(c.ctx)
-		must(t, err)
-		if slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
+		if slices.ContainsFunc(c.findings(), func(f *audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
 			t.Error("checker-2 is called absent")
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -21,7 +22,7 @@ import (
 //
 // Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were
 // restored from old copies, so the office keeps reminding each replica of the last seal that it accepted.
-// A replica whose ledger lacks that seal marks the ledger as rolled back, which stops every replica for good.
+// A replica which finds that a majority knows nothing of that seal marks its own store, and stops for good.
 
 const (
 	// reminderWait is how long a replica that has just caught up waits for the office's reminder before it cosigns
@@ -33,7 +34,7 @@ const (
 		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/operate/replicas.md)`
 )
 
-// checkNotRolledBack returns an error if the ledger records that it was found to be an old copy.
+// checkNotRolledBack returns an error if the store records that it was found to be an old copy.
 func checkNotRolledBack(state rules.State) error {
 	if why, marked := state.RolledBack(); marked {
 		return fmt.Errorf(`%w: a majority of the replicas' disks went back in time: %s; `+
@@ -43,9 +44,8 @@ func checkNotRolledBack(state rules.State) error {
 }
 
 // lost returns an error that wraps [ledger.ErrHistoryLost] and says what to do, if this replica knows of a loss.
-func (r *replica) lost() (err error) {
-	defer r.haltOnPanic(&err)
-	for _, err := range []error{r.ledger.Err(), r.lanes.Err()} {
+func (r *replica) lost() error {
+	for _, err := range []error{r.raft.Err(), r.lanes.Err()} {
 		if errors.Is(err, raftkv.ErrDisksLost) || errors.Is(err, lanes.ErrDisksLost) {
 			return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
 		}
@@ -53,48 +53,52 @@ func (r *replica) lost() (err error) {
 	return checkNotRolledBack(r.local())
 }
 
-// Remind answers the office's reminder. It compares the ledger with the last seal that the office accepted, if there
-// is one, and lets this replica cosign if they agree. The office cannot stop the replicas on its own word: the seal
-// must bear a replica's signature.
+// Remind answers the office's reminder. It compares the store with the last seal that the office accepted, if there
+// is one, and lets this replica cosign if they agree. Neither the office nor a replica can stop the replicas on its own word: the
+// seal must bear a majority's cosignatures.
 func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
 	s.observer.Called(rpc.Caller(ctx).Name, time.Since(s.started))
-	return answerNow(ctx, s, func(state rules.State) (*pb.Empty, error) {
-		if len(req.Data) > 0 {
-			if err := s.checkAccepted(ctx, state, req.Data); err != nil {
-				return nil, err
-			}
-		}
+	err := s.checkReady()
+	if err == nil && len(req.Data) > 0 {
+		err = s.checkAccepted(ctx, req.Data)
+	}
+	if err == nil {
 		s.allowCosigning()
-		return new(pb.Empty), nil
-	})
+	}
+	return new(pb.Empty), toStatus(err)
 }
 
-// checkAccepted compares the ledger with an encoded seal that the office accepted.
-// If they differ, it marks the ledger as rolled back, and returns an error that says so.
-func (r *replica) checkAccepted(ctx context.Context, state rules.State, data []byte) error {
-	accepted := new(audit.Seal)
+// checkAccepted compares the store with an encoded seal that the office accepted.
+// If they differ, it marks the store as rolled back, and returns an error that says so.
+func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
+	accepted := new(audit.Published)
 	if err := audit.Unmarshal(data, accepted); err != nil {
 		return rejected(err)
 	}
-	why := state.Contradiction(accepted)
-	if why == "" {
+	if state := r.local(); accepted.Seal.Epoch <= state.LastSealed() && state.Contradiction(&accepted.Seal) == "" {
 		return nil
+	}
+	state, err := r.fresh(ctx)
+	if err != nil {
+		return err
 	}
 	if err := accepted.Verify(state.Accord); err != nil {
 		return rejected(err)
 	}
-	if err := r.commit(ctx, rules.RecordRollback(why)); err != nil {
-		return err
+	why := state.Contradiction(&accepted.Seal)
+	if why == "" {
+		r.save(accepted)
+		return nil
 	}
-	return checkNotRolledBack(r.local())
+	r.change(func(rules.State) kv.Txn { return rules.RecordRollback(why) })
+	return errors.Join(r.lost(), r.store.Sync())
 }
 
 // awaitReminder lets cosigning begin even if no reminder comes. It waits until this replica can answer calls, and then
 // gives the office reminderWait.
 func (r *replica) awaitReminder(ctx context.Context) {
-	defer r.haltOnPanic(nil)
 	for {
-		if _, err := r.read(ctx); err == nil {
+		if _, err := r.fresh(ctx); err == nil {
 			break
 		}
 		if !sleep.For(ctx, rules.TickEvery/2) {

@@ -2,46 +2,114 @@ package replica
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
+// cosigned returns a seal with the named replicas' cosignatures.
+func (c *cluster) cosigned(seal audit.Seal, replicas ...string) *audit.Published {
+	p := &audit.Published{Seal: seal}
+	for _, name := range replicas {
+		co := seal.Cosignature()
+		c.Sign(co, name)
+		p.Cosignatures = append(p.Cosignatures, *co)
+	}
+	return p
+}
+
+func TestOnlyAPublishedSealThatTheReplicasLackStopsThem(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nodetest.Counts{}, nil)
 		c.await(func(s ledger.Status) bool { return s.Published >= 1 })
 		published, err := c.office.Seal(c.ctx, 1)
 		must(t, err)
-		must(t, c.office.Remind(c.ctx, &published.Seal))
+		must(t, c.office.Remind(c.ctx, published))
 
-		rival := published.Seal
-		rival.UnixMilli++
-		if err := c.office.Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
-			t.Fatalf("a seal that no replica signed: %v", err)
-		}
-		c.Justify(&rival, nil)
-		audit.Sign(c.Accord, &rival, "replica-0", c.Secrets["replica-0"].SigningKey())
-		if err := c.client("tap-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
-			t.Fatalf("a reminder from a tap: %v", err)
-		}
+		seal := published.Seal
+		seal.UnixMilli++
+		c.Justify(&seal, nil)
+		c.Sign(&seal, "replica-0")
+		want(t, c.office.Remind(c.ctx, c.cosigned(seal, "replica-0")), ledger.ErrRejected)
+		rival := c.cosigned(seal, "replica-0", "replica-1")
+		want(t, c.client("tap-0").Remind(c.ctx, rival), ledger.ErrRejected)
 		c.status() // the replicas still answer
 
-		c.eventually("the rival seal stops the ledger", func() bool {
-			return errors.Is(c.office.Pinned("replica-1").Remind(c.ctx, &rival), ledger.ErrHistoryLost)
-		})
 		for name, r := range c.replicas {
-			c.eventually(name+" refuses to answer", func() bool {
-				_, err := c.office.Pinned(name).Status(c.ctx)
-				return errors.Is(err, ledger.ErrHistoryLost)
+			c.eventually("the rival seal stops "+name, func() bool {
+				return errors.Is(c.office.Pinned(name).Remind(c.ctx, rival), ledger.ErrHistoryLost)
 			})
-			if err := r.commit(c.ctx, r.local().NextTick(name, rules.TickEvery)); !errors.Is(err, ledger.ErrHistoryLost) {
-				t.Errorf("%s still writes: %v", name, err)
-			}
+			_, err := c.office.Pinned(name).Status(c.ctx)
+			want(t, err, ledger.ErrHistoryLost)
+			slot := &audit.Certificate{Slot: r.local().NextSlot(audit.Chain, 0)}
+			_, err = r.answerProposer(c.ctx, name, &pb.Data{Data: audit.Marshal(slot)}, r.cosign)
+			want(t, err, ledger.ErrHistoryLost)
 		}
 	})
+}
+
+// The liar gathers a seal's cosignatures, shows the result only to the office, and erases all that it can (P9).
+func TestALiarCannotMakeTheReplicasPassForOldCopies(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
+		c.await(func(s ledger.Status) bool { return s.Published >= 2 })
+		liar := c.restartLiar(Options{})
+		slot, chosen := c.endorsedSeal()
+		_, err := liar.breakTie(c.ctx, chosen)
+		must(t, err)
+		chosen.Cosigned = true
+		signatures, err := liar.gather(c.ctx, chosen)
+		must(t, err)
+		hidden := rules.Certify(chosen, signatures).(*audit.Published)
+		c.tamper(slot, []byte("nothing that can be finished"))
+		c.restartLiar(forgetful)
+
+		for _, name := range c.honest() {
+			c.eventually(name+" takes the reminder", func() bool {
+				err := c.office.Pinned(name).Remind(c.ctx, hidden)
+				if errors.Is(err, ledger.ErrHistoryLost) {
+					t.Fatal(err)
+				}
+				return err == nil
+			})
+		}
+		c.await(func(s ledger.Status) bool { return s.Published > slot.Epoch })
+	})
+}
+
+func TestAReplicaCountsInNoMajorityUntilItHasCopiedTheFacts(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
+		must(t, c.office.Save(c.ctx, signedNote(c.Cluster, "office-0", 0)))
+		c.stops["replica-1"]()
+		c.Wipe("replica-1")
+		c.copyingDown.Store(true)
+		c.start("replica-1")
+		sleep.For(c.ctx, 10*time.Second)
+		if c.office.Pinned("replica-1").Save(c.ctx, signedNote(c.Cluster, "office-0", 1)) == nil || c.replicas["replica-1"].runIfReady() != 0 {
+			t.Fatal("it does")
+		}
+		c.copyingDown.Store(false)
+		c.awaitReady("replica-1")
+		if n := c.notesOnDisk("replica-1"); n != 1 {
+			t.Errorf("it has %d notes", n)
+		}
+	})
+}
+
+func TestADataFolderWithTheOldLedgerIsRefused(t *testing.T) {
+	self := nodetest.New(t, nil).Self("replica-0")
+	must(t, Create(self))
+	must(t, os.WriteFile(filepath.Join(self.Dir, "evidence"), nil, 0o600))
+	if err := Run(t.Context(), self); err == nil || !strings.Contains(err.Error(), "earlier version") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/saved"
@@ -23,14 +23,17 @@ func signedNote(c *nodetest.Cluster, signer string, number int) *audit.Note {
 
 // notesOnDisk returns how many notes a replica would have if it crashed now.
 func (c *cluster) notesOnDisk(replica string) int {
-	store, _, err := saved.Open(nodedisk.Of(c.replicas[replica].self), c.Accord.Domain(saved.FileName))
-	must(c.t, err)
+	store := newStore(nodedisk.Of(c.replicas[replica].self), c.Accord)
+	if err := store.Open(); disk.Classify(err) != disk.Absent {
+		must(c.t, err)
+	}
 	return store.View().Count("note/")
 }
 
 func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nil, nil)
+		c.awaitReady()
 		c.stops["replica-2"]()
 		const count = ledger.MaxBatch + 1
 		var earlier []audit.Fact
@@ -56,60 +59,59 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 	})
 }
 
-// alone returns the office's client of a replica that runs no tasks, and the replica.
-func alone(t *testing.T, c *nodetest.Cluster) (*ledger.Client, *replica) {
-	r := newReplica(c.Self("replica-0"))
-	must(t, os.MkdirAll(r.self.Dir, 0o700))
-	srv := r.self.RPC.Server(access)
-	pb.RegisterReplicaServer(srv, service{replica: r})
-	listener, err := r.self.Machine.Listen(r.self.Node().Addr)
-	must(t, err)
-	go srv.Serve(listener)
-	t.Cleanup(srv.Stop)
-	return ledger.New(c.Self("office-0")).Pinned("replica-0"), r
+// alone returns a cluster, the office's client of one replica, and that replica.
+func alone(t *testing.T) (*cluster, *ledger.Client, *replica) {
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
+	c.awaitReady()
+	return c, c.office.Pinned("replica-0"), c.replicas["replica-0"]
 }
 
 func TestAReplicaThatCannotWriteDoesNotConfirmANote(t *testing.T) {
-	c := nodetest.New(t, nil)
-	office, r := alone(t, c)
-	_, err := r.openEvidence()
-	must(t, err)
-	must(t, os.RemoveAll(r.self.Dir))
-	must(t, os.WriteFile(r.self.Dir, nil, 0o600)) // a file in the folder's place
-	note := signedNote(c, "office-0", 0)
-	for range 2 { // The second time, it has the note in memory.
-		if office.Save(t.Context(), note) == nil {
-			t.Fatal("the note was confirmed")
+	sim.Test(t, func(t *testing.T) {
+		c, office, r := alone(t)
+		drive := r.self.Machine.(*sim.Process).Drive
+		drive.SetFree(0)
+		note := signedNote(c.Cluster, "office-0", 0)
+		for range 2 { // The second time, it has the note in memory.
+			if office.Save(c.ctx, note) == nil {
+				t.Fatal("the note was confirmed")
+			}
 		}
-	}
-	must(t, errors.Join(os.Remove(r.self.Dir), os.Mkdir(r.self.Dir, 0o700)))
-	must(t, office.Save(t.Context(), note))
+		drive.SetFree(1 << 30)
+		must(t, office.Save(c.ctx, note))
+	})
 }
 
 func TestAReplicaLimitsTheNumberOfNotes(t *testing.T) {
-	c := nodetest.New(t, nil)
-	office, r := alone(t, c)
-	all := make([]audit.Fact, audit.MaxNotes)
-	for i := range all {
-		all[i] = &audit.Note{Ciphertext: fmt.Append(nil, i)}
-	}
-	must(t, r.addVerified(all...))
-	must(t, office.Save(t.Context(), signedNote(c, "office-0", 0)))
-	want(t, office.Save(t.Context(), signedNote(c, "office-0", audit.MaxNotes)), ledger.ErrRejected)
+	sim.Test(t, func(t *testing.T) {
+		c, office, r := alone(t)
+		c.copyingDown.Store(true) // The others need not see that these are unsigned.
+		all := make([]audit.Fact, audit.MaxNotes)
+		for i := range all {
+			all[i] = &audit.Note{Ciphertext: fmt.Append(nil, i)}
+		}
+		r.save(all...)
+		must(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", 0)))
+		want(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", audit.MaxNotes)), ledger.ErrRejected)
+	})
 }
 
 func TestACursorFromAnotherProcessListsTheNotesAgain(t *testing.T) {
-	c := nodetest.New(t, nil)
-	office, before := alone(t, c)
-	must(t, office.Save(t.Context(), signedNote(c, "office-0", 0)))
-	list := func(r *replica, after uint64) *pb.Facts {
-		page, err := service{replica: r}.Notes(t.Context(), &pb.Cursor{After: after})
-		must(t, err)
-		return page
-	}
-	first := list(before, 0)
-	same, restarted := list(before, first.Cursor), list(newReplica(c.Self("replica-0")), first.Cursor)
-	if len(first.Facts) != 1 || len(same.Facts) != 0 || len(restarted.Facts) != 1 {
-		t.Errorf("pages of %d, %d and %d notes", len(first.Facts), len(same.Facts), len(restarted.Facts))
-	}
+	sim.Test(t, func(t *testing.T) {
+		c, office, before := alone(t)
+		must(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", 0)))
+		list := func(r *replica, after uint64) *pb.Facts {
+			page, err := service{replica: r}.Notes(c.ctx, &pb.Cursor{After: after})
+			must(t, err)
+			return page
+		}
+		first := list(before, 0)
+		same := list(before, first.Cursor)
+		c.stops["replica-0"]()
+		c.start("replica-0")
+		c.awaitReady()
+		if restarted := list(c.replicas["replica-0"], first.Cursor); len(first.Facts) != 1 || len(same.Facts) != 0 || len(restarted.Facts) != 1 {
+			t.Errorf("pages of %d, %d and %d notes", len(first.Facts), len(same.Facts), len(restarted.Facts))
+		}
+	})
 }

@@ -43,25 +43,16 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		}
 		return seals[epoch]
 	}
-	published := state.LastPublished()
-	verified := map[uint64]*audit.Seal{}
-	claims := map[audit.LaneID]*audit.LaneClaim{}
 	lookups := make([]releaseLookup, len(releases))
 	unsealed := map[audit.LaneID]int{} // each lane's index in edges
 	var edges []rules.Edge
 	for i, release := range releases {
 		lookup := releaseLookup{release: release}
 		if release.Masked() {
-			if err := r.findClaim(ctx, state, release.Lane, claims); err != nil {
-				return nil, err
-			}
-			lookup.claim = claims[release.Lane]
+			lookup.claim = state.LaneClaim(release.Lane)
 		}
 		lookup.index = release.IndexWith(lookup.claim)
 		lookup.Location = state.Locate(release.Lane, lookup.index, seal)
-		if err := r.confirm(ctx, state, &lookup, verified); err != nil {
-			return nil, err
-		}
 		if _, ok := unsealed[release.Lane]; !ok && lookup.Unsealed() {
 			unsealed[release.Lane] = len(edges)
 			edges = append(edges, rules.Edge{Previous: lookup.Head})
@@ -82,72 +73,13 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		if lookup.Unsealed() {
 			lookup.Head = heads[unsealed[lookup.release.Lane]]
 		}
-		g.Go(func() (err error) {
-			defer r.haltOnPanic(&err)
-			return r.compare(ctx, lookup, published)
-		})
+		g.Go(func() error { return r.compare(ctx, lookup) })
 	}
 	return lookups, g.Wait()
 }
 
-// findClaim adds a lane's verified claim to claims, or nil if the lane was never opened. A lying replica may have removed or
-// replaced the claim, so without one it checks that the lane is empty, and otherwise fails.
-func (r *replica) findClaim(ctx context.Context, state rules.State, id audit.LaneID, claims map[audit.LaneID]*audit.LaneClaim) error {
-	if _, ok := claims[id]; ok {
-		return nil
-	}
-	if claim := state.LaneClaim(id); claim != nil && claim.Lane == id && claim.Verify(state.Accord) == nil {
-		claims[id] = claim
-		return nil
-	}
-	heads, err := r.cut(ctx, []rules.Edge{{Previous: audit.Head{Lane: id}}})
-	if err == nil && (heads[0].Size > 0 || !state.Locate(id, 0, state.Seal).Unopened) {
-		err = fmt.Errorf("the ledger has lost the claim of lane %s, so its receipts cannot be looked up", id)
-	}
-	claims[id] = nil
-	return err
-}
-
-// confirm checks a lookup's location against signed evidence, because a lying replica may have written the ledger's own
-// notes. If they say that the lane is too short, and no seal proves that, it changes the location so that the lanes are asked.
-// verified holds the published seals that have been verified so far.
-func (r *replica) confirm(ctx context.Context, state rules.State, lookup *releaseLookup, verified map[uint64]*audit.Seal) error {
-	lane, epoch := lookup.release.Lane, max(lookup.Epoch, lookup.ClosedBy)
-	ask := rules.Location{Head: audit.Head{Lane: lane}}
-	if lookup.Unopened {
-		heads, err := r.cut(ctx, []rules.Edge{{Previous: ask.Head}})
-		if err == nil && heads[0].Size > 0 {
-			lookup.Location = ask
-		}
-		return err
-	}
-	if epoch == 0 {
-		return nil
-	}
-	if epoch > state.LastPublished() {
-		if seal := state.Seal(epoch); verified[epoch] == nil && (seal == nil || seal.Verify(state.Accord) != nil) {
-			lookup.Location = ask
-			return nil
-		}
-		verified[epoch] = state.Seal(epoch)
-	} else if verified[epoch] == nil {
-		p, _, err := r.published(ctx, state, epoch)
-		if err == nil {
-			err = p.Verify(state.Accord)
-		}
-		if err != nil {
-			return err
-		}
-		verified[epoch] = &p.Seal
-	}
-	if e := verified[epoch].Entry(lane); lookup.ClosedBy > 0 && (e == nil || !e.Closed || lookup.index < e.Head.Size) {
-		lookup.Location = ask
-	}
-	return nil
-}
-
 // compare reads the record at a release's index, and sets the lookup's status.
-func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published uint64) error {
+func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
 	lookup.status.State = ledger.Missing
 	if lookup.Expired {
 		lookup.status.State = ledger.Expired
@@ -163,7 +95,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 		return err
 	case !lookup.release.Matches(&p.Record):
 		lookup.proof = &p
-	case lookup.Epoch > 0 && lookup.Epoch <= published:
+	case lookup.Epoch > 0:
 		lookup.status, lookup.included = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: lookup.Epoch}, &p
 	default:
 		lookup.status.State = ledger.Committed
@@ -181,7 +113,7 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	switch {
 	case lookup.proof != nil:
 		evidence.Head, evidence.Record, evidence.Path = &lookup.Head, lookup.proof.Record, lookup.proof.Path
-	case lookup.ClosedBy > 0 && lookup.ClosedBy <= state.LastPublished():
+	case lookup.ClosedBy > 0:
 		var err error
 		if evidence.Closing, _, err = r.published(ctx, state, lookup.ClosedBy); err != nil {
 			return err
@@ -202,20 +134,43 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	return r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: evidence})
 }
 
-// saveComplaint syncs a complaint, which the task safeguard then pursues.
+// saveComplaint syncs a complaint, which the task pursue then follows up.
 func (r *replica) saveComplaint(release *audit.Release) error {
-	return errors.Join(r.changeEvidence(func(rules.State) kv.Txn { return rules.SaveComplaint(release) }), r.syncEvidence())
+	r.change(func(state rules.State) kv.Txn { return state.SaveComplaint(release) })
+	return r.store.Sync()
+}
+
+// pursue is the task that looks up each complaint that this replica has heard, until it is an exhibit or its record turns up.
+func (r *replica) pursue(ctx context.Context, state rules.State) error {
+	for release := range state.SavedComplaints() {
+		state, err := r.fresh(ctx)
+		if err != nil {
+			return err
+		}
+		lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
+		if err != nil {
+			return err
+		}
+		if lookups[0].status.State != ledger.Missing || state.HasExhibit(release.Lane, audit.ReceiptMissing, audit.ReceiptUnproven) {
+			r.change(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
+		} else if err := r.complain(ctx, state, &lookups[0]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. It looks up the release
 // that it is shown. If that is missing, this replica takes up the complaint too.
 func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Release) bool {
-	defer r.haltOnPanic(nil)
-	state := r.local()
-	if state.ProvesLie(id) {
+	if r.local().ProvesLie(id) {
 		return true
 	}
-	if shown == nil || shown.Lane != id || shown.Verify(state.Accord) != nil {
+	if shown == nil || shown.Lane != id || shown.Verify(r.self.Accord()) != nil {
+		return false
+	}
+	state, err := r.fresh(ctx)
+	if err != nil {
 		return false
 	}
 	lookups, err := r.lookUp(ctx, state, []audit.Release{*shown})

@@ -21,7 +21,7 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
+func TestAnEpochGoesFromItsSealToItsBundleAsItsProposerDies(t *testing.T) {
 	for _, replicas := range longtest.Pick([]int{3, 4}, []int{3, 4, 5, 6}) {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
@@ -43,23 +43,16 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
 					t.Fatalf("the bundle so far should be there, and not pass as closed: %v", err)
 				}
 
-				c.eventually("every replica is ready", func() (ready bool) {
-					for _, r := range c.replicas {
-						if r.self.Ready() != nil {
-							return false
-						}
-					}
-					return true
-				})
-				coordinator := c.replicas["replica-0"].local().Coordinator()
-				c.stops[coordinator]()
+				c.awaitReady()
+				proposer := lastSealer(c.replicas["replica-0"].local())
+				c.stops[proposer]()
 				c.checkAll(n)
 				c.drawThrough(epoch + 1)
 				c.eventually("the release expires", func() bool { return c.releaseStatus(release).State == ledger.Expired })
 
-				c.Wipe(coordinator)
-				c.start(coordinator)
-				c.eventually("the seal leaves the ledger", func() bool { return c.replicas[coordinator].local().LastForgotten() >= epoch })
+				c.Wipe(proposer)
+				c.start(proposer)
+				c.eventually("the seal leaves the store", func() bool { return c.replicas[proposer].local().LastForgotten() >= epoch })
 				for name := range c.replicas {
 					pinned := c.office.Pinned(name)
 					var summaries []audit.Summary
@@ -77,7 +70,7 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
 				_, err = c.client("checker-0").Opening(c.ctx, reveal)
 				want(t, err, ledger.ErrFrozen)
 				c.eventually("the openings are deleted", func() bool {
-					_, err := c.replicas[coordinator].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+					_, err := c.replicas[proposer].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
 					return errors.Is(err, lanes.ErrDropped)
 				})
 			})
@@ -208,7 +201,7 @@ func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
 	})
 }
 
-func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
+func TestAReplicaCutOffFromTheTapsFencesNothing(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
 		c.deaf = "replica-0"
@@ -219,9 +212,6 @@ func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
 		tap := c.tap("tap-0")
 		var release audit.Release
 		for from := c.status().Time; deaf.local().Now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
-			if b := deaf.local(); !deaf.isCoordinator(b) {
-				deaf.commit(c.ctx, b.NextTick(c.deaf, time.Millisecond))
-			}
 			release = tap.serve(1)
 		}
 		var reading *evidence.Reading
@@ -229,34 +219,30 @@ func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
 			reading, _ = evidence.NewReader(c.Self("office-0"), "").Next(c.ctx, new(evidence.Reading))
 			return reading != nil && reading.Trouble == nil
 		})
-		if len(reading.Findings) > 0 || deaf.local().View.Count("gap/") > 0 {
+		if len(reading.Findings) > 0 || deaf.local().HasGap(tap.id) {
 			t.Fatal("a live lane was fenced")
 		}
 		c.sealed(release)
 	})
 }
 
-func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
+func TestBlockingOnlyRaftStopsService(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nil, func(p *audit.Policy) { p.Overdue.Duration, p.Silence.Duration = 2*time.Second, 4*time.Second })
 		tap := c.tap("tap-0")
 		tap.serve(1)
-		before := c.status().Time
-		c.ledgerDown.Store(true)
+		c.raftDown.Store(true)
 		blocked := time.Now()
 		c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanewriter.ErrNoMajority) })
 		for time.Since(blocked) < 6*time.Second {
 			want(t, tap.try(1), lanewriter.ErrNoMajority)
 			sleep.For(c.ctx, 100*time.Millisecond)
 		}
-		c.ledgerDown.Store(false)
+		c.raftDown.Store(false)
 
 		epoch := c.sealed(tap.serve(1)) // on the same lane: that time was neither silence nor a gap
 		if f := c.finding(audit.SealOverdue, "replicas"); f.Epoch > epoch {
 			t.Fatal(f.Detail())
-		}
-		if ran, passed := c.status().Time-before, time.Since(blocked); ran > passed-4*time.Second {
-			t.Fatalf("ledger time ran for %v of %v", ran, passed)
 		}
 	})
 }
@@ -316,7 +302,7 @@ func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
 }
 
 // A tap stands by throughout. But for more than a whole window the replicas get to none of its calls, while it holds an
-// opening. For a second window they have lost the draw's proofs, so that it has nothing to offer.
+// opening. For a second window they give it none of the draw's proofs, so that it has nothing to offer.
 func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
@@ -346,7 +332,8 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 		}
 
 		for _, r := range c.replicas {
-			must(t, r.lanes.DropBlobs(epoch))
+			r.proofCache.mu.Lock()
+			defer r.proofCache.mu.Unlock()
 		}
 		stop = c.standBy()
 		c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)

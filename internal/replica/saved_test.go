@@ -1,39 +1,33 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// In these tests one replica of four erases evidence from the ledger (P9). The test makes its writes for it.
-const eraser = "replica-0"
-
-var honestReplicas = []string{"replica-1", "replica-2", "replica-3"}
-
-// newErasedCluster starts four replicas that wait for every vote before they freeze an epoch.
-func newErasedCluster(t *testing.T) *cluster {
-	return newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Grace.Duration = 4, time.Hour })
-}
-
-func (c *cluster) tamper(txns ...kv.Txn) {
-	c.eventually("the liar has written", func() bool { return c.replicas[eraser].commit(c.ctx, txns...) == nil })
-}
+// In these tests the liar tries to take evidence away (P9).
 
 // save submits votes as a checker does.
 func (c *cluster) save(checker string, facts ...audit.Fact) {
 	client := c.client(checker)
-	c.eventually("the facts are submitted", func() bool { _, err := client.Submit(c.ctx, facts...); return err == nil })
-	c.eventually("the facts are saved", func() bool { return client.SaveVotes(c.ctx, facts...) == nil })
+	c.eventually("the facts are saved", func() bool { return client.Save(c.ctx, facts...) == nil })
 }
 
 // mismatchedEpoch takes an epoch to n mismatches. checker-2 has yet to vote on the last, and dissents on the others.
@@ -60,7 +54,7 @@ func (c *cluster) mismatchedEpoch() (epoch uint64, n uint32) {
 func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 	c.t.Helper()
 	votes := []audit.Participation{{Checker: "checker-0", Votes: n}, {Checker: "checker-1", Votes: n}, {Checker: "checker-2", Votes: n - 1, Dissents: n - 1}}
-	for _, name := range honestReplicas {
+	for _, name := range c.honest() {
 		var summaries []audit.Summary
 		var bundle *audit.Bundle
 		c.eventually(name+" answers", func() bool {
@@ -79,7 +73,7 @@ func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 // wantFindings checks that each honest replica lists a finding of each cause, as soon as it answers at all.
 func (c *cluster) wantFindings(causes ...audit.Cause) {
 	c.t.Helper()
-	for _, name := range honestReplicas {
+	for _, name := range c.honest() {
 		var findings []*audit.Finding
 		c.eventually(name+" answers", func() bool {
 			var err error
@@ -110,14 +104,14 @@ func (c *cluster) reportBypass() {
 
 func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		epoch, n := c.mismatchedEpoch()
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
 		c.wantFindings(audit.Bypassed)
 		c.finding(audit.Dissented, "checker-2")
 
-		c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/", audit.EpochPrefix(epoch) + "reveal/"}})
+		c.eraseAll()
 		c.wantMismatches(epoch, n)
 		c.wantFindings(audit.Bypassed)
 		c.finding(audit.Dissented, "checker-2")
@@ -135,16 +129,15 @@ func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 	})
 }
 
-func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
+func TestVotesArePrunedWithTheirEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		epoch, n := c.mismatchedEpoch()
-		c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "vote/"}})
 		last := &audit.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: audit.TextDiffers}
 		c.Sign(last, "checker-2")
 		c.save("checker-2", last)
 		for name, r := range c.replicas {
-			c.eventually(name+" has only the bundle", func() bool { return r.local().LastArchived() >= epoch && r.local().SavedCount(epoch) == 0 })
+			c.eventually(name+" has only the bundle", func() bool { return r.local().LastArchived() >= epoch && !r.local().HasVotes(epoch) })
 		}
 	})
 }
@@ -152,13 +145,10 @@ func TestErasedVotesAreRestoredAndThenPrunedWithTheirEpoch(t *testing.T) {
 // The liar was one of the two replicas that took the complaint, and dropped it.
 func TestAComplaintThatOneReplicaHoldsBecomesAFinding(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		tap := c.tap("tap-0")
 		tap.serve(2)
-		holder := honestReplicas[0]
-		if c.replicas[holder].local().Coordinator() == holder {
-			holder = honestReplicas[1]
-		}
+		const holder = "replica-2"
 		c.eventually("the complaint is taken", func() bool {
 			s, _ := c.office.Pinned(holder).Complain(c.ctx, tap.release(4, audit.Hash{1}))
 			return s.State == ledger.Missing
@@ -167,87 +157,117 @@ func TestAComplaintThatOneReplicaHoldsBecomesAFinding(t *testing.T) {
 	})
 }
 
-// archiveWithout has the liar archive an epoch, or archive it again, with none of some checkers' votes.
-func (c *cluster) archiveWithout(whole audit.Bundle, checkers ...string) {
-	epoch, liar := whole.Published.Seal.Epoch, c.replicas[eraser]
+// archive has the liar propose a bundle for the archive, after storing it on the named replicas.
+func (c *cluster) archive(bundle *audit.Bundle, holders ...string) error {
+	liar := c.replicas[liarName]
+	c.Sign(bundle, liarName)
+	data := audit.Marshal(bundle)
+	put := &lanepb.Question{Kind: &lanepb.Question_PutBlobs{PutBlobs: &lanepb.PutBlobs{Epoch: lanes.Permanent, Blobs: [][]byte{data}}}}
+	for _, name := range holders {
+		asker := map[bool]string{true: "replica-1", false: liarName}[name == liarName]
+		_, err := lanepb.NewLanesClient(c.Self(asker).RPC.Dial(name)).Ask(c.ctx, put)
+		must(c.t, err)
+	}
+	slot := audit.Slot{Matter: audit.Archive, Epoch: bundle.Draw.Epoch}
+	return liar.decide(c.ctx, slot, liar.local().ProposeArchive(bundle, data, []audit.Hash{sha256.Sum256(data)}))
+}
+
+// without returns a bundle with none of some checkers' votes.
+func without(whole audit.Bundle, checkers ...string) *audit.Bundle {
 	whole.Challenges = slices.Clone(whole.Challenges)
 	for i, ch := range whole.Challenges {
 		whole.Challenges[i].Votes = slices.DeleteFunc(slices.Clone(ch.Votes), func(v audit.Vote) bool { return slices.Contains(checkers, v.Signer) })
 	}
-	c.Sign(&whole, eraser)
-	data, summary := audit.Marshal(&whole), whole.Count(c.Accord)
-	summary.Bundle = sha256.Sum256(data)
-	c.Sign(summary, eraser)
-	c.eventually("the bundle is stored", func() bool { _, err := liar.putChunks(c.ctx, lanes.Permanent, data); return err == nil })
-	// The entry that names the blobs holds a list of one hash.
-	pointer := append([]byte{3: 1}, summary.Bundle[:]...)
-	c.tamper(kv.Txn{
-		DeletePrefix: []string{audit.EpochPrefix(epoch)},
-		Put:          []kv.Entry{{Key: summary.Key(), Value: audit.Marshal(summary)}, {Key: "bundle" + summary.Key()[len("archive"):], Value: pointer}},
-	})
+	return &whole
+}
+
+// pastGrace returns a cluster whose liar may now archive the epoch that mismatchedEpoch made, and that epoch's bundle. The
+// liar lists no blobs, and proposes nothing by itself.
+func pastGrace(t *testing.T) (c *cluster, bundle *audit.Bundle, n uint32) {
+	c = newClusterOfFour(t)
+	epoch, n := c.mismatchedEpoch()
+	bundle = c.reviewedBundle(epoch)
+	c.pass(time.Second)
+	c.hooks.Service = listNoBlobs
+	c.restartLiar(Options{})
+	c.hooks.Service = nil
+	for _, name := range c.honest() {
+		// The grace is an hour, which ends when its note is this old.
+		c.replicas[name].change(func(state rules.State) kv.Txn {
+			key := fmt.Sprintf("own/time/verdict/%010d", epoch)
+			return kv.Txn{Put: []kv.Entry{{Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(state.Now()-time.Hour))}}}
+		})
+	}
+	return c, bundle, n
 }
 
 // reviewedBundle returns an epoch's evidence so far, once the epochs before it are archived.
 func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
 	c.eventually("the epoch is the next to be archived", func() bool {
 		bundle, _ = c.office.Bundle(c.ctx, epoch)
-		return bundle != nil && c.replicas[eraser].local().LastArchived() == epoch-1
+		return bundle != nil && c.replicas[liarName].local().LastArchived() == epoch-1
 	})
 	return bundle
 }
 
-func TestAnEpochThatIsArchivedWithoutItsVotesKeepsItsCounts(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
-		epoch, n := c.mismatchedEpoch()
-		c.archiveWithout(*c.reviewedBundle(epoch), c.Accord.Names(audit.Checker)...)
-		c.wantMismatches(epoch, n)
-	})
+func TestNoBundleIsArchivedThatWouldLoseEvidence(t *testing.T) {
+	t.Parallel()
+	all := []string{liarName, "replica-1", "replica-2", "replica-3"}
+	for name, lie := range map[string]func(*cluster, *audit.Bundle) error{
+		"without its votes": func(c *cluster, b *audit.Bundle) error {
+			return c.archive(without(*b, "checker-0", "checker-1", "checker-2"), all...)
+		},
+		"without a verdict's vote": func(c *cluster, b *audit.Bundle) error { return c.archive(without(*b, "checker-0"), all...) },
+		"that only the liar holds": func(c *cluster, b *audit.Bundle) error { return c.archive(b, liarName) },
+		// Its summary would repeat them too, and enough of that makes every listing of the epochs too large to send.
+		"with repeated cosignatures": func(c *cluster, b *audit.Bundle) error {
+			b.Published.Cosignatures = append(b.Published.Cosignatures, slices.Repeat(b.Published.Cosignatures[:1], 100)...)
+			return c.archive(b, all...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c, bundle, n := pastGrace(t)
+				epoch := bundle.Draw.Epoch
+				if err := lie(c, bundle); err == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(audit.Marshal(bundle)) {
+					t.Error("it was archived")
+				}
+				c.stops[liarName]()
+				c.await(func(s ledger.Status) bool { return s.Frozen >= epoch })
+				c.wantMismatches(epoch, n)
+			})
+		})
+	}
 }
 
 func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
-		epoch, n := c.mismatchedEpoch()
-		bundle := c.reviewedBundle(epoch)
-		c.archiveWithout(*bundle, "checker-2")
+		c, bundle, n := pastGrace(t)
+		epoch := bundle.Draw.Epoch
+		must(t, c.archive(without(*bundle, "checker-2"), c.Accord.Names(audit.Replica)...))
 		c.wantMismatches(epoch, n)
-
-		// Once the replicas have given up the votes that are in that bundle, the liar swaps it for another.
-		for _, name := range honestReplicas {
-			c.eventually(name+" keeps only the third votes and their reveals", func() bool { return c.replicas[name].local().SavedCount(epoch) == 2*int(n-1) })
+		for _, name := range c.honest() {
+			if kept := c.replicas[name].local().View.Count(audit.EpochPrefix(epoch)); kept != int(n-1) {
+				t.Errorf("%s keeps %d of the epoch's facts, and needs only the third votes", name, kept)
+			}
 		}
-		c.archiveWithout(*bundle, "checker-0")
+		c.restartLiar(Options{})
+		c.stops["replica-1"]()
+		c.Wipe("replica-1")
+		c.start("replica-1")
+		c.awaitReady()
+		c.eraseAll()
 		c.wantMismatches(epoch, n)
 		c.finding(audit.Dissented, "checker-2")
 	})
 }
 
-// eraseEpoch erases an epoch's draw, reveals and votes, once the coordinator has noted the reveals. If that note came after
-// the erasure, the epoch would look drawn but have no draw. That halts the replicas, which halt_test.go covers.
-func (c *cluster) eraseEpoch(epoch uint64) {
-	c.eventually("the coordinator has noted the reveals", func() bool {
-		_, noted := c.replicas[eraser].local().View.Get(audit.EpochPrefix(epoch) + "pace")
-		return noted
-	})
-	c.tamper(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch)}})
-}
-
-func TestVotesAreStillShownOnceTheirDrawIsErased(t *testing.T) {
+func TestTheEvidenceCanBeReadAfterRaftHasStoppedForGood(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		epoch, n := c.mismatchedEpoch()
-		c.eraseEpoch(epoch)
-		c.wantMismatches(epoch, n)
-	})
-}
-
-func TestTheEvidenceCanBeReadAfterTheLedgerHasStoppedForGood(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
-		epoch, n := c.mismatchedEpoch()
-		c.ledgerDown.Store(true)
-		c.stops[eraser]()
+		c.raftDown.Store(true)
+		c.stops[liarName]()
 		c.wantMismatches(epoch, n)
 		standing, reading, err := evidence.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
 		if err != nil || reading.Trouble != nil || standing.Claims.Answers.State != audit.Violated || standing.Claims.Coverage.State != audit.Unconfirmed {
@@ -264,46 +284,85 @@ func TestTheEvidenceCanBeReadAfterTheLedgerHasStoppedForGood(t *testing.T) {
 
 func TestABackdatedConcealmentGetsItsTrueEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+		c := newClusterOfFour(t)
 		c.await(func(s ledger.Status) bool { return s.Published >= 2 })
 		exhibit := &audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed, Subject: "tap-0", Number: 1}, Probes: c.bypassProbes(1)}
 		backdated := &audit.Measurement{Topic: exhibit.Topic, Epoch: 1, Time: time.Unix(1, 0)}
-		c.Sign(exhibit, eraser)
-		c.Sign(backdated, eraser)
-		must(t, c.replicas[eraser].addVerified(exhibit, backdated))
+		c.Sign(exhibit, liarName)
+		c.Sign(backdated, liarName)
+		must(t, c.replicas[liarName].saveOwn(exhibit, backdated))
 		if f := c.finding(audit.Bypassed, "tap-0"); f.Epoch == 1 || !f.Time.After(backdated.Time) {
 			t.Errorf("the finding is of epoch %d, at %v", f.Epoch, f.Time)
 		}
 	})
 }
 
-func TestAMismatchOutlivesTheErasureOfItsEpoch(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newErasedCluster(t)
+func TestAWreckedRaftHidesNoEvidence(t *testing.T) {
+	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch, n := c.mismatchedEpoch()
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
-		exported := func(client *ledger.Client) bool {
-			bundle, err := client.Failure(c.ctx, epoch)
-			return err == nil && bundle.Count(c.Accord).Verdicts().Mismatch == n
+		first := c.firstRoot()
+		for _, slot := range []audit.Slot{{Matter: audit.Reveals, Epoch: epoch}, {Matter: audit.Archive, Epoch: epoch}, {Epoch: 1}} {
+			c.tamper(slot, []byte("garbage"))
 		}
-		for _, name := range honestReplicas {
-			c.eventually(name+" has saved the bundle", func() bool { return exported(c.office.Pinned(name)) })
+		for ahead := range uint64(10) {
+			c.tamper(audit.Slot{Epoch: c.status().Published + ahead}, []byte("garbage"))
 		}
-		c.eraseEpoch(epoch)
-
-		reader := evidence.NewReader(c.Self("office-0"), "")
-		c.eventually("a new reader sees the mismatches and the bypass", func() bool {
-			reading := reader.Salvage(c.ctx, new(evidence.Reading))
-			claims := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())).Claims
-			return claims.Answers.State == audit.Violated && claims.Coverage.State == audit.Violated
-		})
-
-		// The evidence needs no quorum.
-		for _, stop := range c.stops {
-			stop()
+		c.eraseAll()
+		for _, name := range c.honest() {
+			c.stops[name]()
+			c.start(name)
+			c.awaitReady(name)
 		}
-		c.start("replica-1")
-		c.eventually("the evidence is exported", func() bool { return exported(c.office) })
+		c.wantMismatches(epoch, n)
+		c.wantFindings(audit.Bypassed)
+		c.wantFirstEpoch(first)
+		standing, _, err := evidence.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
+		if err != nil || standing.Claims.Answers.State != audit.Violated || standing.Claims.Coverage.State != audit.Violated {
+			t.Errorf("a new reader's standing is %+v, with %v", standing, err)
+		}
 	})
+}
+
+func TestOneReplicaGivesOutAnArchivedBundleAfterTheOthersHaveLostTheirDisks(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, bundle, n := pastGrace(t)
+		epoch := bundle.Draw.Epoch
+		c.await(func(s ledger.Status) bool { return s.Frozen >= epoch })
+		c.pass(2 * time.Second)
+		for name, stop := range c.stops {
+			stop()
+			if name != "replica-1" {
+				c.Wipe(name)
+			}
+		}
+		for name := range c.replicas {
+			c.start(name)
+		}
+		c.eventually("the loss is known", func() bool { return c.replicas["replica-1"].lost() != nil })
+		saved, err := c.office.SavedBundle(c.ctx, epoch)
+		must(t, err)
+		if got := saved.Count(c.Accord).Verdicts().Mismatch; got != n {
+			t.Errorf("the bundle has %d mismatches of %d", got, n)
+		}
+	})
+}
+
+// listNoBlobs makes a replica refuse to say which blobs it has, so that the others copy none.
+func listNoBlobs(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+	refusing := *service
+	refusing.Methods = slices.Clone(service.Methods)
+	for i, m := range service.Methods {
+		refusing.Methods[i].Handler = func(impl any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+			return m.Handler(impl, ctx, func(request any) error {
+				err := read(request)
+				if q, ok := request.(*lanepb.Question); ok && q.GetListBlobs() != nil {
+					return errors.New("the liar lists no blobs")
+				}
+				return err
+			}, next)
+		}
+	}
+	return &refusing
 }

@@ -11,8 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -44,14 +43,13 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 			}
 			w.Skip(time.Hour)
 			epoch := w.DrawnEpoch()
-			w.Cosign("replica-2")
 			seals += len(audit.Marshal(w.State().Seal(epoch)))
 			w.RevealAll(epoch)
 			w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 			w.Archive(epoch)
-			w.Commit(w.State().Forget()...)
+			w.Forget()
 		}
-		entries, size := slices.Collect(w.View.Range("", "")), 0
+		entries, size := slices.Collect(w.View.Since(0)), 0
 		for _, e := range entries {
 			size += len(e.Key) + len(e.Value)
 		}
@@ -63,8 +61,10 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 		c := uncreated(t, w.Cluster)
 		for _, name := range c.Accord.Names(audit.Replica) {
 			self := c.Self(name)
-			must(t, raftkv.Create(nodedisk.Of(self), c.Accord.ID(), entries...))
-			must(t, lanes.Create(self))
+			must(t, Create(self))
+			store := newStore(nodedisk.Of(self), c.Accord)
+			store.Update(func(draft *kv.View) { draft.Apply(kv.Txn{Put: entries}) })
+			must(t, store.Sync())
 			c.start(name)
 		}
 		c.pass(time.Second)
@@ -131,9 +131,9 @@ func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	}
 	var late []time.Duration
 	c.pass(time.Second)
-	coordinator := c.replicas[c.replicas["replica-0"].local().Coordinator()]
+	sealer := c.replicas["replica-0"]
 	for epoch := c.status().Sealed + 1; len(late) < 20; epoch++ {
-		coordinator.await(c.ctx, coordinator.local(), func(b rules.State) bool { return b.LastSealed() >= epoch })
+		sealer.await(c.ctx, sealer.local(), func(b rules.State) bool { return b.LastSealed() >= epoch })
 		due := time.Now().Add(time.Second)
 		c.await(func(s ledger.Status) bool { return s.Published > epoch })
 		late = append(late, time.Since(due))

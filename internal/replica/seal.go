@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // This file has the task that ends an epoch. One replica gathers a majority's signed reports, takes the highest head of
-// every open lane, and writes them to the ledger as the epoch's seal. rules/seal.go has the rules, and cosign.go what follows.
+// every open lane, and proposes them as the epoch's seal. rules/seal.go has the rules, and decide.go what follows.
 
 // An epochStart says when this process first saw the open epoch, by its monotonic clock.
 type epochStart struct {
@@ -25,10 +26,9 @@ type epochStart struct {
 // epochAge returns how long the open epoch has lasted. It also updates r.epochStart, if the state has a new seal.
 //
 // It has two clocks, and either can fall short. This process's monotonic clock misses the time before a restart, and
-// ledger time stands still while the ledger cannot be written. So it takes the larger reading. A lying replica
-// can make ledger time jump, so that reading is limited to the time since this process saw the previous epoch begin.
+// ledger time stands still during an outage of the replicas. So it takes the larger reading.
 func (r *replica) epochAge(state rules.State) time.Duration {
-	if state.Now() == 0 && len(state.OpenLanes()) == 0 {
+	if state.Now() == 0 && state.LastSealed() == 0 && len(state.OpenLanes()) == 0 {
 		return 0 // the first epoch has not begun: parties may first start their replicas days apart
 	}
 	if r.epochStart.Load() == nil {
@@ -43,35 +43,33 @@ func (r *replica) epochAge(state rules.State) time.Duration {
 		r.epochStart.CompareAndSwap(seen, next)
 		seen = r.epochStart.Load()
 	}
-	byClock, byLedger := time.Since(seen.at), state.Now()-state.SealedAt(sealed)
-	if seen.previousAge > 0 {
-		byLedger = min(byLedger, byClock+seen.previousAge)
-	}
-	return max(byClock, byLedger)
+	return max(time.Since(seen.at), state.Now()-state.SealedAt())
 }
 
-// seal is the task that seals the open epoch once it is due. Every replica runs it,
-// but the others leave the coordinator a head start.
+// lastSealer returns the name of the replica that made the last seal, or "".
+func lastSealer(state rules.State) string {
+	return cmp.Or(state.Seal(state.LastSealed()), new(audit.Seal)).Signer
+}
+
+// seal is the task that seals the open epoch once it is due.
 func (r *replica) seal(ctx context.Context, state rules.State) error {
-	if refusal := *r.refusal.Load(); refusal != nil {
-		return refusal // no seal after a false one can be published
-	}
-	wait := state.DueAfter() - r.epochAge(state)
-	if !r.isCoordinator(state) {
-		wait += rules.SealTakeOver
-	}
+	wait := state.DueAfter() - r.epochAge(state) + r.turn(lastSealer(state))
 	if wait > 0 {
 		sleep.For(ctx, min(wait, rules.TickEvery))
 		return nil
 	}
+	slot := state.NextSlot(audit.Chain, 0)
+	state, err := r.fresh(ctx)
+	if err != nil || state.IsDecided(slot) {
+		return err
+	}
 	cut := rules.Cut{Edges: state.Edges()}
-	var err error
 	cut.Heads, cut.Reports, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, laneEdges(cut.Edges), state.ReportFilter())
 	if err != nil {
 		return err
 	}
 	failpoint.At("seal")
-	t, err := state.NextSeal(cut)
+	seal, err := state.NextSeal(cut)
 	if errors.Is(err, rules.ErrNotYet) { // the others saw the epoch begin a little later than this replica
 		sleep.For(ctx, rules.TickEvery/10)
 		return nil
@@ -79,19 +77,28 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 	if err != nil {
 		return err
 	}
-	return r.commit(ctx, t)
+	return r.decide(ctx, slot, audit.Marshal(seal))
 }
 
-// reportWait is how long a replica that is asked for a report waits for its ledger to reach that epoch.
+// holdRecords returns nil once this replica has synced every record that seal covers, and has checked that they extend
+// those under previous.
+func (r *replica) holdRecords(ctx context.Context, seal, previous *audit.Seal) error {
+	var heads, before []audit.Head
+	for _, e := range seal.Cut {
+		heads, before = append(heads, e.Head), append(before, rules.HeadIn(previous, e.Head.Lane))
+	}
+	return r.lanes.Hold(ctx, heads, before)
+}
+
+// reportWait is how long a replica that is asked for a report waits for the seal before that epoch.
 const reportWait = 250 * time.Millisecond
 
 // beginReport is the hook by which the lane store starts a report: see [lanes.Hooks].
 func (r *replica) beginReport(ctx context.Context, epoch uint64) *audit.HeadReport {
-	defer r.haltOnPanic(nil)
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	state, _ := r.await(ctx, r.local(), func(state rules.State) bool { return state.LastSealed()+1 >= epoch })
-	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil || r.halted() != nil {
+	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil || r.lost() != nil {
 		return nil
 	}
 	age, previousAge := r.epochAge(state), time.Duration(0)

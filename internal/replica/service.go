@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -37,15 +37,15 @@ var access = rpc.Access{
 	pb.Replica_Verdicts_FullMethodName:   {audit.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,
-	pb.Replica_Failures_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_Failure_FullMethodName:    {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Incidents_FullMethodName:  {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Saved_FullMethodName:      {audit.Replica},
-	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
+	pb.Replica_Endorse_FullMethodName:    {audit.Replica},
+	pb.Replica_Cosign_FullMethodName:     {audit.Replica},
+	pb.Replica_Archived_FullMethodName:   outside,
+	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Office},
 	pb.Replica_Draw_FullMethodName:       {audit.Office, audit.Checker},
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
-	pb.Replica_Reveals_FullMethodName:    {audit.Checker, audit.Replica},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
 	pb.Replica_Opening_FullMethodName:    {audit.Checker},
 
@@ -56,7 +56,7 @@ var access = rpc.Access{
 
 	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
 
-	pb.Replica_Save_FullMethodName:  {audit.Office, audit.Checker},
+	pb.Replica_Save_FullMethodName:  {audit.Tap, audit.Office, audit.Checker},
 	pb.Replica_Notes_FullMethodName: {audit.Office},
 }
 
@@ -66,15 +66,18 @@ type service struct {
 	*replica
 }
 
+// A reading is how a call gets its state: replica.read for an answer that must never go back, and otherwise replica.fresh.
+type reading func(context.Context) (rules.State, error)
+
 // answerQueued runs a call on an up-to-date state, once the fair queue has a slot for the caller.
-func answerQueued[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
-	return answerNow(ctx, s, func(state rules.State) (*T, error) { return inQueue(ctx, &s.queue, state, do) })
+func answerQueued[T any](ctx context.Context, s service, read reading, do func(rules.State) (*T, error)) (*T, error) {
+	return answerNow(ctx, read, func(state rules.State) (*T, error) { return inQueue(ctx, &s.queue, state, do) })
 }
 
 // answerNow runs a call on an up-to-date state, without queueing. It is for calls that cost little or mostly wait.
-func answerNow[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
+func answerNow[T any](ctx context.Context, read reading, do func(rules.State) (*T, error)) (*T, error) {
 	var reply *T
-	state, err := s.read(ctx)
+	state, err := read(ctx)
 	if err == nil {
 		reply, err = do(state)
 	}
@@ -103,10 +106,9 @@ func rejected(err error) error { return fmt.Errorf("%w: %w", rules.ErrRejected, 
 var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
 
 // factsReply wraps encoded facts. cursor says where the next page starts, and is 0 in a reply that has no next page.
-// The reply also has the number of amendments, by which the caller sees whether its accord is behind. A liar can put
-// any number in the ledger, so it is never more than this replica has verified.
+// The reply also has the number of amendments, by which the caller sees whether its accord is behind.
 func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
-	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: min(state.AmendmentCount(), state.Accord.AmendmentCount())}
+	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: state.AmendmentCount()}
 }
 
 // longPoll holds a call until a state satisfies done, or for at most ledger.PollHold. It returns the last state that it saw.
@@ -118,22 +120,29 @@ func (s service) longPoll(ctx context.Context, state rules.State, done func(rule
 }
 
 func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	return answerNow(ctx, s, func(state rules.State) (reply *pb.Progress, _ error) {
-		var now time.Duration
-		s.longPoll(ctx, state, func(state rules.State) bool {
+	return answerNow(ctx, s.fresh, func(state rules.State) (reply *pb.Progress, _ error) {
+		state = s.longPoll(ctx, state, func(state rules.State) bool {
 			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
-			p := s.progress(state)
-			now, reply = p.Time, p.Message()
+			reply = s.progress(state).Message()
 			reply.Time = req.Known.GetTime()
 			return req.Known == nil || !proto.Equal(reply, req.Known)
 		})
-		reply.Time = int64(now)
+		reply.Time = int64(s.clock.Now())
+		// Most new facts do not change the status, and need not be spread for it.
+		status := s.progress(state).Status
+		status.Time = 0
+		if shown := s.shown.Load(); shown == nil || *shown != status {
+			if err := s.spread(ctx, state); err != nil {
+				return nil, err
+			}
+			s.shown.Store(&status)
+		}
 		return reply, nil
 	})
 }
 
 func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.LinkList, error) {
+	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
 		for _, l := range state.Links(*s.lastHeard.Load()) {
 			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
@@ -142,26 +151,35 @@ func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
 	})
 }
 
+// Amendments gives another replica all that this one has adopted, without which it could not copy from a majority itself.
 func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) { return factsReply(state, 0, state.Amendments()...), nil })
+	state := s.local()
+	amendments := state.Accord.Amendments()
+	if rpc.Caller(ctx).Role != audit.Replica {
+		var err error
+		if state, err = s.read(ctx); err != nil {
+			return nil, toStatus(err)
+		}
+		amendments = state.Amendments()
+	}
+	reply := factsReply(state, 0)
+	for _, m := range amendments {
+		reply.Facts = append(reply.Facts, audit.Marshal(&m))
+	}
+	return reply, nil
 }
 
-func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Results, error) {
-		if len(req.Facts) > ledger.MaxBatch || len(req.Blobs) > len(req.Facts) {
-			return nil, errBatch
+func (s service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
+	return answerNow(ctx, s.fresh, func(state rules.State) (*pb.Facts, error) {
+		if f := state.ArchiveCertificate(state.LastArchived()); f != nil {
+			return factsReply(state, 0, audit.Marshal(f)), nil
 		}
-		offers, blobs := make([]rules.Offer, len(req.Facts)), rules.NewBlobSet(req.Blobs...)
-		for i, data := range req.Facts {
-			offers[i] = rules.Offer{Caller: rpc.Caller(ctx).Name, Data: data, Blobs: blobs}
-		}
-		results, err := s.submit(ctx, state, offers)
-		return resultsReply(results), err
+		return factsReply(state, 0), nil
 	})
 }
 
-func resultsReply(results []error) *pb.Results {
-	reply := new(pb.Results)
+func (r *replica) resultsReply(results []error) *pb.Results {
+	reply := &pb.Results{Run: r.runID}
 	for _, err := range results {
 		result := &pb.Result{Code: pb.Result_STORED}
 		switch {
@@ -178,7 +196,7 @@ func resultsReply(results []error) *pb.Results {
 }
 
 func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		d := new(audit.Draw)
 		if err := audit.Unmarshal(req.Data, d); err != nil {
 			return nil, rejected(err)
@@ -195,11 +213,7 @@ func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 }
 
 func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	state, err := s.readSaved(ctx, false)
-	if err != nil {
-		return nil, toStatus(err)
-	}
-	reply, err := inQueue(ctx, &s.queue, state, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
 		p, d, err := s.published(ctx, state, req.Epoch)
 		if err != nil {
 			return nil, err
@@ -213,7 +227,6 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 		}
 		return factsReply(state, 0, facts...), nil
 	})
-	return reply, toStatus(err)
 }
 
 // sendChunks answers a call with data that may be too large for one message. The caller's slot must have been released,
@@ -228,12 +241,9 @@ func sendChunks(out grpc.ServerStreamingServer[pb.Data], data []byte) error {
 }
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	data, err := answerQueued(out.Context(), s, func(state rules.State) (*[]byte, error) {
-		if err := state.CheckUnderReview(req.Epoch); err != nil {
-			return nil, err
-		}
-		data, err := s.proofs(out.Context(), state, req.Epoch)
-		return &data, err
+	data, err := answerQueued(out.Context(), s, s.fresh, func(state rules.State) (*[]byte, error) {
+		proofs, err := s.proofs(out.Context(), state, req.Epoch)
+		return new(quorum.MarshalProofs(proofs)), err
 	})
 	if err != nil {
 		return err
@@ -242,25 +252,28 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	data, err := answerFromEvidence(out.Context(), s, func(state rules.State) (*[]byte, error) {
-		data, err := s.bundle(out.Context(), state, req.Epoch)
-		return &data, err
+	read := s.read
+	if req.Alone {
+		read = func(context.Context) (rules.State, error) { return s.local(), nil }
+	}
+	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*audit.Bundle, error) {
+		return s.bundle(out.Context(), state, req.Epoch)
 	})
 	if err != nil {
 		return err
 	}
-	return sendChunks(out, *data)
+	return sendChunks(out, audit.Marshal(bundle))
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerNow(ctx, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		var reveals [][]byte
-		cursor := req.After
+		revision := s.revisionAt(req.After)
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
-			reveals, cursor = state.Unvoted(rpc.Caller(ctx).Name, cursor, ledger.MaxBatch)
+			reveals, revision = state.Unvoted(rpc.Caller(ctx).Name, revision)
 			return len(reveals) > 0
 		})
-		return factsReply(state, cursor, reveals...), nil
+		return factsReply(state, s.cursorAt(revision), reveals...), nil
 	})
 }
 
@@ -282,12 +295,10 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 		if r == nil || r.Blob != hash {
 			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
 		}
-		stored, salt := state.StoredOpening(r)
-		if size := s.lanes.BlobSize(req.Epoch, stored) - salt; overLimit(size) {
+		if size := s.lanes.BlobSize(req.Epoch, hash); overLimit(size) {
 			return &pb.OpeningReply{Size: uint32(size)}, nil
 		}
-		blob, err := s.lanes.Blob(ctx, req.Epoch, stored)
-		blob = blob[:max(0, len(blob)-salt)]
+		blob, err := s.lanes.Blob(ctx, req.Epoch, hash)
 		reply := &pb.OpeningReply{Size: uint32(len(blob))}
 		if !overLimit(len(blob)) { // The size above is unknown if only other replicas hold the blob.
 			reply.Blob = blob
@@ -297,26 +308,26 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 	if reply, err := inQueue(ctx, &s.queue, s.local(), fetch); err == nil {
 		return reply, nil
 	}
-	return answerQueued(ctx, s, fetch)
+	return answerQueued(ctx, s, s.fresh, fetch)
 }
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerFromEvidence(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
 		var summaries [][]byte
-		published := state.LastSavedSeal()
+		published := state.LastSealed()
 		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
 			summary, err := s.summary(ctx, state, last+1)
 			if err != nil {
 				return nil, err
 			}
-			summaries = append(summaries, summary)
+			summaries = append(summaries, audit.Marshal(summary))
 		}
 		return factsReply(state, 0, summaries...), nil
 	})
 }
 
 func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		reply := factsReply(state, 0)
 		for _, report := range state.LatestProbeReports() {
 			reply.Facts = append(reply.Facts, audit.Marshal(report))
@@ -326,13 +337,13 @@ func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, erro
 }
 
 func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) {
+	return answerNow(ctx, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		var all [][]byte
 		var cursor uint64
 		state = s.longPoll(ctx, state, func(state rules.State) bool {
 			var revision uint64
 			all, revision = state.Attestations()
-			cursor = revision + 1 // never 0, so that a first call is answered at once
+			cursor = s.cursorAt(revision) // never 0, so that a first call is answered at once
 			return cursor != req.After
 		})
 		if cursor == req.After {
@@ -343,7 +354,7 @@ func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 }
 
 func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.ReleaseStatuses, error) {
+	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.ReleaseStatuses, error) {
 		if len(req.Releases) > ledger.MaxBatch {
 			return nil, errBatch
 		}

@@ -1,47 +1,42 @@
 package replica
 
 import (
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// progress is the ledger's status at one revision.
+// progress is how far the epochs have come in one state.
 type progress struct {
-	ledger.Status
+	quorum.Status
+	revealed map[uint64][]byte
 	revision uint64
 }
 
-// progress returns the status as of the given state or a later one.
-// It continues from the last status that it computed, so its cost does not grow with the ledger.
-func (r *replica) progress(state rules.State) ledger.Status {
-	last := r.latest.Load()
-	if state.View.Revision() <= last.revision {
-		return last.Status
+// progress returns the progress in a state. It remembers the latest, which every tap asks for several times a second.
+func (r *replica) progress(state rules.State) progress {
+	p := *r.latest.Load()
+	if revision := state.View.Revision(); revision != p.revision {
+		p = progress{revision: revision, revealed: state.Revealed(), Status: quorum.Status{
+			Sealed: state.LastSealed(), Published: state.LastSealed(), Drawn: state.LastDrawn(),
+			Settled: state.LastSettled(), Frozen: state.LastArchived(), Amendments: state.AmendmentCount(),
+		}}
+		r.latest.Store(new(p))
 	}
-	next := &progress{revision: state.View.Revision(), Status: ledger.Status{
-		Time: state.Now(), Sealed: state.LastSealed(), Published: state.LastPublished(), Drawn: state.LastDrawn(),
-		Settled: state.LastSettled(last.Settled), Frozen: state.LastFrozen(), Amendments: state.AmendmentCount(),
-	}}
-	r.latest.CompareAndSwap(last, next)
-	return next.Status
+	p.Time = state.Now()
+	return p
 }
 
 // registerMetrics registers a gauge for each stage that an epoch passes, so that a stall shows where it is.
 func (r *replica) registerMetrics() {
 	gauge := func(name, help string, read func(rules.State) float64) {
-		r.self.Gauge("replica_"+name, help, func() float64 {
-			defer r.haltOnPanic(nil)
-			return read(r.local())
-		})
+		r.self.Gauge("replica_"+name, help, func() float64 { return read(r.local()) })
 	}
 	stage := func(name string, last func(rules.State) uint64) {
 		gauge(name+"_epoch", "The last epoch that is "+name+".", func(state rules.State) float64 { return float64(last(state)) })
 	}
-	stage("sealed", rules.State.LastSealed)
-	stage("published", rules.State.LastPublished)
+	stage("published", rules.State.LastSealed)
 	stage("drawn", rules.State.LastDrawn)
-	stage("settled", func(state rules.State) uint64 { return r.progress(state).Settled })
-	stage("frozen", rules.State.LastFrozen)
+	stage("settled", rules.State.LastSettled)
 	stage("archived", rules.State.LastArchived)
 	stage("forgotten", rules.State.LastForgotten)
 	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(state rules.State) float64 { return state.Now().Seconds() })

@@ -2,76 +2,103 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// A sweep frees space on a full disk, by deleting those of an epoch's openings that the checkers no longer need. Each
-// sweep first gives the epoch a new salt, which is appended to every opening that is stored from then on. An opening
-// that was being stored under the old salt gets no reveal, and the vault must offer it again. rules/sweep.go explains
-// why that makes deleting safe.
+// An epoch's openings are usually deleted together, when the epoch is archived. If they do not all fit on the replicas' disks, the
+// epoch never gets that far. So a replica whose disk is full sweeps: it deletes its own copy of two kinds of blob.
+//
+//   - An opening on whose challenges every checker has voted. That never becomes false.
+//   - A blob that no reveal names, which a failed upload or a rival tap has left. But this replica may have endorsed a batch that
+//     names it. So it first dooms the blob, and deletes it only once the slot that was next at that moment is decided. Endorsing a
+//     blob lifts its doom.
 
-// sweepEvery is the ledger time between sweeps. Each sweep makes the vaults repeat the calls that were under way.
-const sweepEvery = 2 * time.Second
+// doomedFor is how long a blob that no reveal names has to get into a batch.
+const doomedFor = 2 * time.Second
 
-// staleUploadWait is how long a sweep waits between writing its new salt and deleting. The disk is still full in that
-// time, so it refuses the uploads that began under the old salt. Without the wait, those uploads would be the first to
-// take the freed room, though their reveals can no longer be written.
-const staleUploadWait = 500 * time.Millisecond
+// doomedBlobs are the blobs that the running sweep means to delete.
+type doomedBlobs struct {
+	mu     sleep.Mutex // also held while any is deleted
+	hashes map[audit.Hash]bool
+}
 
-// sweep is the task that makes room when not even the oldest epoch's openings fit. It then sweeps every epoch that is
-// drawn and not frozen. A replica that is catching up also sweeps each epoch that has been swept before, because it
-// may be copying blobs that are no longer needed.
-func (r *replica) sweep(ctx context.Context, state rules.State) error {
-	state = r.awaitSweep(ctx, state)
-	oldest := state.LastArchived() + 1
-	refused := state.NoRoomWithin(oldest, 2*sweepEvery)
-	catchingUp := r.lanes.Err() != nil
-	for epoch, drawn := state.LastFrozen()+1, state.LastDrawn(); epoch <= drawn; epoch++ {
-		if refused || catchingUp && state.WasSwept(epoch) {
-			if err := r.sweepEpoch(ctx, state, epoch); err != nil {
-				return err
-			}
+// holdOpenings returns nil if this replica has some of an epoch's openings, and will keep them at least until their slot is decided.
+func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []audit.Hash) error {
+	r.doomed.mu.Lock()
+	for _, hash := range hashes {
+		delete(r.doomed.hashes, hash)
+	}
+	r.doomed.mu.Unlock()
+	if err := r.awaitBlobs(ctx, epoch, hashes); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(hashes, func(hash audit.Hash) bool { return r.lanes.BlobSize(epoch, hash) > r.self.Accord().Policy.MaxOpening() }) {
+		return errors.New("a blob is larger than any opening")
+	}
+	return nil
+}
+
+// sweepVoted is the task that deletes the first kind of blob. It works while this replica is catching up, when it may be copying such blobs.
+func (r *replica) sweepVoted(_ context.Context, state rules.State) error {
+	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn && r.lanes.Full() != nil; epoch++ {
+		voted, _ := state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+		if err := r.freeOpenings(epoch, voted); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// awaitSweep waits until ledger time passes the next multiple of sweepEvery, so that all replicas sweep together.
-// An opening needs room on a majority at the same moment. If the replicas took turns, each would be refilled with
-// openings that the others still refuse, and none would ever be stored. The timeout is for when ledger time stands still.
-func (r *replica) awaitSweep(ctx context.Context, state rules.State) rules.State {
-	ctx, cancel := context.WithTimeout(ctx, sweepEvery*3/2)
-	defer cancel()
-	period := state.Now() / sweepEvery
-	state, _ = r.await(ctx, state, func(s rules.State) bool { return s.Now()/sweepEvery != period })
-	return state
-}
-
-// sweepEpoch lists the epoch's blobs, writes a new salt, and deletes the listed blobs that are not needed. The order matters.
-func (r *replica) sweepEpoch(ctx context.Context, state rules.State, epoch uint64) error {
-	held := r.lanes.ListBlobs(epoch)
-	if len(state.UnneededBlobs(epoch, held)) == 0 {
+// sweepUnnamed is the task that deletes the second kind.
+func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
+	if r.lanes.Full() == nil {
 		return nil
 	}
-	salt := make([]byte, rules.SaltSize)
-	rand.Read(salt)
-	results, err := r.apply(ctx, rules.StartSweep(epoch, salt))
-	if err != nil || !results[0].OK {
+	doomed, unnamed := map[audit.Hash]bool{}, map[uint64][]audit.Hash{}
+	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn; epoch++ {
+		_, unnamed[epoch] = state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
+		for _, hash := range unnamed[epoch] {
+			doomed[hash] = true
+		}
+	}
+	if len(doomed) == 0 {
+		return nil
+	}
+	r.doomed.mu.Lock()
+	r.doomed.hashes = doomed
+	r.doomed.mu.Unlock()
+	state, err := r.fresh(ctx) // An earlier process may have endorsed too.
+	if err != nil || !sleep.For(ctx, doomedFor) {
 		return err
 	}
-	if !sleep.For(ctx, staleUploadWait) {
-		return ctx.Err()
+	for epoch, hashes := range unnamed {
+		slot := state.NextSlot(audit.Reveals, epoch)
+		if len(hashes) > 0 && !r.local().IsDecided(slot) && r.local().Unrevealed(epoch) > 0 {
+			if err := r.decide(ctx, slot, audit.Batch{}.Marshal()); err != nil {
+				return err
+			}
+		}
+		r.doomed.mu.Lock()
+		_, hashes = r.local().SortOpenings(epoch, hashes)
+		err := r.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !doomed[hash] }))
+		r.doomed.mu.Unlock()
+		if err != nil {
+			return err
+		}
 	}
-	// This state includes the new salt, and so every reveal that will ever name a blob in held.
-	state = r.local()
-	if epoch <= state.LastArchived() {
+	return nil
+}
+
+func (r *replica) freeOpenings(epoch uint64, hashes []audit.Hash) error {
+	if len(hashes) == 0 {
 		return nil
 	}
-	unneeded := state.UnneededBlobs(epoch, held)
-	r.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(unneeded))
-	return r.lanes.FreeBlobs(epoch, unneeded)
+	r.self.Log.Info("deleting openings that are no longer needed, to make room", "epoch", epoch, "blobs", len(hashes))
+	return r.lanes.FreeBlobs(epoch, hashes)
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
 )
@@ -33,11 +32,7 @@ func (s service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error) 
 	if v, ok := c.byEpoch[req.Epoch]; ok {
 		return &pb.Data{Data: v.reasons}, nil
 	}
-	var bundle audit.Bundle
-	data, err := s.bundle(ctx, s.local(), req.Epoch)
-	if err == nil {
-		err = audit.Unmarshal(data, &bundle)
-	}
+	bundle, err := s.bundle(ctx, s.local(), req.Epoch)
 	if err != nil {
 		return nil, toStatus(err)
 	}

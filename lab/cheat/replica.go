@@ -2,13 +2,11 @@ package cheat
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -21,8 +19,8 @@ const Silenced = "checker-2"
 // Slandered is the count in a slandering replica's false measurements.
 const Slandered = 987654
 
-// Replica returns a replica's hooks. A lying replica makes itself the coordinator, which is the one that seals and
-// archives, and changes those statements just before it signs them.
+// Replica returns a replica's hooks. A lying replica proposes each seal and each bundle before its turn,
+// and changes those statements just before it signs them.
 func (s Set) Replica() replica.Options {
 	if s[HidingReplica]+s[FramingReplica]+s[MiscountingReplica]+s[ErasingReplica]+s[SlanderingReplica] == 0 {
 		return replica.Options{}
@@ -30,7 +28,7 @@ func (s Set) Replica() replica.Options {
 	l := &lyingReplica{cheats: s, heads: map[audit.LaneID]audit.Head{}}
 	options := replica.Options{Hurry: true, BeforeSigning: l.lie}
 	if s[ErasingReplica] > 0 {
-		options.Tamper, options.Forget = erase, forget
+		options.Forget = forget
 	}
 	if s[SlanderingReplica] > 0 {
 		options.Invent = slander
@@ -38,29 +36,16 @@ func (s Set) Replica() replica.Options {
 	return options
 }
 
-// erase deletes the votes of Silenced, so that the epochs are still archived, but without them.
-func erase(state rules.State) (txns []kv.Txn) {
-	for e := range state.View.Range("epoch/", "") {
-		if strings.Contains(e.Key, "/vote/") && strings.HasSuffix(e.Key, "/"+Silenced) {
-			txns = append(txns, kv.Txn{DeletePrefix: []string{e.Key}})
-		}
-	}
-	return txns
-}
-
-// forget spares only what the liar needs to go on listing epochs.
+// forget picks the votes of Silenced.
 func forget(f audit.Fact) bool {
-	switch f.(type) {
-	case *audit.Published, *audit.Draw:
-		return false
-	}
-	return true
+	v, isVote := f.(*audit.Vote)
+	return isVote && v.Signer == Silenced
 }
 
 // slander signs a false measurement of each kind, for the last published epoch or for the victim's lane. It also dates each true
 // bypass in the present.
 func slander(state rules.State) (lies []audit.Fact) {
-	epoch, lane := state.LastPublished(), state.LatestLane(Victim)
+	epoch, lane := state.LastSealed(), state.LatestLane(Victim)
 	if epoch == 0 {
 		return nil
 	}
@@ -71,7 +56,7 @@ func slander(state rules.State) (lies []audit.Fact) {
 	} {
 		topics = append(topics, audit.Topic{Cause: cause, Subject: subject, Number: epoch})
 	}
-	for e := range state.Saved.Range("exhibit/bypassed/", "") {
+	for e := range state.View.Range("exhibit/bypassed/", "") {
 		var exhibit audit.Exhibit
 		if audit.Unmarshal(e.Value, &exhibit) == nil {
 			topics = append(topics, exhibit.Topic)

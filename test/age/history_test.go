@@ -84,7 +84,7 @@ func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) 
 	for _, name := range h.Accord.Names(audit.Replica) {
 		self := h.Self(name)
 		server := self.RPC.Server(access)
-		pb.RegisterReplicaServer(server, h)
+		pb.RegisterReplicaServer(server, map[bool]pb.ReplicaServer{false: h, true: boaster{h}}[name == "replica-0"])
 		running.Go(func() { self.RPC.Serve(t.Context(), server) })
 	}
 	return h
@@ -194,6 +194,28 @@ func (h *history) bundle(epoch uint64) []byte {
 func (h *history) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
 	n := h.last()
 	return ledger.Status{Time: time.Since(h.began), Sealed: n, Published: n, Drawn: n, Settled: n, Frozen: n}.Message(), nil
+}
+
+func (h *history) Archived(context.Context, *pb.Empty) (*pb.Facts, error) {
+	return &pb.Facts{Facts: [][]byte{audit.Marshal(h.Certified(audit.Slot{Matter: audit.Archive, Epoch: h.last()}, nil))}}, nil
+}
+
+// A boaster says that far more epochs are archived than there are, and signs that itself. If a reader believed it, the
+// reader would take every epoch before its period for closed (P9).
+type boaster struct{ *history }
+
+func (b boaster) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	status, err := b.history.Status(ctx, req)
+	status.Frozen += 1000
+	return status, err
+}
+
+func (b boaster) Archived(context.Context, *pb.Empty) (*pb.Facts, error) {
+	f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Archive, Epoch: b.last() + 1000}, Cosigned: true}
+	own := f.Endorsement()
+	b.Sign(own, "replica-0")
+	f.SetSignatures(slices.Repeat([]audit.Signed{own.Signed}, b.Accord.Majority()))
+	return &pb.Facts{Facts: [][]byte{audit.Marshal(f)}}, nil
 }
 
 func (h *history) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {

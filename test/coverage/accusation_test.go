@@ -111,7 +111,7 @@ func TestAddressesThatAreSwappedAndSwappedBackConcealNothing(t *testing.T) {
 	})
 }
 
-// Each replica's clock is wrong in turn, the coordinator's among them, then two at once, and then a tap's.
+// Each replica's clock is wrong in turn, then two at once, and then a tap's.
 func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, replicas := range longtest.Pick([]int{3}, []int{3, 4}) {

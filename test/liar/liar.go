@@ -134,7 +134,11 @@ func (l *Liar) Change(m proto.Message, to string, tactic Tactic) proto.Message {
 			unsigned := data[:max(0, len(data)-ed25519.SignatureSize)] // Keys are not seeded.
 			rng := rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(slices.Clip(unsigned), l.seed, to))))
 			if s := parseStatement(data); s != nil && rng.IntN(3) > 0 {
-				l.alter(rng, reflect.ValueOf(s).Elem())
+				if f, ok := s.(*audit.Certificate); ok && rng.IntN(4) > 0 {
+					f.Value = l.forgeValue(rng, f.Value)
+				} else {
+					l.alter(rng, reflect.ValueOf(s).Elem())
+				}
 				return l.encode(s, data)
 			}
 			return data
@@ -144,6 +148,24 @@ func (l *Liar) Change(m proto.Message, to string, tactic Tactic) proto.Message {
 		l.corrupt(lie.ProtoReflect())
 	}
 	return lie
+}
+
+// forgeValue changes a proposal's value, which is a statement, a batch of them, or an archive.
+func (l *Liar) forgeValue(rng *rand.Rand, value []byte) []byte {
+	if s := parseStatement(value); s != nil {
+		l.alter(rng, reflect.ValueOf(s).Elem())
+		return l.encode(s, value)
+	}
+	if batch, err := audit.ParseBatch(value); err == nil && len(batch) > 0 {
+		r := &batch[rng.IntN(len(batch))]
+		if audit.Unmarshal(l.forgeValue(rng, audit.Marshal(r)), r) == nil {
+			return batch.Marshal()
+		}
+	} else if len(value) > 0 {
+		value = slices.Clone(value)
+		value[rng.IntN(len(value))] ^= 1 << rng.IntN(8)
+	}
+	return value
 }
 
 // eachBytes replaces each value of bytes in a message, however deep, with the result of change.

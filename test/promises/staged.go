@@ -87,7 +87,7 @@ func (f *fault) refusal() {
 	}
 }
 
-// lastWord pauses the busiest tap until its lane is being closed. The coordinator surveys the lane twice: once to record
+// lastWord pauses the busiest tap until its lane is being closed. A replica surveys the lane twice: once to record
 // the gap, and once for the seal. It is held after the second survey, until the resumed tap has answered a request.
 func (f *fault) lastWord() {
 	f.untilFenced(f.rig.Role("tap")[:1], func(first nodes, resume func()) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
@@ -106,5 +107,6 @@ func (c *testCluster) fsck(name string) error {
 	}
 	report, inLanes := lanes.Check(dir, c.Accord())
 	_, inLedger := raftkv.Check(dir)
-	return errors.Join(append(report.Problems, inLanes, inLedger)...)
+	_, inFacts := replica.CheckFacts(dir, c.Accord())
+	return errors.Join(append(report.Problems, inLanes, inLedger, inFacts)...)
 }

@@ -7,15 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/bubble"
-	"github.com/tapseal/tapseal/test/liar"
 )
 
 // inventing makes a replica save the facts that invent returns, once it has restarted.
@@ -83,10 +85,7 @@ func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
 			c.As(name).Sign(&m)
 			both = append(both, m)
 		}
-		inventing(c, secretive, func() []audit.Fact { return []audit.Fact{&audit.Incident{Measurement: both[0], Others: both[1:]}} })
-		l := liar.New(c.Accord(), nil, 0)
-		l.Follow(liar.Plan{Tactics: []liar.Tactic{liar.Drop}, Share: 1, Targets: func(_, method string) bool { return method == "Replica/Saved" }})
-		c.SetHooks(secretive, rpc.Hooks{Service: l.Hooks().Service})
+		c.SetHooks(secretive, rpc.Hooks{Service: listing(&audit.Incident{Measurement: both[0], Others: both[1:]})})
 		c.Restart(c.Names()...)
 		c.WaitSealed(1)
 
@@ -99,4 +98,20 @@ func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
 			t.Error("the finding has gone")
 		}
 	})
+}
+
+// listing makes a replica list one incident, which it has not saved.
+func listing(incident *audit.Incident) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
+	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+		lying := *service
+		lying.Methods = slices.Clone(service.Methods)
+		for i, m := range service.Methods {
+			if m.MethodName == "Incidents" {
+				lying.Methods[i].Handler = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+					return &replicapb.Facts{Facts: [][]byte{audit.Marshal(incident)}}, nil
+				}
+			}
+		}
+		return &lying
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
-// One lying replica changes no count (P9). The liar gets a false summary archived, and serves false ones.
+// One lying replica changes no count (P9). The liar proposes false summaries for the archive, and serves false ones.
 // The commands' reader and the console must still report the mismatches, because they count the signed votes
 // themselves.
 func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
@@ -23,29 +23,25 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 
 		var forged audit.Summary
 		lying := c.Ledger().Pinned(liar)
-		bubble.Eventually(t, "a false summary to be archived", func() bool {
-			c.Chat(5)
+		bubble.Eventually(t, "a false summary", func() bool {
+			c.Chat(1)
 			summaries, _ := lying.Epochs(t.Context(), 1, 0)
-			i := slices.IndexFunc(summaries, func(s audit.Summary) bool {
-				v := s.Verdicts()
-				return s.Archived() && s.Signer == liar && v.Match > 0 && v.Mismatch == 0
-			})
+			i := slices.IndexFunc(summaries, func(s audit.Summary) bool { return s.Verdicts().Match > 0 })
 			if i >= 0 {
 				forged = summaries[i]
 			}
 			return i >= 0
 		})
 		epoch, mismatches := forged.Epoch, uint32(0)
-		for _, challenge := range c.Bundle(epoch).Challenges {
-			if challenge.Verdict().Outcome() == audit.Mismatch {
-				mismatches++
+		bubble.Eventually(t, "the epoch to be archived", func() bool {
+			told, _ := c.Ledger().Pinned("replica-1").Epochs(t.Context(), epoch, 1)
+			if len(told) > 0 && told[0].Archived() {
+				mismatches = told[0].Verdicts().Mismatch
 			}
-		}
-		if mismatches == 0 {
-			t.Fatal("the votes hold no mismatch, so the summary is no lie")
-		}
-		if told, err := c.Ledger().Pinned("replica-1").Epochs(t.Context(), epoch, 1); err != nil || len(told) == 0 || told[0].Verdicts().Mismatch != mismatches {
-			t.Errorf("an honest replica passes on the false count: %+v, %v", told, err)
+			return mismatches > 0
+		})
+		if counted := c.Bundle(epoch).Count(c.Accord()).Verdicts().Mismatch; counted != mismatches {
+			t.Fatalf("%d mismatches are archived, and the votes give %d", mismatches, counted)
 		}
 
 		for i, reader := range []func() *evidence.Reader{
@@ -75,7 +71,6 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		if listed := c.Reading().Epochs[epoch-1].Verdicts().Mismatch; listed != mismatches {
 			t.Errorf("the findings would list %d of the epoch's %d mismatches", listed, mismatches)
 		}
-		waitForLiar(t, c, "which the checkers' votes disprove")
 		if s := c.Standing(); s.Overall != audit.NotCompliant || s.Claims.Answers.BadRequests < forged.Totals.Exchanges {
 			t.Errorf("the standing is %+v", s)
 		}
@@ -87,45 +82,23 @@ func hasFinding(c *bubble.Cluster, kind string) bool {
 	return slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Kind() == kind })
 }
 
-// waitForLiar waits for a finding that names replica-0 a liar, and fails the test if any finding accuses somebody else.
-func waitForLiar(t *testing.T, c *bubble.Cluster, detail string) {
-	t.Helper()
-	bubble.Eventually(t, "a finding against the liar", func() (named bool) {
-		for _, f := range c.Findings() {
-			if f.Kind() == "concealment" || f.Kind() == "lying-replica" && f.Subject != "replica-0" {
-				t.Fatalf("a false accusation of %s: %s", f.Subject, f.Detail())
-			}
-			named = named || f.Kind() == "lying-replica" && strings.Contains(f.Detail(), detail)
-		}
-		return named
-	})
-}
-
-// A replica that seals a link at an old head, or closes its lane there, gets no cosignature (P9). It is named, the
-// service stops, and the receipts that it tried to disown are still good, even when a customer complains of one.
-func TestAReplicaThatSealsFalselyIsNamedAndChangesNoAnswer(t *testing.T) {
+// A replica that proposes to seal a link at an old head, or to close its lane there, gets no endorsement (P9). Another replica seals
+// the epoch, and the receipts that the liar tried to disown are good, even when a customer complains of one.
+func TestAReplicaThatSealsFalselyChangesNoAnswerAndStopsNothing(t *testing.T) {
 	t.Parallel()
 	for kind, replicas := range map[string]int{"hiding-replica": 3, "framing-replica": 4} {
 		t.Run(kind, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, "--taps=2", "--vaults=3", "--policy=probe=1000h", "--cheat="+kind, fmt.Sprint("--replicas=", replicas))
 				var answers []bubble.Answer
-				bubble.Eventually(t, "the service to stop after an answer", func() bool {
-					answer := c.Post("tap-1", bubble.Request("Is this recorded?", 20, false))
-					if answer.Whole() {
+				bubble.Eventually(t, "a false seal to be refused", func() bool {
+					if answer := c.Post("tap-1", bubble.Request("Is this recorded?", 20, false)); answer.Whole() {
 						answers = append(answers, answer)
 					}
-					return len(answers) > 0 && !answer.Whole() && hasFinding(c, "lying-replica")
+					return len(answers) > 0 && strings.Contains(c.Log("replica-1"), "refusing to endorse")
 				})
-				waitForLiar(t, c, "the audit has stopped")
-				for _, tap := range c.Names("tap") {
-					bubble.Eventually(t, tap+" to refuse", func() bool { return !c.Post(tap, bubble.Request("And this?", 5, false)).Whole() })
-				}
+				bubble.Eventually(t, "every receipt to be sealed", func() bool { return c.Receipts(answers...)["sealed"] == len(answers) })
 
-				statuses := c.Receipts(answers...)
-				if statuses["committed"] == 0 || statuses["committed"]+statuses["sealed"] != len(answers) {
-					t.Errorf("the receipts of %d answers are %v, and the liar's seal should have published none of the last", len(answers), statuses)
-				}
 				last, err := audit.ParseReceipt(answers[len(answers)-1].Receipt)
 				if err != nil {
 					t.Fatal(err)
@@ -137,9 +110,8 @@ func TestAReplicaThatSealsFalselyIsNamedAndChangesNoAnswer(t *testing.T) {
 				if status, err := console.Complain(t.Context(), &last.Release); err != nil || status.State == receipt.Missing {
 					t.Errorf("a complaint about a true receipt: %q, %v", status.State, err)
 				}
-				waitForLiar(t, c, "the audit has stopped")
-				if s := c.Standing(); s.Overall != audit.ComplianceUnconfirmed || !strings.Contains(s.Claims.Coverage.Because, "replica-0 signed a false seal") {
-					t.Errorf("the standing is %+v", s)
+				if hasFinding(c, "concealment") || !c.Post("tap-1", bubble.Request("And this?", 5, false)).Whole() {
+					t.Error("the operator is accused, or the service has stopped")
 				}
 			})
 		})

@@ -25,6 +25,7 @@ func TestReplacingALiarsKeyHidesNoConcealment(t *testing.T) {
 		awaitFinding(t, c, audit.Bypassed, "tap-0")
 
 		c.Wrap(liar, func(usual daemon.Role) daemon.Role { return usual })
+		c.WaitReady("replica")
 		c.WaitSealed(c.Amend(c.NewKey(liar)))
 		if s := c.Standing(); s.Claims.Coverage.State != audit.Violated {
 			t.Errorf("the coverage is %s: %s", s.Claims.Coverage.State, s.Because)

@@ -26,7 +26,7 @@ type Result_Code int32
 const (
 	Result_CODE_UNSPECIFIED Result_Code = 0
 	Result_STORED           Result_Code = 1 // by this call, or by an earlier one
-	Result_CONFLICT         Result_Code = 2 // the ledger holds a different fact under the same key
+	Result_CONFLICT         Result_Code = 2 // a rival fact came first
 	Result_FROZEN           Result_Code = 3 // the epoch takes no more facts
 	Result_REJECTED         Result_Code = 4 // the reason says why
 )
@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Empty struct {
@@ -214,6 +214,7 @@ func (x *Data) GetData() []byte {
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Alone         bool                   `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"` // for Bundle: answer from this replica's own disk, without asking the others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,48 +256,11 @@ func (x *Epoch) GetEpoch() uint64 {
 	return 0
 }
 
-type EpochList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EpochList) Reset() {
-	*x = EpochList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochList) ProtoMessage() {}
-
-func (x *EpochList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
+func (x *Epoch) GetAlone() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Alone
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochList.ProtoReflect.Descriptor instead.
-func (*EpochList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *EpochList) GetEpochs() []uint64 {
-	if x != nil {
-		return x.Epochs
-	}
-	return nil
+	return false
 }
 
 type StandByReply struct {
@@ -312,7 +276,7 @@ type StandByReply struct {
 
 func (x *StandByReply) Reset() {
 	*x = StandByReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +288,7 @@ func (x *StandByReply) String() string {
 func (*StandByReply) ProtoMessage() {}
 
 func (x *StandByReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +301,7 @@ func (x *StandByReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandByReply.ProtoReflect.Descriptor instead.
 func (*StandByReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StandByReply) GetProgress() *Progress {
@@ -375,75 +339,6 @@ func (x *StandByReply) GetUnfetched() bool {
 	return false
 }
 
-// A RevealsReply is an audit.Revealed.
-type RevealsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Archived      uint64                 `protobuf:"varint,1,opt,name=archived,proto3" json:"archived,omitempty"`
-	Settled       uint64                 `protobuf:"varint,2,opt,name=settled,proto3" json:"settled,omitempty"`
-	Later         map[uint64][]byte      `protobuf:"bytes,3,rep,name=later,proto3" json:"later,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Missed        map[uint64][]byte      `protobuf:"bytes,4,rep,name=missed,proto3" json:"missed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevealsReply) Reset() {
-	*x = RevealsReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevealsReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevealsReply) ProtoMessage() {}
-
-func (x *RevealsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevealsReply.ProtoReflect.Descriptor instead.
-func (*RevealsReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RevealsReply) GetArchived() uint64 {
-	if x != nil {
-		return x.Archived
-	}
-	return 0
-}
-
-func (x *RevealsReply) GetSettled() uint64 {
-	if x != nil {
-		return x.Settled
-	}
-	return 0
-}
-
-func (x *RevealsReply) GetLater() map[uint64][]byte {
-	if x != nil {
-		return x.Later
-	}
-	return nil
-}
-
-func (x *RevealsReply) GetMissed() map[uint64][]byte {
-	if x != nil {
-		return x.Missed
-	}
-	return nil
-}
-
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
@@ -451,13 +346,14 @@ type Cursor struct {
 	// Observations leaves out those of the first `skip` epochs, and those of epochs after `through` unless that is 0.
 	Skip          uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
 	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	Take          uint64 `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"` // for Saved: the caller's own cursor, up to which the replica is to copy its facts, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +365,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +378,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -513,20 +409,27 @@ func (x *Cursor) GetThrough() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetTake() uint64 {
+	if x != nil {
+		return x.Take
+	}
+	return 0
+}
+
 type Facts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
 	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`         // what to send as Cursor.after for the next page
 	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many amendments the ledger holds, so that a reader knows if its accord is behind
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`             // ledger time, in nanoseconds; only Observations sets it
-	Stranded      bool                   `protobuf:"varint,5,opt,name=stranded,proto3" json:"stranded,omitempty"`     // this replica has long been unable to read the ledger; only Saved sets it
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`              // names the replica's process, or is 0 until that has caught up; only calls between replicas set it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +441,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +454,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -582,11 +485,11 @@ func (x *Facts) GetTime() int64 {
 	return 0
 }
 
-func (x *Facts) GetStranded() bool {
+func (x *Facts) GetRun() uint64 {
 	if x != nil {
-		return x.Stranded
+		return x.Run
 	}
-	return false
+	return 0
 }
 
 // Progress gives the last epoch to have passed each stage, and the number of amendments.
@@ -605,7 +508,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +520,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +533,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -691,7 +594,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +606,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +619,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -738,7 +641,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +653,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +666,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetTap() string {
@@ -803,7 +706,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +718,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +731,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -848,7 +751,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +763,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +776,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -900,7 +803,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +815,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +828,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -945,13 +848,14 @@ func (x *Result) GetReason() string {
 type Results struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"` // names the replica's process
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +867,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +880,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -984,6 +888,13 @@ func (x *Results) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Results) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 type OpeningRequest struct {
@@ -998,7 +909,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +921,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +934,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -1064,7 +975,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +987,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1000,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1117,7 +1028,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1040,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1053,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1177,7 +1088,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1100,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1113,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1235,7 +1146,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1158,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_replica_proto_msgTypes[19]
+	mi := &file_core_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1171,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_core_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1277,11 +1188,10 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\"core/proto/replicapb/replica.proto\x12\x0ftapseal.replica\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Data\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"3\n" +
 	"\x05Epoch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"#\n" +
-	"\tEpochList\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\x97\x02\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05alone\x18\x02 \x01(\bR\x05alone\"\x97\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
@@ -1290,32 +1200,21 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\tunfetched\x18\x05 \x01(\bR\tunfetched\x1a;\n" +
 	"\rRevealedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbc\x02\n" +
-	"\fRevealsReply\x12\x1a\n" +
-	"\barchived\x18\x01 \x01(\x04R\barchived\x12\x18\n" +
-	"\asettled\x18\x02 \x01(\x04R\asettled\x12>\n" +
-	"\x05later\x18\x03 \x03(\v2(.tapseal.replica.RevealsReply.LaterEntryR\x05later\x12A\n" +
-	"\x06missed\x18\x04 \x03(\v2).tapseal.replica.RevealsReply.MissedEntryR\x06missed\x1a8\n" +
-	"\n" +
-	"LaterEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a9\n" +
-	"\vMissedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"v\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athrough\"\x85\x01\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04take\x18\x05 \x01(\x04R\x04take\"{\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05facts\x18\x01 \x03(\fR\x05facts\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x03 \x01(\x04R\n" +
 	"amendments\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x1a\n" +
-	"\bstranded\x18\x05 \x01(\bR\bstranded\"\xbc\x01\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"\xbc\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\x04R\x06sealed\x12\x1c\n" +
@@ -1349,9 +1248,10 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x02\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x03\x12\f\n" +
-	"\bREJECTED\x10\x04\"<\n" +
+	"\bREJECTED\x10\x04\"N\n" +
 	"\aResults\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\"f\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"f\n" +
 	"\x0eOpeningRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -1376,7 +1276,7 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xa6\f\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\x97\f\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1389,21 +1289,21 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
 	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x129\n" +
-	"\bVerdicts\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x12@\n" +
-	"\aReveals\x12\x16.tapseal.replica.Empty\x1a\x1d.tapseal.replica.RevealsReply\x12:\n" +
+	"\bVerdicts\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x12:\n" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12<\n" +
-	"\tIncidents\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
-	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
-	"\bFailures\x12\x16.tapseal.replica.Empty\x1a\x1a.tapseal.replica.EpochList\x12:\n" +
-	"\aFailure\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
+	"\tIncidents\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12:\n" +
+	"\bArchived\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
 	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatuses\x128\n" +
-	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.FactsB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
+	"\x05Notes\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
+	"\x05Saved\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x128\n" +
+	"\aEndorse\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
+	"\x06Cosign\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.FactsB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
 var (
 	file_core_proto_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1418,100 +1318,94 @@ func file_core_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_core_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_core_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_core_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
 	(*Empty)(nil),            // 2: tapseal.replica.Empty
 	(*Data)(nil),             // 3: tapseal.replica.Data
 	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
-	(*EpochList)(nil),        // 5: tapseal.replica.EpochList
-	(*StandByReply)(nil),     // 6: tapseal.replica.StandByReply
-	(*RevealsReply)(nil),     // 7: tapseal.replica.RevealsReply
-	(*Cursor)(nil),           // 8: tapseal.replica.Cursor
-	(*Facts)(nil),            // 9: tapseal.replica.Facts
-	(*Progress)(nil),         // 10: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 11: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 12: tapseal.replica.Link
-	(*LinkList)(nil),         // 13: tapseal.replica.LinkList
-	(*Submission)(nil),       // 14: tapseal.replica.Submission
-	(*Result)(nil),           // 15: tapseal.replica.Result
-	(*Results)(nil),          // 16: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 17: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 18: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 19: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 20: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 21: tapseal.replica.ReleaseStatuses
-	nil,                      // 22: tapseal.replica.StandByReply.RevealedEntry
-	nil,                      // 23: tapseal.replica.RevealsReply.LaterEntry
-	nil,                      // 24: tapseal.replica.RevealsReply.MissedEntry
+	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
+	(*Cursor)(nil),           // 6: tapseal.replica.Cursor
+	(*Facts)(nil),            // 7: tapseal.replica.Facts
+	(*Progress)(nil),         // 8: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 9: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 10: tapseal.replica.Link
+	(*LinkList)(nil),         // 11: tapseal.replica.LinkList
+	(*Submission)(nil),       // 12: tapseal.replica.Submission
+	(*Result)(nil),           // 13: tapseal.replica.Result
+	(*Results)(nil),          // 14: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 15: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 16: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 17: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 18: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 19: tapseal.replica.ReleaseStatuses
+	nil,                      // 20: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_core_proto_replicapb_replica_proto_depIdxs = []int32{
-	10, // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	22, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	23, // 2: tapseal.replica.RevealsReply.later:type_name -> tapseal.replica.RevealsReply.LaterEntry
-	24, // 3: tapseal.replica.RevealsReply.missed:type_name -> tapseal.replica.RevealsReply.MissedEntry
-	10, // 4: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	12, // 5: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
-	0,  // 6: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	15, // 7: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	1,  // 8: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	20, // 9: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	11, // 10: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
-	2,  // 11: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
-	2,  // 12: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	14, // 13: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
-	14, // 14: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
-	3,  // 15: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	3,  // 16: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
-	4,  // 17: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 18: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	3,  // 19: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	4,  // 20: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
-	2,  // 21: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Empty
-	8,  // 22: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	17, // 23: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	8,  // 24: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 25: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	8,  // 26: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
-	8,  // 27: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
-	2,  // 28: tapseal.replica.Replica.Failures:input_type -> tapseal.replica.Empty
-	4,  // 29: tapseal.replica.Replica.Failure:input_type -> tapseal.replica.Epoch
-	8,  // 30: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 31: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	8,  // 32: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	19, // 33: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	8,  // 34: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
-	10, // 35: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	13, // 36: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	9,  // 37: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	16, // 38: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	16, // 39: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
-	9,  // 40: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 41: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	9,  // 42: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 43: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 44: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	3,  // 45: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
-	7,  // 46: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.RevealsReply
-	9,  // 47: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	18, // 48: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	9,  // 49: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 50: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	9,  // 51: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
-	9,  // 52: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
-	5,  // 53: tapseal.replica.Replica.Failures:output_type -> tapseal.replica.EpochList
-	3,  // 54: tapseal.replica.Replica.Failure:output_type -> tapseal.replica.Data
-	9,  // 55: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	9,  // 56: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	9,  // 57: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	21, // 58: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	9,  // 59: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
-	35, // [35:60] is the sub-list for method output_type
-	10, // [10:35] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	20, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	8,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	10, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	0,  // 4: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
+	13, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	1,  // 6: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	18, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	9,  // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	2,  // 9: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
+	2,  // 10: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
+	12, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	12, // 12: tapseal.replica.Replica.Save:input_type -> tapseal.replica.Submission
+	3,  // 13: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
+	3,  // 14: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
+	4,  // 15: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 16: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	3,  // 17: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	4,  // 18: tapseal.replica.Replica.Verdicts:input_type -> tapseal.replica.Epoch
+	6,  // 19: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	15, // 20: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	6,  // 21: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 22: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	6,  // 23: tapseal.replica.Replica.Incidents:input_type -> tapseal.replica.Cursor
+	2,  // 24: tapseal.replica.Replica.Archived:input_type -> tapseal.replica.Empty
+	6,  // 25: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 26: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	6,  // 27: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	17, // 28: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	6,  // 29: tapseal.replica.Replica.Notes:input_type -> tapseal.replica.Cursor
+	6,  // 30: tapseal.replica.Replica.Saved:input_type -> tapseal.replica.Cursor
+	3,  // 31: tapseal.replica.Replica.Endorse:input_type -> tapseal.replica.Data
+	3,  // 32: tapseal.replica.Replica.Cosign:input_type -> tapseal.replica.Data
+	8,  // 33: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	11, // 34: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	7,  // 35: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	14, // 36: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	14, // 37: tapseal.replica.Replica.Save:output_type -> tapseal.replica.Results
+	7,  // 38: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 39: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	7,  // 40: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 41: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 42: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	3,  // 43: tapseal.replica.Replica.Verdicts:output_type -> tapseal.replica.Data
+	7,  // 44: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	16, // 45: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	7,  // 46: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 47: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	7,  // 48: tapseal.replica.Replica.Incidents:output_type -> tapseal.replica.Facts
+	7,  // 49: tapseal.replica.Replica.Archived:output_type -> tapseal.replica.Facts
+	7,  // 50: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	7,  // 51: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	7,  // 52: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	19, // 53: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	7,  // 54: tapseal.replica.Replica.Notes:output_type -> tapseal.replica.Facts
+	7,  // 55: tapseal.replica.Replica.Saved:output_type -> tapseal.replica.Facts
+	7,  // 56: tapseal.replica.Replica.Endorse:output_type -> tapseal.replica.Facts
+	7,  // 57: tapseal.replica.Replica.Cosign:output_type -> tapseal.replica.Facts
+	33, // [33:58] is the sub-list for method output_type
+	8,  // [8:33] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_replica_proto_init() }
@@ -1525,7 +1419,7 @@ func file_core_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_replica_proto_rawDesc), len(file_core_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

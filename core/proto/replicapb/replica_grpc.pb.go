@@ -30,20 +30,20 @@ const (
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
 	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
 	Replica_Verdicts_FullMethodName     = "/tapseal.replica.Replica/Verdicts"
-	Replica_Reveals_FullMethodName      = "/tapseal.replica.Replica/Reveals"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
 	Replica_Bundle_FullMethodName       = "/tapseal.replica.Replica/Bundle"
 	Replica_Incidents_FullMethodName    = "/tapseal.replica.Replica/Incidents"
-	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
-	Replica_Failures_FullMethodName     = "/tapseal.replica.Replica/Failures"
-	Replica_Failure_FullMethodName      = "/tapseal.replica.Replica/Failure"
+	Replica_Archived_FullMethodName     = "/tapseal.replica.Replica/Archived"
 	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
 	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 	Replica_Notes_FullMethodName        = "/tapseal.replica.Replica/Notes"
+	Replica_Saved_FullMethodName        = "/tapseal.replica.Replica/Saved"
+	Replica_Endorse_FullMethodName      = "/tapseal.replica.Replica/Endorse"
+	Replica_Cosign_FullMethodName       = "/tapseal.replica.Replica/Cosign"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -63,14 +63,13 @@ type ReplicaClient interface {
 	Links(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LinkList, error)
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
-	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
-	// It answers only once this replica has synced the votes among them outside the ledger too.
+	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
-	// Save validates probes, probe reports and notes, and syncs them on this replica alone. The caller asks every replica.
+	// Save validates facts that need no decision, and syncs them on this replica alone. The caller asks every replica, twice.
 	Save(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
-	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
+	// Remind takes the last audit.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
 	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
@@ -81,9 +80,8 @@ type ReplicaClient interface {
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
 	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
-	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
-	Reveals(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevealsReply, error)
-	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
+	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
+	// It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
 	Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*OpeningReply, error)
@@ -94,14 +92,8 @@ type ReplicaClient interface {
 	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Saved returns the facts that this replica has saved outside the ledger since the
-	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
-	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
-	// It is answered without a quorum, as is Failure.
-	Failures(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EpochList, error)
-	// Failure returns one of those bundles, in chunks. It may lack votes that came after its last failed verdict.
-	Failure(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
+	// Archived returns the certificate of the last epoch that is archived, if there is one.
+	Archived(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -114,6 +106,12 @@ type ReplicaClient interface {
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Saved returns the facts that this replica has saved since the cursor. It first copies and syncs the caller's, if asked to.
+	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Endorse takes an unsigned audit.Certificate, and returns this replica's audit.Endorsement of its value.
+	Endorse(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
+	// Cosign takes an audit.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
+	Cosign(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
 }
 
 type replicaClient struct {
@@ -243,16 +241,6 @@ func (c *replicaClient) Verdicts(ctx context.Context, in *Epoch, opts ...grpc.Ca
 	return out, nil
 }
 
-func (c *replicaClient) Reveals(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RevealsReply, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RevealsReply)
-	err := c.cc.Invoke(ctx, Replica_Reveals_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *replicaClient) Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
@@ -312,44 +300,15 @@ func (c *replicaClient) Incidents(ctx context.Context, in *Cursor, opts ...grpc.
 	return out, nil
 }
 
-func (c *replicaClient) Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+func (c *replicaClient) Archived(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
-	err := c.cc.Invoke(ctx, Replica_Saved_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Replica_Archived_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
-
-func (c *replicaClient) Failures(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*EpochList, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(EpochList)
-	err := c.cc.Invoke(ctx, Replica_Failures_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *replicaClient) Failure(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[2], Replica_Failure_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Epoch, Data]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replica_FailureClient = grpc.ServerStreamingClient[Data]
 
 func (c *replicaClient) Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -401,6 +360,36 @@ func (c *replicaClient) Notes(ctx context.Context, in *Cursor, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *replicaClient) Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Saved_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Endorse(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Endorse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Cosign(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Cosign_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaServer is the server API for Replica service.
 // All implementations must embed UnimplementedReplicaServer
 // for forward compatibility.
@@ -418,14 +407,13 @@ type ReplicaServer interface {
 	Links(context.Context, *Empty) (*LinkList, error)
 	// Amendments returns every audit.Amendment, in order.
 	Amendments(context.Context, *Empty) (*Facts, error)
-	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
-	// It answers only once this replica has synced the votes among them outside the ledger too.
+	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
 	Submit(context.Context, *Submission) (*Results, error)
-	// Save validates probes, probe reports and notes, and syncs them on this replica alone. The caller asks every replica.
+	// Save validates facts that need no decision, and syncs them on this replica alone. The caller asks every replica, twice.
 	Save(context.Context, *Submission) (*Results, error)
 	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(context.Context, *Data) (*Facts, error)
-	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
+	// Remind takes the last audit.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
 	Remind(context.Context, *Data) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(context.Context, *Epoch) (*Facts, error)
@@ -436,9 +424,8 @@ type ReplicaServer interface {
 	StandBy(context.Context, *Data) (*StandByReply, error)
 	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(context.Context, *Epoch) (*Data, error)
-	// Reveals says which valid reveals this replica has seen, and saved on its own disk. It too needs no quorum.
-	Reveals(context.Context, *Empty) (*RevealsReply, error)
-	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
+	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
+	// It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
 	Opening(context.Context, *OpeningRequest) (*OpeningReply, error)
@@ -449,14 +436,8 @@ type ReplicaServer interface {
 	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(context.Context, *Cursor) (*Facts, error)
-	// Saved returns the facts that this replica has saved outside the ledger since the
-	// cursor. It is answered without a quorum, because the caller is another replica, and asks them all.
-	Saved(context.Context, *Cursor) (*Facts, error)
-	// Failures lists the epochs with a mismatch or a missed reveal whose bundles this replica has saved outside the ledger.
-	// It is answered without a quorum, as is Failure.
-	Failures(context.Context, *Empty) (*EpochList, error)
-	// Failure returns one of those bundles, in chunks. It may lack votes that came after its last failed verdict.
-	Failure(*Epoch, grpc.ServerStreamingServer[Data]) error
+	// Archived returns the certificate of the last epoch that is archived, if there is one.
+	Archived(context.Context, *Empty) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(context.Context, *Cursor) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
@@ -469,6 +450,12 @@ type ReplicaServer interface {
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
+	// Saved returns the facts that this replica has saved since the cursor. It first copies and syncs the caller's, if asked to.
+	Saved(context.Context, *Cursor) (*Facts, error)
+	// Endorse takes an unsigned audit.Certificate, and returns this replica's audit.Endorsement of its value.
+	Endorse(context.Context, *Data) (*Facts, error)
+	// Cosign takes an audit.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
+	Cosign(context.Context, *Data) (*Facts, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -512,9 +499,6 @@ func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply
 func (UnimplementedReplicaServer) Verdicts(context.Context, *Epoch) (*Data, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verdicts not implemented")
 }
-func (UnimplementedReplicaServer) Reveals(context.Context, *Empty) (*RevealsReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Reveals not implemented")
-}
 func (UnimplementedReplicaServer) Unvoted(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unvoted not implemented")
 }
@@ -530,14 +514,8 @@ func (UnimplementedReplicaServer) Bundle(*Epoch, grpc.ServerStreamingServer[Data
 func (UnimplementedReplicaServer) Incidents(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Incidents not implemented")
 }
-func (UnimplementedReplicaServer) Saved(context.Context, *Cursor) (*Facts, error) {
-	return nil, status.Error(codes.Unimplemented, "method Saved not implemented")
-}
-func (UnimplementedReplicaServer) Failures(context.Context, *Empty) (*EpochList, error) {
-	return nil, status.Error(codes.Unimplemented, "method Failures not implemented")
-}
-func (UnimplementedReplicaServer) Failure(*Epoch, grpc.ServerStreamingServer[Data]) error {
-	return status.Error(codes.Unimplemented, "method Failure not implemented")
+func (UnimplementedReplicaServer) Archived(context.Context, *Empty) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Archived not implemented")
 }
 func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Observations not implemented")
@@ -553,6 +531,15 @@ func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*
 }
 func (UnimplementedReplicaServer) Notes(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Notes not implemented")
+}
+func (UnimplementedReplicaServer) Saved(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Saved not implemented")
+}
+func (UnimplementedReplicaServer) Endorse(context.Context, *Data) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Endorse not implemented")
+}
+func (UnimplementedReplicaServer) Cosign(context.Context, *Data) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cosign not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -766,24 +753,6 @@ func _Replica_Verdicts_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Replica_Reveals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ReplicaServer).Reveals(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Replica_Reveals_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Reveals(ctx, req.(*Empty))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Replica_Unvoted_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
 	if err := dec(in); err != nil {
@@ -867,52 +836,23 @@ func _Replica_Incidents_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Replica_Saved_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Cursor)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ReplicaServer).Saved(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Replica_Saved_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Saved(ctx, req.(*Cursor))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Replica_Failures_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Replica_Archived_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ReplicaServer).Failures(ctx, in)
+		return srv.(ReplicaServer).Archived(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Replica_Failures_FullMethodName,
+		FullMethod: Replica_Archived_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Failures(ctx, req.(*Empty))
+		return srv.(ReplicaServer).Archived(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
-
-func _Replica_Failure_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(Epoch)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(ReplicaServer).Failure(m, &grpc.GenericServerStream[Epoch, Data]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replica_FailureServer = grpc.ServerStreamingServer[Data]
 
 func _Replica_Observations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Cursor)
@@ -1004,6 +944,60 @@ func _Replica_Notes_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Saved_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Saved(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Saved_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Saved(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Endorse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Endorse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Endorse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Endorse(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Cosign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Cosign(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Cosign_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Cosign(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1052,10 +1046,6 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_Verdicts_Handler,
 		},
 		{
-			MethodName: "Reveals",
-			Handler:    _Replica_Reveals_Handler,
-		},
-		{
 			MethodName: "Unvoted",
 			Handler:    _Replica_Unvoted_Handler,
 		},
@@ -1072,12 +1062,8 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_Incidents_Handler,
 		},
 		{
-			MethodName: "Saved",
-			Handler:    _Replica_Saved_Handler,
-		},
-		{
-			MethodName: "Failures",
-			Handler:    _Replica_Failures_Handler,
+			MethodName: "Archived",
+			Handler:    _Replica_Archived_Handler,
 		},
 		{
 			MethodName: "Observations",
@@ -1099,6 +1085,18 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Notes",
 			Handler:    _Replica_Notes_Handler,
 		},
+		{
+			MethodName: "Saved",
+			Handler:    _Replica_Saved_Handler,
+		},
+		{
+			MethodName: "Endorse",
+			Handler:    _Replica_Endorse_Handler,
+		},
+		{
+			MethodName: "Cosign",
+			Handler:    _Replica_Cosign_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -1109,11 +1107,6 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Bundle",
 			Handler:       _Replica_Bundle_Handler,
-			ServerStreams: true,
-		},
-		{
-			StreamName:    "Failure",
-			Handler:       _Replica_Failure_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -40,7 +40,7 @@ To check it, with no network and without trusting the office:
 // epochDownload packs an epoch's bundle. One failed verdict is evidence by itself, so an epoch that has one need not be
 // closed.
 func (q *query) epochDownload() (any, error) {
-	e, err := q.evidenceOfFailure(q.pathNumber("epoch"))
+	e, err := q.evidence(q.pathNumber("epoch"))
 	if err != nil {
 		return nil, err
 	}

@@ -160,28 +160,10 @@ func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := q.console.bundles.get(q.Context(), q.console.ledger, summary)
+	b, err := q.console.bundles.get(q.Context(), q.console.ledger, summary)
 	if err != nil {
 		return nil, err
 	}
-	return q.expand(bundle)
-}
-
-// evidenceOfFailure is like evidence. But if a lying replica has erased an epoch's failed verdicts from the ledger, it
-// returns the bundle that the other replicas saved.
-func (q *query) evidenceOfFailure(epoch uint64) (*drawnEpoch, error) {
-	e, err := q.evidence(epoch)
-	if q.snapshot.Salvaged[epoch] == nil || err == nil && e.Count(e.accord).Failures() > 0 {
-		return e, err
-	}
-	bundle, err := q.console.ledger.Failure(q.Context(), epoch)
-	if err != nil {
-		return nil, err
-	}
-	return q.expand(bundle)
-}
-
-func (q *query) expand(b *audit.Bundle) (*drawnEpoch, error) {
 	a := q.console.self.Accord() // Fetching the bundle may have brought amendments that q.accord lacks.
 	samples, err := b.Draw.Samples(a, &b.Published.Seal)
 	sealed := audit.SummaryOf(&b.Published)

@@ -326,7 +326,7 @@ func (q *query) report() (any, error) {
 	if f.HasFile() || f.Kind == audit.UnexplainedCompute {
 		return r, nil
 	}
-	e, err := q.evidenceOfFailure(f.Epoch)
+	e, err := q.evidence(f.Epoch)
 	if err != nil {
 		return nil, err
 	}

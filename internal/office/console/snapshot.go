@@ -46,9 +46,7 @@ func (c *console) watch(ctx context.Context) {
 		started := time.Now()
 		err := c.readNews(ctx, reader)
 		pause := pauseAfter(time.Since(started))
-		if err != nil {
-			c.salvage(ctx, reader)
-		} else if c.snapshot.Load().Range.Skip > 0 {
+		if err == nil && c.snapshot.Load().Range.Skip > 0 {
 			pause = 0
 			batch, err = c.readEarlier(ctx, reader, batch)
 		}
@@ -78,7 +76,6 @@ func (c *console) readNews(ctx context.Context, reader *evidence.Reader) (err er
 	if err != nil {
 		return err
 	}
-	next.Salvaged = last.Salvaged
 	c.snapshot.Store(newSnapshot(c.self.Accord(), next))
 	return next.Trouble
 }
@@ -113,14 +110,6 @@ func (c *console) readEarlier(ctx context.Context, reader *evidence.Reader, batc
 	return batch, nil
 }
 
-// salvage shows any violation that the replicas have saved, though the ledger cannot be read.
-func (c *console) salvage(ctx context.Context, reader *evidence.Reader) {
-	salvaged := reader.Salvage(ctx, c.snapshot.Load().Reading)
-	if salvaged.Standing(c.self.Accord(), time.Time{}, "").Overall == audit.NotCompliant {
-		c.snapshot.Store(newSnapshot(c.self.Accord(), salvaged))
-	}
-}
-
 // pauseAfter returns how long to wait after a reading that took the given time. Readings are expensive
 // while votes arrive, because each verifies that epoch's whole bundle again. So the pause is three times
 // as long as the reading, within the limits of refresh and slowRefresh. It is shortened if the next
@@ -133,7 +122,7 @@ func pauseAfter(took time.Duration) time.Duration {
 // failed counts the mismatches and missed reveals, for a gauge. It returns NaN until every epoch
 // has been read. A lower count would make every restart look like new failures.
 func (s *snapshot) failed() (n float64) {
-	if (s.Read.IsZero() || s.Range.Skip > 0) && len(s.Salvaged) == 0 {
+	if s.Read.IsZero() || s.Range.Skip > 0 {
 		return math.NaN()
 	}
 	for _, e := range s.Failed() {

@@ -14,7 +14,6 @@ package evidence
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -42,9 +41,6 @@ type Reading struct {
 	Links    []ledger.Link
 	Observed Observed
 
-	// Salvaged has the counts that [Reader.Salvage] made, by epoch. Epochs may lack those epochs, or their verdicts.
-	Salvaged map[uint64]*audit.Summary
-
 	incidents audit.Incidents
 	scarce    map[string]bool   // the keys of those incidents and exhibits that a majority of replicas may lack
 	cursors   map[string]uint64 // for each replica, where the next listing of incidents resumes
@@ -59,6 +55,11 @@ func (r *Reading) Epoch(n uint64) *audit.Summary {
 		return nil
 	}
 	return r.Epochs[n-r.Range.Skip-1]
+}
+
+// Failed returns, in order, the count of each epoch that has a failed verdict.
+func (r *Reading) Failed() []*audit.Summary {
+	return slices.DeleteFunc(slices.Clone(r.Epochs), func(e *audit.Summary) bool { return e.Failures() == 0 })
 }
 
 // A Reader makes readings. It is not safe for concurrent use.
@@ -107,7 +108,7 @@ func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*audit.S
 	if err != nil {
 		return nil, err
 	}
-	if len(listings) < r.quorum() { // The others may be silent because they know that an epoch was erased.
+	if len(listings) < r.quorum() {
 		return nil, fmt.Errorf(`only %d of the %d replicas answered, so epochs and verdicts may be missing; "tapseal standing" says what is still known`, len(listings), len(r.replicas))
 	}
 	epochs, trouble, err := r.recount(ctx, listings, nil)
@@ -133,13 +134,13 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 		if err != nil {
 			return err
 		}
-		l.links, _ = replica.Links(ctx) // Only the ledger knows them, and no claim depends on them.
+		l.links, _ = replica.Links(ctx) // No claim depends on them.
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived, Salvaged: last.Salvaged}
+	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived}
 	var links [][]ledger.Link
 	for _, l := range listings {
 		if l.links != nil {
@@ -217,7 +218,15 @@ func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.
 func (r *Reading) StandingBetween(a *audit.Accord, from, to time.Time, doubt string) audit.Standing {
 	return audit.Assess(a, audit.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
-		Salvaged: slices.Collect(maps.Values(r.Salvaged)),
 		Coverage: r.coverage(a, from, to), Probes: r.probes(a),
 	})
+}
+
+// Judge reads a period, and judges it.
+func (r *Reader) Judge(ctx context.Context, from, to time.Time) (audit.Standing, *Reading, error) {
+	reading, err := r.Period(ctx, from, to)
+	if err != nil {
+		reading = new(Reading)
+	}
+	return reading.StandingBetween(r.self.Accord(), from, to, reading.Doubt(time.Now())), reading, err
 }

@@ -22,7 +22,7 @@ func (r *Reading) deriveFindings(last *Reading, listings []*listing, quorum int)
 		})
 		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
 	}
-	r.Findings = audit.Findings(r.incidents, slices.AppendSeq(slices.Clone(r.Epochs), maps.Values(r.Salvaged)))
+	r.Findings = audit.Findings(r.incidents, r.Epochs)
 
 	holders := map[string]int{}
 	for _, l := range listings {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,19 +30,20 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 		if err != nil {
 			return err
 		}
-		l.status, err = replica.Status(ctx)
+		l.archived, err = replica.LastArchived(ctx)
 		return err
 	})
-	if err != nil { // If a liar has stopped the ledger, the saved evidence can still be read whole.
-		return r.Next(ctx, new(Reading))
+	if err != nil {
+		return nil, err
 	}
-	start, frozen := new(Reading), lastFrozen(listings)
+	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
+	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived
 	start.deriveFindings(new(Reading), listings, r.quorum()) // An early finding can have a date in the period, and then needs its watches.
 
 	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
 	a := r.self.Accord()
 	epochs := uint64(max(time.Since(from), 0)/a.Policy.Epoch.Duration) + 2
-	start.Observed, err = r.observe(ctx, Observed{Skipped: frozen - min(frozen, epochs)})
+	start.Observed, err = r.observe(ctx, Observed{Skipped: archived - min(archived, epochs)})
 	for ; err == nil; epochs *= 2 {
 		first, last, ok := audit.EpochsNeeded(a, start.coverageEvidence(from, to, start.Observed.At))
 		if !ok {
@@ -49,24 +51,13 @@ func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, erro
 			continue
 		}
 		// The watches grow while the epochs are read, and may then place the period's end an epoch later.
-		if last < frozen {
+		if last < archived {
 			start.Range.Through = last + 1
 		}
-		start.Range.Skip = min(first-1, max(frozen, 1)-1)
+		start.Range.Skip = min(first-1, max(archived, 1)-1)
 		return r.Next(ctx, start)
 	}
 	return nil, err
-}
-
-// lastFrozen returns an epoch up to which all are frozen, and so closed. One liar among three or more listings can move it
-// neither way.
-func lastFrozen(listings []*listing) uint64 {
-	var frozen []uint64
-	for _, l := range listings {
-		frozen = append(frozen, l.status.Frozen)
-	}
-	slices.Sort(frozen)
-	return frozen[(len(frozen)-1)/2]
 }
 
 // Earlier returns a copy of a reading with up to n more of the epochs before it. It adds none unless it can verify them all.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -106,12 +105,6 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 		}
 	}
 
-	if namesTwoBundles(hints) && best.Facts() < 1+(1+audit.Checkers)*uint64(best.Verdicts().Challenges) {
-		if union := r.countUnion(ctx, known.Root, hints); union != nil && union.Facts() > best.Facts() {
-			best = *union
-		}
-	}
-
 	// The count is final once every listing says that the epoch is archived with the same bundle, and
 	// none claims a fact that has not been fetched.
 	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
@@ -123,43 +116,6 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 		}
 	}
 	return &best, nil
-}
-
-// namesTwoBundles reports whether replicas disagree on which bundle an epoch was archived with. That takes a liar, which may
-// have had honest replicas keep bundles that lack different votes.
-func namesTwoBundles(hints []hint) bool {
-	bundles := map[audit.Hash]bool{}
-	for _, h := range hints {
-		if h.Archived() {
-			bundles[h.Bundle] = true
-		}
-	}
-	return len(bundles) > 1
-}
-
-// countUnion counts every vote that is in any of the hints' replicas' bundles. It returns nil if none can be fetched.
-func (r *Reader) countUnion(ctx context.Context, root audit.Hash, hints []hint) *audit.Summary {
-	ctx, cancel := context.WithTimeout(ctx, retryFor)
-	defer cancel()
-	bundles := make([]*audit.Bundle, len(hints))
-	var fetching sync.WaitGroup
-	for i, h := range hints {
-		fetching.Go(func() { bundles[i], _ = r.ledger.Pinned(h.replica).Bundle(ctx, h.Epoch) })
-	}
-	fetching.Wait()
-	bundles = slices.DeleteFunc(bundles, func(b *audit.Bundle) bool { return b == nil || b.Published.Seal.Root() != root })
-	if len(bundles) == 0 {
-		return nil
-	}
-	union := bundles[0]
-	for _, b := range bundles[1:] {
-		for i, ch := range b.Challenges { // One root has one draw, so all have the same challenges.
-			if ch.Reveal != nil && i < len(union.Challenges) {
-				union.Challenges[i].Add([]*audit.Reveal{ch.Reveal}, ch.Votes)
-			}
-		}
-	}
-	return union.Count(r.self.Accord())
 }
 
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and

@@ -152,28 +152,12 @@ func TestOneLyingReplicaChangesNoCount(t *testing.T) {
 	}
 }
 
-// A liar has got two honest replicas to keep bundles that lack different third votes.
-func TestTheVotesOfTwoShortBundlesAreAllCounted(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := nodetest.New(t, nil)
-		for i, f := range serve(t, c, nil) {
-			f.bundle.Challenges[i].Votes = f.bundle.Challenges[i].Votes[:2]
-			name := c.Accord.Names(audit.Replica)[i]
-			c.Sign(f.bundle, name)
-			f.summary = f.bundle.Count(c.Accord)
-			f.summary.Bundle = sha256.Sum256(audit.Marshal(f.bundle))
-			c.Sign(f.summary, name)
-		}
-		wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
-	})
-}
-
-// A liar can silence the honest replicas, by erasing an epoch from the ledger.
+// A liar can silence the honest replicas.
 func TestALiarThatAloneAnswersCannotLeaveAnEpochOutUnnoticed(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := nodetest.New(t, nil)
 		serve(t, c, func(f *fake) { f.summary = nil })[1].refuses.Store(true)
-		c.ServeSaved("replica-2", nil)
+		c.ServeBundle("replica-2", nil)
 		epochs, err := NewReader(c.Self("office-0"), "").Epochs(t.Context(), 1)
 		if err == nil {
 			t.Errorf("the reader shows %d epochs, and no error", len(epochs))

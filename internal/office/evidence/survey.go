@@ -25,7 +25,7 @@ type listing struct {
 	incidents []audit.Fact
 	links     []ledger.Link
 	cursor    uint64 // where the next listing of incidents or observations resumes
-	status    ledger.Status
+	archived  uint64
 
 	observations ledger.Observations
 	at           time.Time // when the listing was finished

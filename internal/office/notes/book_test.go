@@ -41,8 +41,10 @@ func (r *replica) Save(_ context.Context, req *pb.Submission) (*pb.Results, erro
 	if r.refuses {
 		return nil, status.Error(codes.InvalidArgument, "no")
 	}
-	r.notes = append(r.notes, slices.Clone(req.Facts[0]))
-	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, nil
+	if !slices.ContainsFunc(r.notes, func(note []byte) bool { return slices.Equal(note, req.Facts[0]) }) {
+		r.notes = append(r.notes, slices.Clone(req.Facts[0]))
+	}
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}, Run: 1}, nil
 }
 
 func (r *replica) Notes(_ context.Context, cursor *pb.Cursor) (*pb.Facts, error) {

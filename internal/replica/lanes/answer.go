@@ -130,7 +130,7 @@ func (inc *incarnation) answer(ctx context.Context, from int, q *pb.Question) (a
 func (inc *incarnation) serveInventory(a *pb.Answer) {
 	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
 	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
-	a.Genesis = inc.logStore.Metadata().Genesis
+	a.Genesis = inc.isWhole()
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))

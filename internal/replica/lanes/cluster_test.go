@@ -322,7 +322,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 	})
 }
 
-// seal does what the coordinator does to seal an epoch, and checks the cut. It closes the lanes
+// seal does what a replica does to seal an epoch, and checks the cut. It closes the lanes
 // that ends picks. It must be called from one of the replica's tasks.
 func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) bool) error {
 	inc, epoch := r.inc, c.epoch

@@ -67,11 +67,15 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 	return handover.ErrTooFew
 }
 
-// digest returns the digest that a note holds. It combines lanes, the log store's own digest, with the hashes of all blobs.
+// digest returns the digest that a note holds. It combines lanes, the log store's own digest, with the hashes of all blobs and of the facts.
 func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 	data := lanes[:]
 	for _, s := range inc.blobs.Summaries() {
 		data = append(binary.BigEndian.AppendUint64(data, s.Epoch), s.Sum[:]...)
+	}
+	if inc.Facts != nil {
+		facts := inc.Facts.Digest()
+		data = append(data, facts[:]...)
 	}
 	return sha256.Sum256(data)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
@@ -21,7 +22,7 @@ var errTooFew = errors.New("waiting for all other replicas, or for a majority th
 // ErrDisksLost means that a majority of replicas have empty or damaged lanes. A committed record may have
 // been on those disks alone, so no replica catches up, whatever the others hold. The refusal is not
 // recorded on disk, so it ends if the lost disks turn up again.
-var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes")
+var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes or facts")
 
 // join makes one attempt to catch up, and the incarnation is ready if it succeeds. It assumes that this disk may be
 // an old copy. Whatever it copies is kept even if it fails, so that repeated attempts make progress.
@@ -64,6 +65,9 @@ func (inc *incarnation) join(ctx context.Context) error {
 		return ErrDisksLost
 	}
 	inc.learnNumbers(sources)
+	if err := inc.copyFacts(ctx, sources); err != nil { // They come first, since they prove what has expired.
+		return err
+	}
 	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
 	}
@@ -74,6 +78,29 @@ func (inc *incarnation) join(ctx context.Context) error {
 	handover.Discard(inc.disk)
 	inc.number.Store(number)
 	return nil
+}
+
+// copyFacts makes the companion store catch up. It fails if a source restarts meanwhile.
+func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
+	if inc.Facts == nil {
+		return nil
+	}
+	var names []string
+	for _, r := range sources {
+		names = append(names, inc.accord().Names(audit.Replica)[r.from])
+	}
+	if err := inc.Facts.Copy(ctx, names); err != nil {
+		return err
+	}
+	if _, err := inc.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}); err != nil {
+		return err
+	}
+	return inc.Facts.MarkWhole()
+}
+
+// isWhole reports whether this disk has lost nothing.
+func (inc *incarnation) isWhole() bool {
+	return inc.logStore.Metadata().Genesis && (inc.Facts == nil || inc.Facts.IsWhole())
 }
 
 // isTaken reports whether an earlier run of this replica may have used a number, by the replies to its registration.
@@ -118,7 +145,7 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 // has copied only part of the data still counts as lost, even if its replica has restarted since.
 func (inc *incarnation) lostDisks(inventories []reply) int {
 	lost := countLost(inventories)
-	if !inc.logStore.Metadata().Genesis {
+	if !inc.isWhole() {
 		lost++
 	}
 	return lost

@@ -65,6 +65,20 @@ type Hooks struct {
 	Claimed      func(audit.LaneID) bool
 	SilenceLimit func() time.Duration
 	TapLied      func(ctx context.Context, id audit.LaneID, shown *audit.Release) bool
+
+	// Facts is the replica's other store, which catches up and resumes together with this one.
+	Facts Companion
+}
+
+// A Companion is a store that must come back after a start as the lanes do. A [Store] is ready only once both have.
+type Companion interface {
+	// Copy takes all that the named replicas hold. MarkWhole then syncs that nothing is missing any more.
+	Copy(ctx context.Context, sources []string) error
+	MarkWhole() error
+	// IsWhole reports false if the store was found missing or damaged, and has not been marked since.
+	IsWhole() bool
+	// Digest returns a hash of the store as it was when it was opened or, once it has been closed, as it is.
+	Digest() audit.Hash
 }
 
 // folder is where in its data folder a replica keeps its lanes and blobs.

@@ -1,7 +1,7 @@
 package rules_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -24,16 +24,13 @@ func withdrawal(w *rulestest.World, from func(earliest uint64) uint64) (*audit.A
 }
 
 // An answer that was admitted before a model was withdrawn would be a mismatch, if the notice were cut short.
-func TestALiarCannotWriteAnAmendmentThatTheLedgerRefused(t *testing.T) {
+func TestALiarGetsNoEndorsementOfAnAmendmentThatIsTooLate(t *testing.T) {
 	for late := range uint64(2) {
 		w := rulestest.New(t, 1)
 		w.Publish()
-		m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest - late })
-		w.Commit(rules.Create(rules.FactEntry(m)))
-		w.Accord = amended
-		w.Commit(w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0))
-		if err := w.TryCosign("replica-1"); errors.Is(err, rules.ErrFalseSeal) != (late > 0) {
-			t.Errorf("with an amendment that is %d epochs late, cosigning gives %v", late, err)
+		m, _ := withdrawal(w, func(earliest uint64) uint64 { return earliest - late })
+		if err := w.Offer(m, "office-0", nil); (err != nil) != (late > 0) {
+			t.Errorf("an amendment that is %d epochs late gives %v", late, err)
 		}
 	}
 }
@@ -48,10 +45,9 @@ func TestALiarCannotTakeBackAnAmendment(t *testing.T) {
 
 	w.Accord = first
 	seal := w.ProposeSeal(first.Policy.Epoch.Duration, 0)
-	w.Commit(rules.Create(seal.Create...))
 	w.Accord = amended
-	if err := w.TryCosign("replica-1"); !errors.Is(err, rules.ErrFalseSeal) {
-		t.Errorf("cosigning a seal without the amendment gives %v", err)
+	if err := w.Decide(seal); err == nil || !strings.Contains(err.Error(), "amendments") {
+		t.Errorf("a seal without the amendment gives %v", err)
 	}
 }
 
@@ -61,9 +57,7 @@ func TestASealThatAnAmendmentOvertakesIsMadeAgain(t *testing.T) {
 	slow := w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0)
 	m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest })
 	must(t, w.Offer(m, "office-0", nil))
-	if w.Commit(slow)[0].OK {
-		t.Fatal("the seal was written")
-	}
+	want(t, w.Decide(slow), rules.ErrDecided)
 	w.Accord = amended
 	w.Publish()
 	w.Publish()

@@ -1,43 +1,94 @@
 package rules
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// An epoch leaves the ledger in three steps. Each step commits in one transaction, and takes the epochs in
-// order. If the coordinator crashes between two steps, its successor sees from the ledger which is next.
+// An epoch leaves the store in two steps, each of which takes the epochs in order.
 //
-//  1. Freeze. A marker shuts out every later fact, so the epoch's evidence bundle can no longer change.
-//  2. Archive. Once a majority holds the bundle, a summary replaces the epoch's facts. Replicas then delete its openings.
-//  3. Forget. After the receipt window, replicas prune the epoch's records, and its seal remains only in the bundle.
+//  1. Archive. Once every challenge has a verdict, the replicas decide on one evidence bundle, which a majority holds. On the
+//     certificate, each deletes the epoch's openings and the facts that the bundle has. A vote that was on its way stays for ever.
+//  2. Forget. After the receipt window, replicas prune the epoch's records, and its seal remains only in the bundle.
 
-// forgetAfter is how long a seal stays in the ledger after its records have expired.
-// It gives every running replica time to read which lanes the seal closed.
-const forgetAfter = 5 * time.Second
+// An Archive is the value of a slot of [audit.Archive].
+type Archive struct {
+	Summary audit.Summary
+	Chunks  []audit.Hash // the blobs that, joined in order, hold the bundle
 
-// MayFreeze reports whether an epoch may be frozen. Every challenge must have its verdict, for which two equal votes
-// are enough. If the third checker's votes are not all in, the epoch also waits for them for the policy's Grace.
-// decidedFor is how long ago the epoch got its last verdict.
-func (s State) MayFreeze(epoch uint64, c *VoteCount, decidedFor time.Duration) bool {
+	closed []ClosedLane
+	absent []audit.ChallengeSet // for each checker, the challenges on which the bundle lacks its vote
+}
+
+var archiveCodec = record(func(p **Archive, c *canon.Coder) {
+	a := cmp.Or(*p, new(Archive))
+	wire.CodeSigned(&a.Summary, c)
+	canon.List(c, &a.Chunks, (*audit.Hash).Code)
+	canon.List(c, &a.closed, (*ClosedLane).code)
+	canon.List(c, &a.absent, func(set *audit.ChallengeSet, c *canon.Coder) { c.Bytes((*[]byte)(set)) })
+	*p = a
+})
+
+// lacks reports whether the bundle has no vote by v's signer on v's challenge. It is false if a is nil.
+func (a *Archive) lacks(accord *audit.Accord, v *audit.Vote) bool {
+	i := slices.Index(accord.Names(audit.Checker), v.Signer)
+	return a != nil && i >= 0 && a.absent[i].Has(v.Index)
+}
+
+func archiveIn(f *audit.Certificate) *Archive {
+	return archiveCodec.parse(kv.Entry{Key: f.Key(), Value: f.Value})
+}
+
+// ArchiveCertificate returns the certificate of an archived epoch, or nil.
+func (s State) ArchiveCertificate(epoch uint64) *audit.Certificate {
+	return keyOf(&audit.Certificate{Slot: audit.Slot{Matter: audit.Archive, Epoch: epoch}}).get(s)
+}
+
+// Archive returns what was certified of an archived epoch, or nil.
+func (s State) Archive(epoch uint64) *Archive {
+	if f := s.ArchiveCertificate(epoch); f != nil {
+		return archiveIn(f)
+	}
+	return nil
+}
+
+// NoteVerdicts starts the grace of each epoch whose last verdict has come. In that time the third checker may finish voting.
+func (s State) NoteVerdicts(counts *VoteCountCache) (change kv.Txn) {
+	for epoch := range reviews.epochs(s) {
+		if !verdictTimes.at(epoch).exists(s) && s.Unrevealed(epoch) == 0 && counts.Get(s, epoch).Pending() == 0 {
+			change.Put = append(change.Put, s.mark(verdictTimes.at(epoch)))
+		}
+	}
+	return change
+}
+
+// graceIsOver reports whether an epoch has had its verdicts for the policy's Grace, and for some time more.
+func (s State) graceIsOver(epoch uint64, more time.Duration) bool {
+	return verdictTimes.at(epoch).exists(s) && s.Now()-s.marked(verdictTimes.at(epoch)) >= s.policy(epoch).Grace.Duration+more
+}
+
+// MayArchive reports whether an epoch under review has all its votes, or has had its verdicts and its grace. It waits a tick
+// more than an endorser does, whose grace may have begun later.
+func (s State) MayArchive(epoch uint64, c *VoteCount) bool {
 	votesMissing := slices.ContainsFunc(c.Participation, func(p audit.Participation) bool { return p.Votes < c.Challenges })
-	return c.Pending() == 0 && (!votesMissing || decidedFor >= s.policy(epoch).Grace.Duration)
+	return s.CheckUnderReview(epoch) == nil && c.Pending() == 0 && (!votesMissing || s.graceIsOver(epoch, TickEvery))
 }
 
-// Freeze returns the transaction that freezes an epoch.
-func Freeze(epoch uint64) kv.Txn {
-	return unlessFrozen(epoch, create(frozenEpochs.at(epoch).entry(nil)))
-}
-
-// Bundle assembles and signs the evidence so far of an epoch that is drawn and not archived. proofs has each
-// challenge's proof of inclusion, in the order of their indexes.
+// Bundle assembles and signs the evidence so far of an epoch under review. proofs has each challenge's proof of inclusion.
 func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 	bundle := &audit.Bundle{
-		Amendments: s.Accord.Amendments(), Previous: s.CosignedSeal(epoch - 1),
-		Published: *s.CosignedSeal(epoch), Draw: *s.Draw(epoch), Challenges: s.challenges(epoch),
+		Amendments: s.Amendments(), Previous: s.Published(epoch - 1),
+		Published: *s.Published(epoch), Draw: *s.Draw(epoch), Challenges: s.challenges(epoch),
 	}
 	for i := range bundle.Challenges {
 		bundle.Challenges[i].Proof = proofs[i]
@@ -46,84 +97,118 @@ func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 	return bundle
 }
 
-// Archive replaces a frozen epoch's facts with its summary. hash is the hash of the epoch's encoded bundle, and stored names
-// the blobs that hold it. A majority must already have those blobs.
-func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) kv.Txn {
-	summary := s.Summary(epoch, s.CountVotes(epoch))
-	summary.Bundle = hash
-	t := create(s.signed(summary), archives.at(epoch).entry(stored))
-	t.DeletePrefix = []string{audit.EpochPrefix(epoch), frozenEpochs.at(epoch).name, noRoomTimes.at(epoch).name}
-	return t
+// describe returns the unsigned archive of a bundle, which data encodes and chunks hold.
+func (s State) describe(bundle *audit.Bundle, data []byte, chunks []audit.Hash) *Archive {
+	a := &Archive{Summary: *bundle.Count(s.Accord), Chunks: chunks, closed: closedBy(&bundle.Published.Seal)}
+	a.Summary.Bundle = sha256.Sum256(data)
+	for _, checker := range s.Accord.Names(audit.Checker) {
+		var absent audit.ChallengeSet
+		for i, ch := range bundle.Challenges {
+			if !slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == checker }) {
+				absent.Add(uint32(i))
+			}
+		}
+		a.absent = append(a.absent, absent)
+	}
+	return a
 }
 
-// LastExpired returns the last epoch whose receipt window has been over for at least the duration ago. The window runs
-// from the epoch's seal, and is the time in which users can still check receipts against the epoch's records.
+// ProposeArchive returns the value that would archive a bundle, which data encodes and chunks hold.
+func (s State) ProposeArchive(bundle *audit.Bundle, data []byte, chunks []audit.Hash) []byte {
+	a := s.describe(bundle, data, chunks)
+	s.Sign(&a.Summary)
+	return archiveCodec.encode(a)
+}
+
+// CheckBundle checks a proposed archive of the oldest epoch under review, given the content of its chunks.
+func (s State) CheckBundle(a *Archive, data []byte) error {
+	epoch, bundle := s.LastArchived()+1, new(audit.Bundle)
+	if err := audit.Unmarshal(data, bundle); err != nil {
+		return err
+	}
+	if bundle.Published.Seal.Epoch != epoch || uint64(len(bundle.Amendments)) > s.AmendmentCount() {
+		return errors.New("the bundle is of another epoch, or has an amendment that is not certified")
+	}
+	if slices.ContainsFunc(a.absent, func(set audit.ChallengeSet) bool { return len(set) > 0 }) && !s.graceIsOver(epoch, 0) {
+		return fmt.Errorf("%w: the bundle lacks votes, and the checkers have not had their grace", ErrNotYet)
+	}
+	if err := cmp.Or(bundle.Verify(s.Accord), a.Summary.Verify(s.Accord)); err != nil {
+		return err
+	}
+	own := s.describe(bundle, data, a.Chunks)
+	own.Summary.Signed = a.Summary.Signed
+	if !bytes.Equal(archiveCodec.encode(own), archiveCodec.encode(a)) {
+		return errors.New("the proposal misstates its bundle")
+	}
+	return nil
+}
+
+// noteArchive returns the notes that an archive's certificate adds. A replica that was away may never see that epoch's seal or reveals.
+func (s State) noteArchive(f *audit.Certificate) kv.Txn {
+	entries := s.noteClosed(archiveIn(f).closed)
+	if s.Unrevealed(f.Slot.Epoch) > 0 {
+		entries = append(entries, s.restartWindows(f.Slot.Epoch)...)
+	}
+	return put(entries...)
+}
+
+// bundledKeys returns the keys under an archived epoch's prefix, all but those of the votes that its bundle lacks.
+func (s State) bundledKeys(epoch uint64) (keys []string) {
+	a := s.Archive(epoch)
+	for e := range s.View.Range(audit.EpochPrefix(epoch), "") {
+		if !votes(epoch).contains(e.Key) || !a.lacks(s.Accord, votes(epoch).parse(e)) {
+			keys = append(keys, e.Key)
+		}
+	}
+	return keys
+}
+
+// LastExpired returns the last epoch whose receipt window is over. That is the time in which users can still check receipts against
+// the epoch's records. It is measured by the lengths in the later seals, so all replicas agree on it, even one that has just lost its disk.
 //
 // Only archived epochs expire. The latest archived epoch never does, because the next epoch's bundle needs its seal.
-func (s State) LastExpired(ago time.Duration) uint64 {
-	epoch, archived, now := s.LastForgotten(), s.LastArchived(), s.Now()
-	for epoch+1 < archived && now-s.SealedAt(epoch+1) >= s.policy(epoch+1).ReceiptWindow.Duration+ago {
-		epoch++
+func (s State) LastExpired() (expired uint64) {
+	var since time.Duration
+	forgotten, archived := s.LastForgotten(), s.LastArchived()
+	for epoch := max(s.LastSealed(), 1) - 1; epoch > forgotten && lengths.at(epoch+1).exists(s); epoch-- {
+		since += lengths.at(epoch + 1).get(s)
+		if epoch >= archived || since < s.policy(epoch).ReceiptWindow.Duration {
+			expired = 0
+		} else if expired == 0 {
+			expired = epoch
+		}
 	}
-	return epoch
+	return max(expired, forgotten)
 }
 
-// Forget deletes the seals and cosignatures of the epochs that have expired.
-func (s State) Forget() (txns []kv.Txn) {
-	for epoch, last := s.LastForgotten()+1, s.LastExpired(forgetAfter); epoch <= last; epoch++ {
-		txns = append(txns, kv.Txn{DeletePrefix: []string{seals.at(epoch).name, sealTimes.at(epoch).name}})
-	}
-	return txns
-}
+// Forget returns the change that gives up the seals up to an expired epoch, once their lanes are closed and pruned.
+func Forget(expired uint64) kv.Txn { return put(expiredKey.entry(expired)) }
 
-// ClosedHeads returns the final head of each lane that the published seal of epoch after+1, or a later one, has closed. It
-// leaves out the seals that are forgotten. It verifies each seal that it takes a head from, since closing a lane discards
-// any later records.
-func (s State) ClosedHeads(after uint64) (heads []audit.Head, _ error) {
-	closes := func(e audit.Entry) bool { return e.Closed }
-	for epoch, last := max(after, s.LastForgotten())+1, s.LastPublished(); epoch <= last; epoch++ {
-		if seal := s.Seal(epoch); seal != nil && !slices.ContainsFunc(seal.Cut, closes) {
+// ClosedHeads returns the final head of each lane that was closed by a seal which was saved after a revision, and is not forgotten.
+func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
+	for e := range s.View.Since(after) {
+		if !publishedSeals.contains(e.Key) {
 			continue
 		}
-		seal, err := s.VerifiedSeal(epoch)
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range seal.Cut {
-			if e.Closed {
-				heads = append(heads, e.Head)
+		for _, lane := range publishedSeals.parse(e).Seal.Cut {
+			if lane.Closed {
+				heads = append(heads, lane.Head)
 			}
 		}
 	}
-	return heads, nil
+	return heads
 }
 
-// MiscountExhibit returns the unsigned proof that an archived epoch's verified bundle disproves its summary, or nil if it does not.
-func (s State) MiscountExhibit(bundle *audit.Bundle) *audit.Exhibit {
-	summary := summaries.at(bundle.Published.Seal.Epoch).get(s)
-	if summary == nil {
-		return nil
-	}
-	votes := bundle.Miscount(summary)
-	if votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || !summary.Archived() || summary.Verify(s.Accord) != nil {
-		return nil
-	}
-	return &audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted, Subject: summary.Signer, Number: summary.Epoch}, Summary: summary, Votes: votes}
-}
-
-// ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through have
-// expired. Only Lane and Size are set in each head.
-//
-// It cannot read those epochs' own seals, which may be gone already: an epoch that is archived after the end of its
-// receipt window is forgotten as soon as it expires. So it takes the lanes that went on from where the next seal
-// starts them, and the lanes that ended from closed/TAP/LANE.
-func (s State) ExpiredHeads(after, through uint64) (heads []audit.Head) {
-	for _, e := range s.Seal(through + 1).Cut {
+// ExpiredHeads returns how many of each lane's records may be pruned once the epochs up to expired have expired. Only Lane and
+// Size are set in each head.
+func (s State) ExpiredHeads(expired uint64) (heads []audit.Head) {
+	for _, e := range s.Seal(expired + 1).Cut {
 		heads = append(heads, audit.Head{Lane: e.Head.Lane, Size: e.FromSize})
 	}
-	for _, id := range closedLanes.lanes(s) {
-		if closed, _ := s.Closed(id); after < closed.Epoch && closed.Epoch <= through {
-			heads = append(heads, audit.Head{Lane: id, Size: closed.Size})
+	forgotten := s.LastForgotten()
+	for closed := range closedLanes.values(s) {
+		if forgotten < closed.Epoch && closed.Epoch <= expired {
+			heads = append(heads, audit.Head{Lane: closed.Lane, Size: closed.Size})
 		}
 	}
 	return heads

@@ -33,8 +33,7 @@ func TestOnlyALateSealIsReportedWhateverTheClocksSay(t *testing.T) {
 			}
 			p.Pass(rules.TickEvery)
 			p.Clock = p.State().Now() + p.Stalled + clockError()
-			p.Commit(p.ProposeSeal(min(age, rules.ServiceLimit(policy)), 0))
-			p.Cosign("replica-0", "replica-1")
+			must(t, p.Decide(p.ProposeSeal(min(age, rules.ServiceLimit(policy)), 0)))
 			p.Clock = 0
 			p.Pass(4*time.Second - rules.TickEvery)
 		}

@@ -13,7 +13,6 @@ import (
 // LatestProbeReports returns the latest report of each checker that has made one.
 // That is the most recently saved of its reports on its highest epoch.
 func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
-	s = s.saved()
 	for _, checker := range s.Accord.Names(audit.Checker) {
 		own := probeReports.under(checker)
 		var latest kv.Entry
@@ -46,7 +45,7 @@ func isObservation(key string) bool { return watches.contains(key) || probeRepor
 
 // ObservationsPage is like [State.SavedPage], for the watches and probe reports that are wanted.
 func (s State) ObservationsPage(wanted func(audit.Fact) bool, after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, func(e kv.Entry) bool {
+	return s.page(after, limit, func(e kv.Entry) bool {
 		if !isObservation(e.Key) {
 			return false
 		}

@@ -26,7 +26,7 @@ func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
 	for run := range uint64(2 * rules.MaxProbeReports) {
 		offer(1, 100-run, 1)
 	}
-	if n := w.Saved.Count("probes/"); n != rules.MaxProbeReports {
+	if n := w.View.Count("probes/"); n != rules.MaxProbeReports {
 		t.Errorf("a replica holds %d reports", n)
 	}
 	must(t, offer(1, 90, 2))

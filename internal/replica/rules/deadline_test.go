@@ -16,19 +16,20 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	must(t, w.Reveal(epoch, 0, "at once"))
-	w.Commit(w.EnforceDeadlines()...)
 	w.Skip(100 * time.Second)
-	w.Commit(w.EnforceDeadlines()...)
-	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
-	w.SignAs(late, "tap-0")
-	_, slow, err := w.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)})
-	must(t, err)
+	w.EnforceDeadlines()
+	late := audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
+	w.SignAs(&late, "tap-0")
+	slow := w.ProposeBatch(epoch, late)
+	must(t, w.Check(w.State(), slow))
 
 	w.Skip(rules.TickEvery)
-	w.Commit(w.EnforceDeadlines()...)
+	w.EnforceDeadlines()
 	want(t, w.Reveal(epoch, 2, "too late"), rules.ErrConflict)
-	w.Commit(w.EnforceDeadlines()...)
-	want(t, rules.ConflictError(late, w.Commit(*slow)[0].Conflict), rules.ErrConflict)
+	want(t, w.Decide(slow), rules.ErrDecided)
+	if w.Decide(w.ProposeBatch(epoch, late)) == nil {
+		t.Fatal("the next batch replaces a miss")
+	}
 	for index := range uint32(4) {
 		r := w.State().Reveal(epoch, index)
 		must(t, r.Verify(w.Accord))
@@ -36,7 +37,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 			t.Fatalf("challenge %d: missed is %v", index, r.Missed())
 		}
 	}
-	if w.State().LastSettled(0) != epoch {
+	if w.State().LastSettled() != epoch {
 		t.Fatal("the epoch is not settled")
 	}
 	w.WantFindings()
@@ -46,8 +47,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Lanes[w.Open("tap-0")].Add(1)
-	w.Commit(w.ProposeSeal(3*w.Accord.Policy.Epoch.Duration, 0))
-	w.Cosign("replica-0", "replica-1")
+	must(t, w.Decide(w.ProposeSeal(3*w.Accord.Policy.Epoch.Duration, 0)))
 	long := w.State().LastSealed()
 	must(t, w.Draw(long))
 	w.Skip(time.Minute)
@@ -58,11 +58,10 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		settled uint64
 	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
 		w.Skip(c.wait)
-		w.Commit(w.EnforceDeadlines()...) // records that the deadline has passed
-		w.Commit(w.EnforceDeadlines()...) // writes the misses
+		w.EnforceDeadlines()
 		state := w.State()
-		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled(0) != c.settled {
-			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(0), missed)
+		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled() != c.settled {
+			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(), missed)
 		}
 		if len(w.Findings()) > 0 {
 			t.Fatalf("at %v the checkers are blamed for the wait", state.Now())
@@ -70,16 +69,15 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 	}
 }
 
-func TestMissesAreNotTakenForOpeningsThoughTheCoordinatorWasOvertaken(t *testing.T) {
+func TestMissesThatAnOpeningOvertakesWaitForAnotherWindow(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	w.Skip(100*time.Second + rules.TickEvery)
-	paused := w.EnforceDeadlines()
-	must(t, w.Reveal(epoch, 0, "just before the note"))
-	w.Commit(w.EnforceDeadlines()...)
-	w.Commit(paused...)
+	paused := w.ProposeMisses()[0]
+	must(t, w.Reveal(epoch, 0, "just before the misses"))
+	want(t, w.Decide(paused), rules.ErrDecided)
 	w.Skip(time.Second)
-	w.Commit(w.EnforceDeadlines()...)
+	w.EnforceDeadlines()
 	if owed := w.State().Unrevealed(epoch); owed != 3 {
 		t.Errorf("%d openings are owed a second after one came", owed)
 	}
@@ -91,11 +89,11 @@ func TestKeepingTheTapsFromStandingByStopsService(t *testing.T) {
 	epoch := w.DrawnEpoch()
 	w.NoStandby = true
 	d, overdue := w.State().Draw(epoch), w.Accord.Policy.Overdue.Duration
-	for window := d.Due - d.At; w.State().Now() < d.Due+overdue+window; w.Skip(window / 4) {
-		w.Commit(w.State().EnforceDeadlines()...) // No replica signs a lapse.
+	for window := d.Due - d.At; w.State().Now() < d.Due+overdue+window; {
+		w.Skip(window / 4) // No replica signs a lapse.
 	}
-	if state := w.State(); state.Unrevealed(epoch) != 4 || state.StalledEpoch(0) != epoch {
-		t.Errorf("%d openings are owed, and epoch %d has stopped service", state.Unrevealed(epoch), state.StalledEpoch(0))
+	if state := w.State(); state.Unrevealed(epoch) != 4 || state.StalledEpoch() != epoch {
+		t.Errorf("%d openings are owed, and epoch %d has stopped service", state.Unrevealed(epoch), state.StalledEpoch())
 	}
 	w.WantFindings(audit.RevealsOverdue)
 }
@@ -118,20 +116,21 @@ func runRace(t *testing.T, every time.Duration, withholds func(index uint32) boo
 	lane, r := w.Lanes[w.Open("tap-0")], race{findings: map[audit.Cause]int{}}
 	var posted time.Duration
 	var settled uint64
+	sealedAt := map[uint64]time.Duration{}
 	for state := w.State(); state.Now() < serving || settled < state.LastSealed(); state = w.State() {
 		if state.Now() > 24*time.Hour {
 			t.Fatal("the backlog never drains")
 		}
 		if state.Now()%(2*time.Second) == 0 && state.Now() < serving {
-			if state.StalledEpoch(settled) == 0 {
+			if state.StalledEpoch() == 0 {
 				lane.Add(1)
 				r.served++
 			}
-			w.Publish()
+			sealedAt[w.Publish()] = w.Time
 		}
-		for next := state.LastDrawn() + 1; next <= w.State().LastPublished() && w.Draw(next) == nil; next++ {
+		for next := state.LastDrawn() + 1; next <= w.State().LastSealed() && w.Draw(next) == nil; next++ {
 			if next > 1 {
-				r.held = max(r.held, state.Now()-max(w.State().Draw(next-1).At, w.State().SealedAt(next)))
+				r.held = max(r.held, state.Now()-max(w.State().Draw(next-1).At, sealedAt[next]))
 			}
 		}
 		for epoch := settled + 1; epoch <= state.LastDrawn() && state.Now()-posted >= every; epoch++ {
@@ -141,20 +140,17 @@ func runRace(t *testing.T, every time.Duration, withholds func(index uint32) boo
 				}
 			}
 		}
-		w.Commit(w.EnforceDeadlines()...)
-		for state = w.State(); settled < state.LastSettled(settled); settled++ {
+		w.EnforceDeadlines()
+		for state = w.State(); settled < state.LastSettled(); settled++ {
 			r.pending = max(r.pending, state.Now()-state.Draw(settled+1).At)
-			for index := range state.ChallengeCount(settled + 1) {
-				if state.Reveal(settled+1, index).Missed() {
-					r.missed++
-				}
-			}
-			w.Commit(rules.Freeze(settled + 1))
+			r.missed += int(state.CountVotes(settled + 1).Misses)
 		}
 		w.Skip(step)
 	}
 	for _, f := range w.Findings() {
-		r.findings[f.Cause]++
+		if f.Cause != audit.VerdictOverdue { // No checker takes part.
+			r.findings[f.Cause]++
+		}
 	}
 	t.Logf("%+v", r)
 	return r
@@ -198,14 +194,5 @@ func TestWithholdingDelaysNoDrawAndNoVerdict(t *testing.T) {
 		if r.missed != 45*int(withheld) || r.held > time.Second || r.pending > 21*time.Second || len(r.findings) > 0 {
 			t.Errorf("withholding %d of 10 went unnoticed or held something up", withheld)
 		}
-	}
-}
-
-func TestLedgerTimeSlowsDownWhenTheReplicasDo(t *testing.T) {
-	if rules.TickLength(rules.TickEvery, rules.TickEvery/10) != rules.TickEvery {
-		t.Error("a healthy tick does not count in full")
-	}
-	if got := rules.TickLength(2*time.Second, 4*time.Second); got != 40*time.Millisecond {
-		t.Errorf("a tick that took 4 s to sync and commit counts for %v", got)
 	}
 }

@@ -8,13 +8,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file times each epoch's stages for an [Observer], and measures those that take too long. It believes the ledger
-// only where that excuses a party, as when the ledger says that the replicas had no room.
+// This file times each epoch's stages for an [Observer], and measures those that take too long.
 
 // An observedEpoch is a published epoch.
 type observedEpoch struct {
-	seal          *audit.Seal // verified
-	root          audit.Hash
+	seal          *audit.Seal
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	lastSeenAt    time.Duration // the last look before it was archived
@@ -26,8 +24,7 @@ type observedEpoch struct {
 	vaults time.Duration // the part in which the vaults could have handed in an opening
 	quiet  time.Duration // the time since the last opening of this epoch or an earlier one
 
-	count    *VoteCount // of the saved evidence, at the last look before the epoch was archived
-	thwarted []string   // the checkers whose votes the ledger has failed to take
+	count *VoteCount // at the last look before the epoch was archived
 }
 
 // A stage says what an epoch is waiting for. To an observer, an epoch never goes back to an earlier one.
@@ -45,25 +42,15 @@ func inEpoch(cause audit.Cause, subject string, epoch uint64, length time.Durati
 	return audit.Measurement{Topic: audit.Topic{Cause: cause, Subject: subject, Number: epoch}, Epoch: epoch, Length: length, Count: uint64(count)}
 }
 
-// Thwarted notes that a checker offered a valid vote, and that the ledger failed to take it. A lying leader can see to that,
-// so the checker is not called late in that epoch.
-func (o *Observer) Thwarted(v *audit.Vote) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if e := o.epochs[v.Epoch]; e != nil && !slices.Contains(e.thwarted, v.Signer) {
-		e.thwarted = append(e.thwarted, v.Signer)
-	}
-}
-
-// followSeals verifies the seals that have been published since the last look.
+// followSeals takes in the seals that have been published since the last look.
 func (o *Observer) followSeals(s State) {
-	last := s.LastPublished()
+	last := s.LastSealed()
 	for epoch := max(o.published+1, min(s.LastArchived()+1, last)); epoch <= last; epoch++ {
-		seal, err := s.VerifiedSeal(epoch)
-		if err != nil {
+		seal := s.Seal(epoch)
+		if seal == nil {
 			break
 		}
-		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, root: seal.Root(), publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
+		o.published, o.epochs[epoch] = epoch, &observedEpoch{seal: seal, publishedAt: o.now, publishedReal: o.realTime, lastSeenAt: o.now}
 		o.countGaps(s, seal)
 		for _, epoch := range []uint64{epoch - 1, epoch} {
 			if lasted := o.lasted(s, epoch); lasted > ServiceLimit(s.policy(epoch)) {
@@ -91,7 +78,7 @@ func (o *Observer) lasted(s State, epoch uint64) time.Duration {
 	case e.seal.Length >= ServiceLimit(s.policy(epoch)): // A seal's length stops rising there.
 		return seen
 	case next != nil:
-		// A seal may also have been cut on time, and been slow to reach the ledger. The next epoch's length then includes that
+		// A seal may also have been cut on time, and been slow to be published. The next epoch's length then includes that
 		// delay (see [State.servedAfterCut]).
 		return min(seen, e.seal.Length+next.seal.Length)
 	}
@@ -112,11 +99,11 @@ func (o *Observer) followEpochs(s State) {
 			continue
 		}
 		before, reached := e.count, awaitingDraw
-		if s.HasSaved(savedKey(&audit.Draw{Epoch: epoch, Root: e.root})) && s.HasSaved(publishedSeals.at(epoch).name) {
-			e.count = o.counts.GetSaved(s, epoch)
+		if s.Draw(epoch) != nil {
+			e.count = o.counts.Get(s, epoch)
 			reached = e.count.stage()
 		}
-		if epoch <= s.LastFrozen() {
+		if epoch <= archived {
 			reached = frozen
 		}
 		e.waited += min(o.step, o.now-e.publishedAt)
@@ -202,7 +189,7 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
 	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
 	// falling behind is that this later epoch has been waiting for its draw for longer than Overdue.
-	limit := window + LongestTick // An opening is noticed up to one tick after it came.
+	limit := window + 2*TickEvery // The draw and the opening are each noticed up to a tick late.
 	if held := epoch + inFlight; o.isAt(held, awaitingDraw) && o.now-o.epochs[held].publishedAt > policy.Overdue.Duration {
 		limit = min(limit, inFlight*policy.Epoch.Duration)
 	}
@@ -219,30 +206,27 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 // timeVerdicts measures an epoch that still lacked verdicts when the policy's Overdue had passed since its deadline. That
 // deadline is a window after the last opening, or the moment of the misses.
 func (o *Observer) timeVerdicts(s State, epoch uint64, e *observedEpoch, pending uint32, over bool) {
-	late, subject := e.waited, "checkers"
+	late := e.waited
 	if e.count.Misses == 0 {
 		late -= audit.RevealWindow(s.policy(epoch), int(e.count.Challenges))
 	}
-	if len(e.thwarted) > 0 {
-		subject = audit.Inspection
-	}
 	if late > s.policy(epoch).Overdue.Duration {
-		o.measure(s, inEpoch(audit.VerdictOverdue, subject, epoch, late, pending), over)
+		o.measure(s, inEpoch(audit.VerdictOverdue, "checkers", epoch, late, pending), over)
 	}
 }
 
-// measureAbsences measures each checker whose votes were missing when an epoch was frozen, provided that it had the policy's
-// Grace. The count may be from before the last votes, if the epoch is archived already, so its summary can lower it.
+// measureAbsences measures each checker whose votes were missing when an epoch was archived, provided that it had the policy's
+// Grace. The count may be from before the last votes, so the archive's summary can lower it.
 func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
 	if grace := s.policy(epoch).Grace.Duration; e.waited < grace-min(clockCredit, grace/2) {
 		return
 	}
-	summary := summaries.at(epoch).get(s)
+	summary := s.Archive(epoch).Summary
 	for i, p := range e.count.Participation {
-		if summary != nil && i < len(summary.Participation) {
+		if i < len(summary.Participation) {
 			p.Votes = max(p.Votes, summary.Participation[i].Votes)
 		}
-		if p.Votes < e.count.Challenges && !slices.Contains(e.thwarted, p.Checker) {
+		if p.Votes < e.count.Challenges {
 			o.measure(s, inEpoch(audit.CheckerAbsent, p.Checker, epoch, e.waited, e.count.Challenges-p.Votes), final)
 		}
 	}

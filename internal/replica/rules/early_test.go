@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
@@ -31,9 +30,8 @@ func tryLane(w *rulestest.World, tap string) error {
 // sealIfDue does what a replica's sealing task does.
 func sealIfDue(w *rulestest.World) {
 	state := w.State()
-	if age := state.Now() - state.SealedAt(state.LastSealed()); age >= state.DueAfter() {
-		w.Commit(w.ProposeSeal(age, 0))
-		w.Cosign(w.Accord.Names(audit.Replica)...)
+	if age := state.Now() - state.SealedAt(); age >= state.DueAfter() {
+		must(w.T, w.Decide(w.ProposeSeal(age, 0)))
 	}
 }
 
@@ -80,11 +78,11 @@ func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) 
 		}
 	}
 	w.Listen()
-	txn, seal := w.ProposeSeal(time.Hour, 0), new(audit.Seal)
-	must(t, audit.Unmarshal(txn.Create[1].Value, seal))
-	size := txnBytes(txn) + (6-len(seal.Reports))*len(audit.Marshal(&seal.Reports[0])) // as if every replica had reported
+	proposal, seal := w.ProposeSeal(time.Hour, 0), new(audit.Seal)
+	must(t, audit.Unmarshal(proposal.Value, seal))
+	size := len(proposal.Value) + (6-len(seal.Reports))*len(audit.Marshal(&seal.Reports[0])) // as if every replica had reported
 	t.Logf("a seal of %d lanes takes %d bytes", len(w.State().OpenLanes()), size)
-	if size > kv.MaxTxnBytes {
+	if size > audit.MaxPageBytes {
 		t.Fatal("no epoch can ever be sealed again")
 	}
 }
@@ -111,38 +109,18 @@ func TestALiarCannotSealEarlyUnlessEndedLanesCrowdTheEpoch(t *testing.T) {
 		"crowded":          {audit.CrowdedLanes, 4 * time.Second, false},
 	} {
 		w := crowded(t, c.ended)
-		txn := w.ProposeSeal(time.Hour, 0)
+		proposal := w.ProposeSeal(time.Hour, 0)
 		seal := new(audit.Seal)
-		must(t, audit.Unmarshal(txn.Create[1].Value, seal))
+		must(t, audit.Unmarshal(proposal.Value, seal))
 		for i := range seal.Reports {
 			seal.Reports[i].Length = c.length
 			w.SignAs(&seal.Reports[i], seal.Reports[i].Signer)
 		}
 		seal.Derive(nil)
 		w.SignAs(seal, "replica-0")
-		txn.Create[1] = rules.FactEntry(seal)
-		w.Commit(txn)
-		if err := w.TryCosign("replica-1"); errors.Is(err, rules.ErrNotYet) != c.refused || (err != nil) != c.refused {
-			t.Errorf("%s: cosigning gives %v", name, err)
-		}
-	}
-}
-
-// An answer that was admitted before the model was withdrawn would be a mismatch, if the notice were cut short.
-func TestNoEarlySealShortensTheNoticeOfAModelsWithdrawal(t *testing.T) {
-	for _, spare := range []uint64{0, 1} {
-		w := rulestest.New(t, 1, hourly)
-		_, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest + spare })
-		from := amended.Amendments()[0].From
-		var least time.Duration
-		for epoch := uint64(2); epoch < from; epoch++ {
-			least += audit.LeastLength(amended, epoch, audit.CrowdedLanes)
-		}
-		if p := w.Accord.Policy; least < p.MaxAge.Duration+audit.CancelTime+p.Silence.Duration {
-			t.Errorf("the notice can be as short as %v", least)
-		}
-		if got := audit.LeastLength(amended, from, audit.CrowdedLanes); got >= time.Hour {
-			t.Errorf("once the model is withdrawn, an epoch must still last %v", got)
+		proposal.Value = audit.Marshal(seal)
+		if err := w.Decide(proposal); errors.Is(err, rules.ErrNotYet) != c.refused || (err != nil) != c.refused {
+			t.Errorf("%s: proposing it gives %v", name, err)
 		}
 	}
 }
@@ -181,7 +159,7 @@ func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
 				p.VolumeBytes, p.MaxSamples = 1e12, 30000
 			}
 		})
-		w.Commit(w.ProposeSeal(time.Minute, 0))
+		must(t, w.Decide(w.ProposeSeal(time.Minute, 0)))
 		if got := w.State().Seal(1).SampleCount(w.Accord); got != c.want {
 			t.Errorf("%s: an epoch of a minute has %d samples, want %d", name, got, c.want)
 		}

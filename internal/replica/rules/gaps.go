@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -16,7 +15,7 @@ import (
 // which. A gap has these stages:
 //
 //  1. The lane falls silent. Replicas notice that with [State.UpdateLastHeard].
-//  2. The coordinator fences the lane, and records the gap with [State.OpenGap].
+//  2. Each replica has a majority fence the lane, and notes the gap with [State.OpenGap].
 //  3. The next seal closes the lane.
 //  4. Once two replicas have measured the gap (observer.go), [State.ClearGaps] deletes it.
 //
@@ -31,17 +30,10 @@ const (
 	probeWait = 2 * time.Second
 )
 
-// A gap is the ledger's record of the gap that follows a fenced lane.
-type gap struct {
-	start time.Duration // in ledger time
-}
-
-func (g *gap) code(c *canon.Coder) { canon.I64(c, &g.start) }
-
 // successor returns the lane that the same tap opens next.
 func successor(id audit.LaneID) audit.LaneID { return audit.LaneID{Tap: id.Tap, Number: id.Number + 1} }
 
-// HasGap reports whether a lane is fenced, and the gap after it is still in the ledger.
+// HasGap reports whether a lane is fenced, and the gap after it is not yet finished with.
 func (s State) HasGap(id audit.LaneID) bool { return gaps.at(id).exists(s) }
 
 // isRetired reports whether an amendment has retired a tap, from the open epoch or an earlier one.
@@ -59,12 +51,11 @@ type LastHeard map[audit.LaneID]time.Duration
 func (s State) UpdateLastHeard(before LastHeard, ids []audit.LaneID, silences []time.Duration) LastHeard {
 	after := make(LastHeard, len(ids))
 	for i, id := range ids {
-		opened, _ := s.openedAt(id)
 		heard, known := before[id]
 		if !known {
 			heard = s.Now() - silentAfter
 		}
-		after[id] = max(opened, heard, s.Now()-silences[i])
+		after[id] = max(0, heard, s.Now()-silences[i])
 	}
 	return after
 }
@@ -83,7 +74,7 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	for _, id := range slices.SortedFunc(maps.Keys(heard), audit.LaneID.Compare) {
 		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
-		complaint := complaints.at(id).get(s.saved())
+		complaint := complaints.at(id).get(s)
 		if superseded || timedOut || complaint != nil || s.ProvesLie(id) {
 			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true, Lacks: complaint})
 		}
@@ -91,29 +82,33 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	return edges
 }
 
-// OpenGap records the gap after a fenced lane, which tells the next seal to close the lane. heard is the ledger time at
-// which the gap began. The transaction fails once the lane is closed. Otherwise a delayed transaction could create a
-// finished gap again.
+// OpenGap notes the gap after a fenced lane, which tells this replica's next seal to close the lane. heard is the ledger time at
+// which the gap began.
 func (s State) OpenGap(id audit.LaneID, heard time.Duration) kv.Txn {
-	t := create(gaps.at(id).entry(gap{start: heard}))
-	t.Present = []string{openLanes.at(id).name}
-	return t
+	if !s.IsOpen(id) || s.HasGap(id) {
+		return kv.Txn{}
+	}
+	return put(gaps.at(id).entry(heard))
 }
 
-// ClearGaps deletes the gaps that are finished with. A gap stays until a seal
-// has closed its lane, the tap is back or retired, and no better finding can come. So replicas that restart still measure it.
-func (s State) ClearGaps() (txns []kv.Txn) {
+// isFinished reports whether a seal has closed a gap's lane, the tap is back or retired, and no better finding can come.
+func (s State) isFinished(id audit.LaneID) bool {
+	silent := s.isFound(laneTopic(audit.TapSilent, id))
+	final := s.isConcealed(id) || s.isFound(laneTopic(audit.TapReturned, id)) || silent && s.sawBypass(id)
+	if s.LaneClaim(successor(id)) == nil {
+		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(audit.TapRetired, id)))
+	}
+	return final && closedLanes.at(id).exists(s)
+}
+
+// ClearGaps deletes the gaps that are finished. Until then a gap stays, so that a replica which restarts still measures it.
+func (s State) ClearGaps() (change kv.Txn) {
 	for _, id := range gaps.lanes(s) {
-		silent := s.isFound(laneTopic(audit.TapSilent, id))
-		final := s.isConcealed(id) || s.isFound(laneTopic(audit.TapReturned, id)) || silent && s.sawBypass(id)
-		if s.LaneClaim(successor(id)) == nil {
-			final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(audit.TapRetired, id)))
-		}
-		if final && closedLanes.at(id).exists(s) {
-			txns = append(txns, kv.Txn{DeletePrefix: []string{gaps.at(id).name}})
+		if s.isFinished(id) {
+			change.DeletePrefix = append(change.DeletePrefix, gaps.at(id).name)
 		}
 	}
-	return txns
+	return change
 }
 
 // A Link is what the replicas know of one tap at present.
@@ -129,8 +124,8 @@ func (s State) Links(heard LastHeard) (links []Link) {
 	for _, tap := range s.Accord.NamesSince(audit.Tap, s.LastSealed()+1) {
 		id := audit.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
-		if g, ok := gaps.at(id).lookup(s); ok {
-			link.Gap, link.Silence = true, s.Now()-g.start
+		if s.HasGap(id) {
+			link.Gap, link.Silence = true, s.Now()-s.marked(gaps.at(id))
 		} else if s.isSilent(heard, id) {
 			link.Gap, link.Silence = true, s.Now()-heard[id]
 		}

@@ -38,7 +38,7 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 		w.Probe(0, id, audit.ProbeDark)
 	}
 	w.Probe(1, id, audit.ProbeDark)
-	if kept := w.Saved.Count("dark/"); kept > 0 {
+	if kept := w.View.Count("dark/"); kept > 0 {
 		t.Fatalf("%d dark probes are saved", kept)
 	}
 	w.WantFindings(audit.TapSilent)
@@ -75,7 +75,7 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 	w.Lanes[id].Dead = false
 	w.Pass(10 * time.Second)
 	w.WantFindings()
-	if w.State().View.Count("gap/") > 0 {
+	if w.State().GapCount() > 0 {
 		t.Fatal("the pause left something behind")
 	}
 	w.Kill(id)
@@ -90,11 +90,11 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 
 func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
 	w, id := crashed(t)
-	w.Skip(rules.LongestTick) // One tick is all that passes, however long they slept.
+	w.Skip(rules.TickEvery) // One tick is all that passes, however long they slept.
 	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
 	w.LastHeard = nil // The same holds if they restarted.
 	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
-	if w.State().View.Count("gap/") > 0 {
+	if w.State().GapCount() > 0 {
 		t.Fatal("our own outage was taken for the tap's")
 	}
 }

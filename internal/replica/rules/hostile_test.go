@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"crypto/sha256"
-	"maps"
 	"reflect"
 	"runtime"
 	"strings"
@@ -10,22 +9,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
-
-// txnBytes is a little more than the ledger counts for a transaction.
-func txnBytes(t kv.Txn) (n int) {
-	for _, e := range t.Create {
-		n += len(e.Key) + len(e.Value) + 12
-	}
-	for _, prefix := range t.DeletePrefix {
-		n += len(prefix) + 4
-	}
-	return n + 100
-}
 
 func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 	w := rulestest.New(t, 4, func(terms *audit.Terms) {
@@ -50,7 +36,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 		}
 	}
 	w.Pass(rules.TickEvery)
-	if size := txnBytes(w.ProposeSeal(time.Minute, 0)); size > kv.MaxTxnBytes {
+	if size := len(w.ProposeSeal(time.Minute, 0).Value); size > audit.MaxPageBytes {
 		t.Fatalf("the seal takes %d bytes, so no epoch can ever be sealed again", size)
 	}
 	w.Publish()
@@ -70,15 +56,15 @@ func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
 func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 	w := rulestest.New(t, 1)
 	refuse := func(f audit.Fact) (allocated uint64, err error) {
-		o := rules.Offer{Caller: "tap-0", Data: audit.Marshal(f)}
+		data := audit.Marshal(f)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _, err = w.State().Admit(o)
+		_, err = w.State().Admit("tap-0", data)
 		runtime.ReadMemStats(&after)
 		return after.TotalAlloc - before.TotalAlloc, err
 	}
 	// Every cosignature of a summary would be verified, and one that is public can be repeated.
-	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "takes no such fact") {
+	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "no such fact") {
 		t.Errorf("a replica's kind of fact was looked into: %v", err)
 	}
 	// An empty name is one byte, and sixteen once it is decoded.
@@ -114,7 +100,7 @@ func FuzzSignedOffers(f *testing.F) {
 			return
 		}
 		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
-		w.T, w.Lanes, w.Cosigned = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}, maps.Clone(base.Cosigned)
+		w.T, w.Lanes = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
 		w.StartObservers()
 		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
 			return
@@ -125,10 +111,9 @@ func FuzzSignedOffers(f *testing.F) {
 		w.Pass(rules.TickEvery)
 		w.Publish()
 		state := w.State()
-		state.EnforceDeadlines()
-		state.Unvoted("checker-0", 0, ledger.MaxBatch)
+		state.Unvoted("checker-0", 0)
 		must(t, state.Bundle(epoch, w.Proofs[epoch]).VerifySoFar(w.Accord))
-		if v := state.Summary(epoch, state.CountVotes(epoch)).Verdicts(); v.Match != 1 || v.Mismatch+v.Missed > 0 || state.View.Count("amendment/") > 0 {
+		if v := state.Summary(epoch, state.CountVotes(epoch)).Verdicts(); v.Match != 1 || v.Mismatch+v.Missed > 0 || state.AmendmentCount() > 0 {
 			t.Fatalf("%s alone changed the terms or a verdict: %+v", caller, v)
 		}
 		for _, f := range w.Findings() {

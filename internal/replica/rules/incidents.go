@@ -8,10 +8,9 @@ import (
 )
 
 // Replicas make no findings. Each saves its own measurements, and any exhibit that it comes by, and the others copy
-// them. Readers derive the findings from those, with [audit.Findings]. None of this goes through the ledger, so a liar
-// cannot erase it, fill its keys or be the first to write.
+// them. Readers derive the findings from those, with [audit.Findings].
 
-// These keys are in the saved evidence, for ever.
+// These keys are kept for ever.
 var (
 	// measurement/CAUSE/SUBJECT/NUMBER holds the replicas' measurements of a topic.
 	measurements = prefix[*audit.Incident]{"measurement/", statement[audit.Incident]()}
@@ -24,7 +23,7 @@ func isIncident(key string) bool { return measurements.contains(key) || exhibits
 
 // IncidentsPage is like [State.SavedPage], for the measurements and exhibits.
 func (s State) IncidentsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
-	return s.saved().page(after, limit, func(e kv.Entry) bool { return isIncident(e.Key) })
+	return s.page(after, limit, func(e kv.Entry) bool { return isIncident(e.Key) })
 }
 
 func laneTopic(cause audit.Cause, id audit.LaneID) audit.Topic {
@@ -33,7 +32,7 @@ func laneTopic(cause audit.Cause, id audit.LaneID) audit.Topic {
 
 // incident returns the saved measurements of a topic, or nil.
 func (s State) incident(topic audit.Topic) *audit.Incident {
-	return keyOf(&audit.Incident{Measurement: audit.Measurement{Topic: topic}}).get(s.saved())
+	return keyOf(&audit.Incident{Measurement: audit.Measurement{Topic: topic}}).get(s)
 }
 
 // measured returns a replica's longest saved measurement of a topic, or nil.
@@ -51,13 +50,13 @@ func (s State) isFound(topic audit.Topic) bool { return s.incident(topic).Corrob
 
 // exhibit returns the saved exhibit on a topic, or nil.
 func (s State) exhibit(topic audit.Topic) *audit.Exhibit {
-	return keyOf(&audit.Exhibit{Topic: topic}).get(s.saved())
+	return keyOf(&audit.Exhibit{Topic: topic}).get(s)
 }
 
 // HasExhibit reports whether there is a saved exhibit about a lane, with one of the causes.
 func (s State) HasExhibit(id audit.LaneID, causes ...audit.Cause) bool {
 	return slices.ContainsFunc(causes, func(cause audit.Cause) bool {
-		return keyOf(&audit.Exhibit{Topic: laneTopic(cause, id)}).exists(s.saved())
+		return keyOf(&audit.Exhibit{Topic: laneTopic(cause, id)}).exists(s)
 	})
 }
 
@@ -74,7 +73,7 @@ func (s State) isConcealed(id audit.LaneID) bool {
 // sawBypass reports whether any checker got output without a receipt while a lane was its tap's latest. That keeps the gap
 // after the lane unexplained, even though it proves nothing: the checker may be the one that lies.
 func (s State) sawBypass(id audit.LaneID) bool {
-	return probes(audit.ProbeBypass).below(id).count(s.saved())+probes(audit.ProbeUnproven).below(id).count(s.saved()) > 0
+	return probes(audit.ProbeBypass).below(id).count(s)+probes(audit.ProbeUnproven).below(id).count(s) > 0
 }
 
 // BypassExhibits returns an unsigned exhibit wherever two checkers got output from a link without a receipt, and no finding
@@ -93,7 +92,7 @@ func (s State) probePair(tap string, outcome audit.ProbeOutcome, cause audit.Cau
 	table := probes(outcome)
 	from := table.at(audit.LaneID{Tap: tap, Number: s.firstUnusedLane(tap, cause)}).name
 	var first *audit.Probe
-	for e := range s.saved().View.Range(table.under(tap).name, from) {
+	for e := range s.View.Range(table.under(tap).name, from) {
 		p := table.parse(e)
 		if first != nil && first.Signer != p.Signer {
 			return &audit.Exhibit{Topic: laneTopic(cause, p.Lane), Probes: []audit.Probe{*first, *p}}
@@ -106,7 +105,7 @@ func (s State) probePair(tap string, outcome audit.ProbeOutcome, cause audit.Cau
 // firstUnusedLane returns the lane after the last that has a finding of a bypass with the given cause. Probes of earlier lanes
 // must not make another finding, which would have a later date.
 func (s State) firstUnusedLane(tap string, cause audit.Cause) (lane uint64) {
-	for e := range exhibits.under(cause.String()).under(tap).values(s.saved()) {
+	for e := range exhibits.under(cause.String()).under(tap).values(s) {
 		if s.isFound(e.Topic) {
 			lane = e.Number + 1
 		}

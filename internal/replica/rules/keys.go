@@ -2,124 +2,113 @@ package rules
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/canon"
 )
 
-// This file lists the ledger's whole key space, and saved.go has that of the saved evidence. Each declaration fixes a key's name, the type of its
-// value and that value's encoding; keytypes.go has the machinery. Names and encodings are a stored
-// format, so they must not change. testdata/keys.txt shows a whole ledger.
+// This file lists all that a replica keeps in its store of facts. Each declaration fixes a key's name, the type of its
+// value and that value's encoding; keytypes.go has the machinery. Names and encodings are a stored format, so they must not
+// change. testdata/keys.txt shows a whole store.
 //
-// EPOCH and LANE are numbers padded with zeros, so that keys sort in numerical order. TAP, REPLICA and CHECKER are
-// nodes' names, and INDEX is a challenge's number within its epoch. Every time that an entry holds as a time.Duration
-// is a moment in ledger time (see clock.go).
-//
-// There are two kinds of entry. A fact is a signed statement, which anybody can verify, and whose Key
-// method in package audit says where it is stored. The other entries are the replicas' own unsigned
-// bookkeeping. An entry is written once unless its comment says that it is overwritten.
+// EPOCH, LANE and NUMBER are padded with zeros, so that keys sort in numerical order. TAP, REPLICA and CHECKER are
+// nodes' names, and INDEX is a challenge's number within its epoch.
 
-// Format is the version of the key space.
-const Format = "2"
-
-// The ledger as a whole.
+// These hold facts, which are verified before they go in, and which replicas copy from each other. incidents.go has some more.
 var (
-	// format holds the [Format] that the ledger was created with.
-	formatKey = key[string]{"format", text}
+	// lane/TAP/LANE holds the first claim to a lane, and rival/TAP/LANE a different one, if there is any.
+	laneClaims  = byLane("lane/", statement[audit.LaneClaim]())
+	rivalClaims = byLane("rival/", statement[audit.LaneClaim]())
 
-	// time holds ledger time and the coordinator's name. Each tick overwrites it.
-	clockKey = key[tick]{"time", record((*tick).code)}
-
-	// lost exists only if the ledger was found to be an old copy, and says how. It stops every replica for good.
-	lostKey = key[string]{"lost", text}
-
-	// amendment/NUMBER holds each change to the accord, for ever.
-	amendments = prefix[*audit.Amendment]{"amendment/", statement[audit.Amendment]()}
-
-	// attestation/PROFILE/CHECKER holds whether the checker can replay a model's profile. Each version overwrites the last.
+	// attestation/PROFILE/CHECKER holds the latest version of whether the checker can replay a model's profile.
 	attestations = prefix[*audit.Attestation]{"attestation/", statement[audit.Attestation]()}
-)
 
-// Lanes.
-var (
-	// lane/TAP/LANE holds a tap's claim to a new lane, for ever.
-	laneClaims = byLane("lane/", statement[audit.LaneClaim]())
+	// chain/EPOCH/NUMBER holds the certificate of each amendment.
+	amendments = prefix[*audit.Certificate]{"chain/", statement[audit.Certificate]()}
 
-	// open/TAP/LANE holds the time of the claim, until a seal closes the lane.
-	openLanes = byLane("open/", timestamp)
+	// seal/EPOCH/REPLICA holds a cosignature, until the epoch is published.
+	cosignatures = byEpoch("seal/", statement[audit.Cosignature]())
 
-	// closed/TAP/LANE replaces open/TAP/LANE in the transaction of the closing seal, and stays for ever.
-	closedLanes = byLane("closed/", record((*ClosedLane).code))
+	// published/EPOCH holds a seal with a majority's cosignatures, until the epoch's records have expired.
+	publishedSeals = byEpoch("published/", statement[audit.Published]())
 
-	// gap/TAP/LANE exists from when the lane is fenced until the gap after it is explained and counted.
-	gaps = byLane("gap/", record((*gap).code))
-)
+	// reveals/EPOCH/NUMBER holds the certificate of each batch of reveals, until the epoch is archived.
+	batches = byEpoch("reveals/", statement[audit.Certificate]())
 
-// Epochs, by stage (see the package's comment). Epochs pass each stage in order, so the highest key of a stage's table
-// says how far that stage has come.
-var (
-	// seal/EPOCH holds the seal, until the epoch is forgotten. Its cosignatures are under seal/EPOCH/.
-	seals = byEpoch("seal/", statement[audit.Seal]())
-
-	// sealed/EPOCH holds the time of the seal, until the epoch is forgotten.
-	sealTimes = byEpoch("sealed/", timestamp)
-
-	// epoch/EPOCH/ is the prefix of everything about the epoch's challenges, which is listed further down.
-	// The draw writes the first keys under it, and archiving deletes them all.
+	// epoch/EPOCH/ is the prefix of the epoch's draw, lapses and votes, until it is archived.
 	drawnEpochs = byEpoch("epoch/", raw)
 
-	// full/EPOCH holds the last time at which the replicas had no room for the epoch's blobs, if that
-	// ever happened. It is overwritten, and archiving deletes it.
-	noRoomTimes = byEpoch("full/", timestamp)
+	// archive/EPOCH/0 holds the certificate of an epoch's final bundle.
+	archives = byEpoch("archive/", statement[audit.Certificate]())
 
-	// frozen/EPOCH is an empty marker that shuts out new facts, until archive/EPOCH takes over that job.
-	frozenEpochs = byEpoch("frozen/", raw)
+	// watch/REPLICA/FROM holds the longest version of what a replica saw of the links from the ledger time FROM on.
+	watches = prefix[*audit.Watch]{"watch/", statement[audit.Watch]()}
 
-	// archive/EPOCH holds the summary of an archived epoch, for ever.
-	summaries = byEpoch("archive/", statement[audit.Summary]())
+	// probes/CHECKER/EPOCH/RUN holds the latest version of a checker's counts of its probes. RUN tells apart the checker's
+	// processes, which matters if it restarts.
+	probeReports = prefix[*audit.ProbeReport]{"probes/", statement[audit.ProbeReport]()}
 
-	// bundle/EPOCH names the blobs of an archived epoch's evidence bundle, for ever.
-	archives = byEpoch("bundle/", record((*Chunks).code))
+	// note/HASH holds an inspector's note, which no rule looks at.
+	notes = prefix[*audit.Note]{"note/", statement[audit.Note]()}
 )
 
-// cosignatures returns the keys seal/EPOCH/REPLICA, which are deleted with the seal.
-func cosignatures(epoch uint64) prefix[*audit.Cosignature] {
-	return prefix[*audit.Cosignature]{seals.at(epoch).name + "/", statement[audit.Cosignature]()}
+// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which each hold one probe that got output without a valid receipt.
+func probes(outcome audit.ProbeOutcome) laneTable[*audit.Probe] {
+	return byLane(outcome.String()+"/", statement[audit.Probe]())
 }
 
 // drawKey returns epoch/EPOCH/draw.
 func drawKey(epoch uint64) key[*audit.Draw] { return keyOf(&audit.Draw{Epoch: epoch}) }
-
-// samplesKey returns epoch/EPOCH/samples, which is written with the draw.
-func samplesKey(epoch uint64) key[samples] {
-	return key[samples]{audit.EpochPrefix(epoch) + "samples", record((*samples).code)}
-}
-
-// progressKey returns epoch/EPOCH/pace, which is overwritten as openings come. Its name is an earlier word for reveal progress.
-func progressKey(epoch uint64) key[revealProgress] {
-	return key[revealProgress]{audit.EpochPrefix(epoch) + "pace", record((*revealProgress).code)}
-}
-
-// reveals returns the keys epoch/EPOCH/reveal/INDEX, one for each challenge that is settled.
-func reveals(epoch uint64) prefix[*audit.Reveal] {
-	return prefix[*audit.Reveal]{audit.EpochPrefix(epoch) + "reveal/", statement[audit.Reveal]()}
-}
 
 // lapses returns the keys epoch/EPOCH/lapse/INDEX/REPLICA of one challenge, from which its miss is put together.
 func lapses(epoch uint64, index uint32) prefix[*audit.Lapse] {
 	return prefix[*audit.Lapse]{fmt.Sprintf("%slapse/%08d/", audit.EpochPrefix(epoch), index), statement[audit.Lapse]()}
 }
 
-// votes returns the keys epoch/EPOCH/vote/INDEX/CHECKER.
+// votes returns the keys epoch/EPOCH/vote/INDEX/CHECKER/REASON. Only a checker that lies has two reasons for one challenge.
 func votes(epoch uint64) prefix[*audit.Vote] {
 	return prefix[*audit.Vote]{audit.EpochPrefix(epoch) + "vote/", statement[audit.Vote]()}
 }
 
-// saltKey returns epoch/EPOCH/salt, which exists only if the epoch has been swept, that is, if full replicas have
-// deleted some of its blobs early (see sweep.go). Each sweep overwrites it.
-func saltKey(epoch uint64) key[[]byte] { return key[[]byte]{audit.EpochPrefix(epoch) + "salt", raw} }
+// own begins the keys of a replica's own notes, which it never passes on. Most are an index of its facts.
+const own = "own/"
 
-// saltedKey returns epoch/EPOCH/salted/INDEX, which holds the hash of the blob that stores a
-// reveal's opening. It exists only if the opening was stored after a sweep, and so with a salt.
-func saltedKey(r *audit.Reveal) key[audit.Hash] {
-	return key[audit.Hash]{fmt.Sprintf("%ssalted/%06d", audit.EpochPrefix(r.Epoch), r.Index), record(codeHash)}
-}
+var (
+	// whole is there unless the store has been lost or damaged, and has not caught up since.
+	wholeKey = key[string]{own + "whole", text}
+
+	// lost is there if the replicas' disks were found to be old copies, and says how. It stops this replica for good.
+	lostKey = key[string]{own + "lost", text}
+
+	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
+	cosigned = prefix[*audit.Endorsement]{own + "cosigned/", statement[audit.Endorsement]()}
+
+	// closed/TAP/LANE says where a seal closed the lane.
+	closedLanes = byLane(own+"closed/", record((*ClosedLane).code))
+
+	// complaint/TAP/LANE holds a tap's signed release whose record the lane lacks, until that is proved or disproved.
+	complaints = byLane(own+"complaint/", statement[audit.Release]())
+
+	// length/EPOCH holds the length in the epoch's seal, and expired the last epoch whose records have expired.
+	lengths    = byEpoch(own+"length/", timestamp)
+	expiredKey = key[uint64]{own + "expired", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
+
+	// review/EPOCH says how far a drawn epoch's reveals have come, and reveal/EPOCH/INDEX holds each.
+	reviews        = byEpoch(own+"review/", record((*review).code))
+	indexedReveals = byEpoch(own+"reveal/", statement[audit.Reveal]())
+)
+
+// These notes each hold a moment in ledger time: see [State.mark].
+var (
+	times = prefix[time.Duration]{own + "time/", timestamp}
+
+	sealedAt  = key[time.Duration]{times.name + "sealed", timestamp} // when the last seal came
+	claimedAt = times.under("claimed")                               // TAP: when its latest claim came
+	gaps      = byLane(times.name+"gap/", timestamp)                 // when a fenced lane fell silent, until that is measured
+
+	drawTimes    = byEpoch(times.name+"drawn/", timestamp)   // when the draw came
+	openingTimes = byEpoch(times.name+"opening/", timestamp) // when an opening of this epoch or an earlier one last came
+	noRoomTimes  = byEpoch(times.name+"full/", timestamp)    // when there was last no room for the epoch's openings
+	verdictTimes = byEpoch(times.name+"verdict/", timestamp) // when the last challenge got its verdict
+)

@@ -12,11 +12,11 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// This file gives the ledger's keys Go types, so that a rule cannot read or write a key with the wrong encoding. A key
+// This file gives the store's keys Go types, so that a rule cannot read or write a key with the wrong encoding. A key
 // names one entry, and a prefix names a range of entries. An epochTable and a laneTable are prefixes whose keys
 // continue with an epoch or a lane. keys.go declares the actual keys.
 
-// A codec is the one encoding of a type of value in the ledger.
+// A codec is the one encoding of a type of value in the store.
 type codec[V any] struct {
 	encode func(V) []byte
 	decode func([]byte) (V, error)
@@ -62,17 +62,15 @@ func (c codec[V]) parse(e kv.Entry) V {
 	return v
 }
 
-// mustParse stops the replica if the ledger holds something that no replica can have written.
-// Entries are checksummed, so the cause is a bug and not a bad disk, and going on could spread it.
+// mustParse stops the replica if its store holds something that it cannot have put there. Facts are verified and the
+// file is checksummed, so the cause is a bug, and going on could spread it.
 func mustParse(key string, err error) {
 	if err != nil {
-		panic(fmt.Sprintf("ledger entry %s: %v", key, err))
+		panic(fmt.Sprintf("the saved entry %s: %v", key, err))
 	}
 }
 
-func codeHash(h *audit.Hash, c *canon.Coder) { c.Fixed(h[:]) }
-
-// A key names one ledger entry, whose value is a V.
+// A key names one entry, whose value is a V.
 type key[V any] struct {
 	name string
 	codec[V]
@@ -108,13 +106,7 @@ func (k key[V]) get(s State) V {
 // entry returns the entry that writes v under the key.
 func (k key[V]) entry(v V) kv.Entry { return kv.Entry{Key: k.name, Value: k.encode(v)} }
 
-// unchanged returns the condition that the key is still as it is in s, whether present or absent.
-func (k key[V]) unchanged(s State) kv.Entry {
-	e, _ := s.View.Get(k.name)
-	return kv.Entry{Key: k.name, Revision: e.Revision}
-}
-
-// A prefix names a range of ledger entries, whose values are all Vs. Its name ends in a slash.
+// A prefix names a range of entries, whose values are all Vs. Its name ends in a slash.
 type prefix[V any] struct {
 	name string
 	codec[V]
@@ -122,6 +114,15 @@ type prefix[V any] struct {
 
 // under narrows the prefix by one element. For example, "lane/" under "tap1" is "lane/tap1/".
 func (p prefix[V]) under(element string) prefix[V] { return prefix[V]{p.name + element + "/", p.codec} }
+
+// named returns the key that has one more element.
+func (p prefix[V]) named(element string) key[V] { return key[V]{p.name + element, p.codec} }
+
+// any reports whether the prefix has a key.
+func (p prefix[V]) any(s State) bool {
+	_, some := s.View.Last(p.name)
+	return some
+}
 
 func (p prefix[V]) contains(key string) bool { return strings.HasPrefix(key, p.name) }
 
@@ -136,14 +137,6 @@ func (p prefix[V]) values(s State) iter.Seq[V] {
 			}
 		}
 	}
-}
-
-// encoded returns the values as they are stored, in the order of their keys.
-func (p prefix[V]) encoded(s State) (values [][]byte) {
-	for e := range s.View.Range(p.name, "") {
-		values = append(values, e.Value)
-	}
-	return values
 }
 
 // lastNumber returns the number that follows the prefix in its highest key, or 0 if it has no keys. For the prefix
@@ -172,6 +165,23 @@ type epochTable[V any] struct{ prefix[V] }
 func byEpoch[V any](name string, c codec[V]) epochTable[V] { return epochTable[V]{prefix[V]{name, c}} }
 
 func (t epochTable[V]) at(epoch uint64) key[V] { return key[V]{t.name + padded(epoch), t.codec} }
+
+// below returns the keys of the form NAME/EPOCH/..., for a table that has several for each epoch.
+func (t epochTable[V]) below(epoch uint64) prefix[V] { return t.under(padded(epoch)) }
+
+// epochs yields, in order, the epochs that have keys in the table.
+func (t epochTable[V]) epochs(s State) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for from, more := uint64(0), true; more; {
+			more = false
+			for e := range s.View.Range(t.name, t.at(from).name) {
+				epoch := t.numberIn(e.Key)
+				from, more = epoch+1, yield(epoch)
+				break
+			}
+		}
+	}
+}
 
 // A laneTable is the keys of the form NAME/TAP/LANE, or those that begin that way.
 type laneTable[V any] struct{ prefix[V] }

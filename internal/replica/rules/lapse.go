@@ -1,9 +1,6 @@
 package rules
 
 import (
-	"iter"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// A missed deadline accuses the operator, so it cannot rest on ledger time, which any one replica can move. Each
+// A missed deadline accuses the operator, so it must count only time in which the vaults could have delivered. Each
 // replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [audit.Lapse] for each
 // challenge that stays unopened for a whole deadline ([audit.RevealWindow]). A miss needs the lapses of a majority
 // (deadline.go, rule 5).
@@ -35,10 +32,9 @@ import (
 // starts afresh, the count goes back by the time that the vaults need to hand that opening in again. A tap takes no
 // opening before a majority has heard it offer the draw, so no such death goes unnoticed.
 //
-// A lying Raft leader can hide openings from one replica, which then counts a silence that never was. So before it signs,
-// a replica asks the others, and needs a majority that has seen no reveal which it lacks. A tap says that it holds an
-// opening until a majority has seen that, and the two majorities share an honest replica. So every honest lapse stands
-// for a whole deadline of real silence, and lapses need not expire.
+// A replica may have missed a batch of openings, and then counts a silence that never was. So it copies from a majority before it
+// signs. A tap says that it holds an opening until a majority has the certificate, and the two majorities share an honest replica.
+// So every honest lapse stands for a whole deadline of real silence, and lapses need not expire.
 //
 // Time counts once, however many taps stand by. A replica that restarts counts the silence from zero. It remembers only
 // for how long the oldest draw has gone unfetched, since it may well restart within every day.
@@ -53,34 +49,12 @@ const handInAgain = 5 * time.Second
 
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
-//
-// It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
-// to the ledger, so the stopwatch takes the reveals from the saved evidence, where they are verified and outlive a restart.
 type Stopwatch struct {
-	revision uint64 // the saved reveals have been read up to here; owned by the caller of Follow
-
-	mu     sync.Mutex
-	seen   audit.Revealed      // only Follow changes this,
-	epochs map[uint64]*silence // and this map, which has the drawn epochs that are not settled
-	taps   map[string]standbyCall
-}
-
-// Revealed returns what the stopwatch has seen.
-//
-// The replica must sync its saved evidence before it tells anyone, because a liar can erase or replace the reveals in
-// the ledger. If it forgot them in a restart, it would sign lapses for openings that the vaults have since pruned, or
-// confirm a second reveal of one challenge to the checkers.
-func (w *Stopwatch) Revealed() audit.Revealed {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	clone := func(sets map[uint64][]byte) map[uint64][]byte {
-		cloned := map[uint64][]byte{}
-		for epoch, set := range sets {
-			cloned[epoch] = slices.Clone(set)
-		}
-		return cloned
-	}
-	return audit.Revealed{Archived: w.seen.Archived, Settled: w.seen.Settled, Later: clone(w.seen.Later), Missed: clone(w.seen.Missed)}
+	mu       sync.Mutex
+	revision uint64 // of the last state that it followed
+	settled  uint64
+	epochs   map[uint64]*silence // the drawn epochs after settled
+	taps     map[string]standbyCall
 }
 
 // An unfetched says how much of [audit.LongestUnfetched] has passed for an epoch's draw.
@@ -89,17 +63,17 @@ type unfetched struct {
 	length time.Duration // in whole minutes, so that it seldom has to be saved
 }
 
-var unfetchedKey = key[unfetched]{"unfetched", record(func(u *unfetched, c *canon.Coder) {
+var unfetchedKey = key[unfetched]{own + "unfetched", record(func(u *unfetched, c *canon.Coder) {
 	c.U64(&u.epoch)
 	canon.I64(c, &u.length)
 })}
 
-// SaveUnfetched returns the transaction by which the saved evidence remembers for how long the oldest draw has gone unfetched.
+// SaveUnfetched returns the change by which the store remembers for how long the oldest draw has gone unfetched.
 func (w *Stopwatch) SaveUnfetched(s State) kv.Txn {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if oldest := w.epochs[w.seen.Settled+1]; oldest != nil && oldest.unfetched >= time.Minute {
-		if u := (unfetched{w.seen.Settled + 1, oldest.unfetched.Truncate(time.Minute)}); u != unfetchedKey.get(s.saved()) {
+	if oldest := w.epochs[w.settled+1]; oldest != nil && oldest.unfetched >= time.Minute {
+		if u := (unfetched{w.settled + 1, oldest.unfetched.Truncate(time.Minute)}); u != unfetchedKey.get(s) {
 			return put(unfetchedKey.entry(u))
 		}
 	}
@@ -118,7 +92,7 @@ type silence struct {
 
 	waiting bool // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
 
-	challenges int
+	restarts uint64 // as in the epoch's review, when length was last set to zero
 }
 
 // A standbyCall is a tap's latest call.
@@ -128,90 +102,30 @@ type standbyCall struct {
 	nonce   audit.Hash // of the reply
 }
 
-// Follow reads the saved reveals and the draws that are new in s. proved is the last epoch whose archived bundle this
-// process has verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
-//
-// It takes the reveals even if it then fails to verify a draw's seal, so that [Stopwatch.Revealed] denies none.
-func (w *Stopwatch) Follow(s State, proved uint64) error {
-	w.followReveals(s.saved(), max(proved, s.saved().LastArchived()))
-	if proved == 0 && w.epochs == nil && s.LastArchived() > 0 {
-		return nil // The replica has just started, and has yet to verify the latest bundle, after which the count begins.
-	}
-	// The signatures are checked before the lock is taken, so that no tap's call waits for that.
-	drawn := map[uint64]*silence{}
-	for epoch, last := w.seen.Settled+1, s.LastDrawn(); epoch <= last; epoch++ {
-		if w.epochs[epoch] != nil {
-			continue
-		}
-		seal, err := s.VerifiedSeal(epoch)
-		if err != nil {
-			return err
-		}
-		drawn[epoch] = &silence{challenges: seal.SampleCount(s.Accord)}
-		if saved := unfetchedKey.get(s.saved()); saved.epoch == epoch {
-			drawn[epoch].unfetched = saved.length
-		}
-	}
-
+// Follow takes in the draws and openings that are new in s. It ignores a state that is older than the last.
+func (w *Stopwatch) Follow(s State) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.Copy(drawn, w.epochs)
-	w.epochs = drawn
-	for w.epochs[w.seen.Settled+1] != nil && w.isRevealed(w.seen.Settled+1) {
-		w.seen.Settled++
+	if s.View.Revision() < w.revision {
+		return
 	}
-	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.seen.Settled })
-	maps.DeleteFunc(w.seen.Later, func(epoch uint64, _ []byte) bool { return epoch <= w.seen.Settled })
-	return nil
-}
-
-// isRevealed reports whether each challenge of one of w.epochs has a reveal.
-func (w *Stopwatch) isRevealed(epoch uint64) bool {
-	for index := range uint32(w.epochs[epoch].challenges) {
-		if !w.seen.Has(epoch, index) {
-			return false
-		}
-	}
-	return true
-}
-
-// followReveals takes the first reveal that was saved for each challenge. An opening ends the silence of its epoch and of all later ones.
-func (w *Stopwatch) followReveals(saved State, archived uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.seen.Later == nil {
-		w.seen.Later, w.seen.Missed = map[uint64][]byte{}, map[uint64][]byte{}
-	}
-	w.seen.Archived, w.seen.Settled = max(w.seen.Archived, archived), max(w.seen.Settled, archived)
-	maps.DeleteFunc(w.seen.Missed, func(epoch uint64, _ []byte) bool { return epoch <= archived })
-	add := func(sets map[uint64][]byte, r *audit.Reveal) {
-		set := audit.ChallengeSet(sets[r.Epoch])
-		set.Add(r.Index)
-		sets[r.Epoch] = set
-	}
-	for e := range saved.View.Since(w.revision) {
-		if !drawnEpochs.contains(e.Key) || !reveals(drawnEpochs.numberIn(e.Key)).contains(e.Key) {
-			continue
-		}
-		switch r := reveals(0).parse(e); {
-		case w.seen.Has(r.Epoch, r.Index) || r.Index >= mostChallenges:
-		case r.Missed():
-			add(w.seen.Later, r)
-			add(w.seen.Missed, r)
-		default:
-			add(w.seen.Later, r)
-			for epoch, silence := range w.epochs {
-				if epoch >= r.Epoch {
-					silence.length = 0
-				}
+	before := w.epochs
+	w.revision = s.View.Revision()
+	w.settled, w.epochs = s.LastSettled(), map[uint64]*silence{}
+	for epoch, drawn := w.settled+1, s.LastDrawn(); epoch <= drawn; epoch++ {
+		e := before[epoch]
+		if e == nil {
+			e = new(silence)
+			if saved := unfetchedKey.get(s); saved.epoch == epoch {
+				e.unfetched = saved.length
 			}
 		}
+		if restarts := reviews.at(epoch).get(s).restarts; restarts != e.restarts {
+			e.length, e.restarts = 0, restarts
+		}
+		w.epochs[epoch] = e
 	}
-	w.revision = saved.View.Revision()
 }
-
-// mostChallenges bounds the memory that a reveal can take, if a stolen key has signed it for a challenge that was never drawn.
-const mostChallenges = 1 << 26
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
 // random. The caller sends it to the tap, together with the result, which is whether the call was prompt.
@@ -265,7 +179,7 @@ func (s *silence) count(from, to time.Duration, unfetched bool) {
 func (w *Stopwatch) Unfetched(now time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s := w.epochs[w.seen.Settled+1]
+	s := w.epochs[w.settled+1]
 	return s != nil && s.everOffered && now-s.fetchedAt > audit.StandbyWithin
 }
 
@@ -292,97 +206,46 @@ func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	return false
 }
 
-// Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. A replica
-// signs an epoch's lapses once the deadline has passed both in ledger time and by its own count, for that epoch and for
-// every earlier one. s must be the state that was last given to Follow.
-//
-// If there is such an epoch, Lapses then ranges over peers, which must ask the other replicas for their [Stopwatch.Revealed].
-func (w *Stopwatch) Lapses(s State, replica string, peers iter.Seq2[string, audit.Revealed]) (txns []kv.Txn) {
-	last := w.lastLapsed(s)
-	if last == 0 || !nothingHidden(s.Accord, replica, w.Revealed(), last, peers) {
-		return nil
-	}
-	for epoch := w.seen.Settled + 1; epoch <= last; epoch++ {
-		txns = append(txns, s.SignLapses(epoch, replica, w.seen.Later[epoch])...)
-	}
-	return txns
-}
-
-// lastLapsed returns the last unsettled epoch whose deadline has passed, along with those of all earlier ones, or 0.
-func (w *Stopwatch) lastLapsed(s State) (last uint64) {
-	for epoch := w.seen.Settled + 1; w.epochs[epoch] != nil; epoch++ {
-		w.mu.Lock()
-		silence := *w.epochs[epoch]
-		w.mu.Unlock()
-		if w.isRevealed(epoch) {
+// Lapsed returns the unsettled epochs whose deadlines have passed, along with those of all earlier ones, both in ledger time and by
+// this replica's own count. s must have been given to Follow.
+func (w *Stopwatch) Lapsed(s State) (epochs []uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
+		if s.Unrevealed(epoch) == 0 {
 			continue
 		}
-		// The window comes from the accord and the seal, because the draw's own times are one replica's word.
-		if silence.length < audit.RevealWindow(s.policy(epoch), silence.challenges) || s.Unrevealed(epoch) == 0 || s.Now() <= s.Deadline(epoch) {
+		if w.epochs[epoch].length < s.window(epoch) || s.Now() <= s.Deadline(epoch) {
 			break
 		}
-		last = epoch
+		epochs = append(epochs, epoch)
 	}
-	return last
+	return epochs
 }
 
-// nothingHidden reports whether a majority, counting this replica, has seen no reveal that own lacks. It compares only the
-// epochs up to last.
-func nothingHidden(a *audit.Accord, replica string, own audit.Revealed, last uint64, peers iter.Seq2[string, audit.Revealed]) bool {
-	agree, ahead := map[string]bool{replica: true}, map[string]bool{}
-	for name, theirs := range peers {
-		if own.Covers(theirs, last) {
-			agree[name] = true
-		} else {
-			ahead[name] = true
-		}
-		if len(agree) >= a.Majority() || len(ahead) > len(a.Names(audit.Replica))-a.Majority() {
-			break
-		}
-	}
-	return len(agree) >= a.Majority()
-}
-
-// SignLapses signs, as the named replica, the lapse of each challenge that has no reveal and is not in the given set.
-// Replicas call it only through [Stopwatch.Lapses].
-func (s State) SignLapses(epoch uint64, replica string, except audit.ChallengeSet) (txns []kv.Txn) {
+// SignLapses signs, as the named replica, the lapses that it has yet to sign of an epoch from [Stopwatch.Lapsed].
+func (s State) SignLapses(epoch uint64, replica string) (signed []audit.Fact) {
 	for index := range s.unrevealed(epoch) {
-		lapse := &audit.Lapse{Epoch: epoch, Index: index, Signed: audit.Signed{Signer: replica}}
-		if !except.Has(index) && !keyOf(lapse).exists(s) {
-			txns = append(txns, unlessFrozen(epoch, create(s.signed(lapse))))
+		if lapse := (&audit.Lapse{Epoch: epoch, Index: index, Signed: audit.Signed{Signer: replica}}); s.Lacks(lapse) {
+			s.Sign(lapse)
+			signed = append(signed, lapse)
 		}
 	}
-	return txns
+	return signed
 }
 
-// unrevealed yields the indexes of an epoch's challenges that have no reveal.
-func (s State) unrevealed(epoch uint64) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for index := range s.ChallengeCount(epoch) {
-			if !keyOf(&audit.Reveal{Epoch: epoch, Index: index}).exists(s) && !yield(index) {
-				return
-			}
-		}
-	}
-}
-
-// lapsed reports whether each of an epoch's challenges that has no reveal has a majority's lapses.
-func (s State) lapsed(epoch uint64) bool {
+// Misses returns a batch of misses, for challenges that have no reveal and have a majority's lapses.
+func (s State) Misses(epoch uint64) (batch audit.Batch) {
 	for index := range s.unrevealed(epoch) {
-		if lapses(epoch, index).count(s) < s.Accord.Majority() {
-			return false
+		miss := audit.Reveal{Epoch: epoch, Index: index}
+		for l := range lapses(epoch, index).values(s) {
+			miss.Lapses = append(miss.Lapses, l.Signed)
+		}
+		if len(miss.Lapses) >= s.Accord.Majority() && len(batch) < MaxBatch {
+			miss.Lapses = miss.Lapses[:s.Accord.Majority()]
+			s.Sign(&miss)
+			batch = append(batch, miss)
 		}
 	}
-	return true
-}
-
-// validLapses returns the signatures of a challenge's lapses that verify, up to as many as a miss needs.
-func (s State) validLapses(epoch uint64, index uint32) (signatures []audit.Signed) {
-	for l := range lapses(epoch, index).values(s) {
-		repeated := len(signatures) > 0 && signatures[len(signatures)-1].Signer >= l.Signer
-		if len(signatures) < s.Accord.Majority() && l.Epoch == epoch && l.Index == index && !repeated && l.Verify(s.Accord) == nil {
-			signatures = append(signatures, l.Signed)
-		}
-	}
-	return signatures
+	return batch
 }

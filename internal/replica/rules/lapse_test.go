@@ -1,29 +1,25 @@
 package rules_test
 
 import (
-	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 const window = 100 * time.Second // of rulestest.New
 
-// A timed is replica-1's stopwatch with its clock, in a world where a lying replica has already moved ledger time far
+// A timed is replica-1's stopwatch with its clock, in a world where ledger time is already far
 // beyond the deadline of epoch 1.
 type timed struct {
 	*rulestest.World
 	watch  *rules.Stopwatch
 	now    time.Duration
 	nonces map[string]audit.Hash
-	copied uint64 // the ledger's revision
 }
 
 func newTimed(t *testing.T) *timed {
@@ -33,17 +29,13 @@ func newTimed(t *testing.T) *timed {
 	return w
 }
 
-// follow does what the replica's task watchReveals does before it signs lapses.
+// follow does what the replica's task keepNotes does.
 func (w *timed) follow() {
-	w.Saved, w.copied = rulestest.CopyLedger(w.State(), w.copied), w.View.Revision()
-	if t := w.watch.SaveUnfetched(w.State()); t.Put != nil {
-		w.Saved, _ = w.Saved.After(t)
+	if change := w.watch.SaveUnfetched(w.State()); change.Put != nil {
+		w.Commit(change)
 	}
-	must(w.T, w.watch.Follow(w.State(), 0))
+	w.watch.Follow(w.State())
 }
-
-// agreeing are the other replicas, if none has seen more reveals than replica-1.
-var agreeing = maps.All(map[string]audit.Revealed{"replica-0": {}, "replica-2": {}})
 
 var offering, unfetched = audit.Standby{Offered: 1}, audit.Standby{Offered: 1, Unfetched: true}
 
@@ -69,9 +61,20 @@ func (w *timed) standBy(d time.Duration) {
 	w.pass(d, audit.StandbyEvery, func() { w.call("tap-0", offering) })
 }
 
-func (w *timed) lapses() int {
+func (w *timed) signLapses() (lapses []audit.Fact) {
 	w.follow()
-	return len(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing))
+	for _, epoch := range w.watch.Lapsed(w.State()) {
+		lapses = append(lapses, w.As("replica-1").SignLapses(epoch, "replica-1")...)
+	}
+	return lapses
+}
+
+func (w *timed) lapses() int { return len(w.signLapses()) }
+
+func (w *timed) saveLapses() {
+	for _, lapse := range w.signLapses() {
+		w.Save(lapse, "")
+	}
 }
 
 func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
@@ -84,7 +87,7 @@ func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
 	if w.lapses() != 4 {
 		t.Fatalf("it signed %d lapses of 4", w.lapses())
 	}
-	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing)...)
+	w.saveLapses()
 	if w.lapses() > 0 {
 		t.Fatal("it signed twice")
 	}
@@ -134,7 +137,6 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 		},
 		"the time before an opening": func(w *timed) {
 			must(w.T, w.Reveal(1, 0, "opening"))
-			w.Commit(w.State().EnforceDeadlines()...)
 			w.Skip(time.Hour)
 			w.standBy(2 * rest)
 		},
@@ -197,7 +199,7 @@ func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 	restart := func() { w.watch = new(rules.Stopwatch) }
 	stayAway(audit.LongestUnfetched - 10*time.Minute)
 	restart()
-	restart() // before it has read the ledger
+	restart() // before it has read its store
 	stayAway(9 * time.Minute)
 	if w.lapses() > 0 {
 		t.Fatal("it signed early")
@@ -228,31 +230,31 @@ func TestAnOpeningOfALaterEpochHoldsUpNoEarlierDeadline(t *testing.T) {
 	}
 }
 
-// replica-0 can write anything to the ledger, but can sign only as itself (P9).
+// replica-0 can pass on anything, but can sign only as itself (P9).
 func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 	w := newTimed(t)
 	must(t, w.Reveal(1, 0, "opening"))
 	w.standBy(time.Second)
 
-	// It deletes the opening's reveal, signs every lapse, and writes each again under another replica's name.
-	w.Commit(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(1) + "reveal/"}})
-	for _, txn := range w.As("replica-0").SignLapses(1, "replica-0", nil) {
-		lapse := txn.Create[0]
-		w.Commit(txn, kv.Txn{Create: []kv.Entry{{Key: strings.Replace(lapse.Key, "replica-0", "replica-2", 1), Value: lapse.Value}}})
+	// It signs every lapse, and passes each on again under another replica's name.
+	for index := range uint32(4) {
+		lapse := &audit.Lapse{Epoch: 1, Index: index}
+		w.Save(lapse, "replica-0")
+		lapse.Signer = "replica-2"
+		if w.State().Wanted(audit.Marshal(lapse)) != nil {
+			t.Fatal("a forged lapse is saved")
+		}
 	}
-	for range 2 {
-		w.Commit(w.State().EnforceDeadlines()...)
-	}
-	if w.State().Unrevealed(1) != 4 {
-		t.Fatal("an honest coordinator recorded a miss on the liar's word")
+	if len(w.State().Misses(1)) > 0 {
+		t.Fatal("an honest replica proposes a miss on the liar's word")
 	}
 
-	w.Skip(window)
+	w.Skip(window + rules.TickEvery)
 	w.standBy(window)
-	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1", agreeing)...)
-	w.Commit(w.State().EnforceDeadlines()...)
-	if w.State().Reveal(1, 0) != nil || w.State().Unrevealed(1) != 1 {
-		t.Fatalf("%d challenges are not missed, and that should be just the one that had been opened", w.State().Unrevealed(1))
+	w.saveLapses()
+	must(t, w.Decide(w.ProposeBatch(1, w.State().Misses(1)...)))
+	if count := w.State().CountVotes(1); w.State().Reveal(1, 0).Missed() || count.Misses != 3 {
+		t.Fatalf("%d challenges are missed, and that should be all but the one that had been opened", count.Misses)
 	}
 
 	miss := w.State().Reveal(1, 1)
@@ -274,58 +276,40 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 	}
 }
 
-// The vaults prune what a majority's stopwatches call settled.
+// The vaults prune what a majority of the replicas call settled.
 func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
-	settled := func(w *timed) uint64 {
-		w.follow()
-		return w.watch.Revealed().Settled
-	}
-	for name, lie := range map[string]func(*timed){
-		"openings that it signs itself": func(w *timed) {
-			for index := range uint32(4) {
-				r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
-				w.SignAs(r, "replica-0")
-				w.Commit(kv.Txn{Create: []kv.Entry{{Key: r.Key(), Value: audit.Marshal(r)}}})
-			}
-		},
-		"one true opening under every key": func(w *timed) {
-			must(t, w.Reveal(1, 0, "opening"))
-			for index := range uint32(4) {
-				w.Commit(kv.Txn{Put: []kv.Entry{{Key: (&audit.Reveal{Epoch: 1, Index: index}).Key(), Value: audit.Marshal(w.State().Reveal(1, 0))}}})
-			}
-		},
-		"freezing it": func(w *timed) { w.Commit(rules.Freeze(1)) },
-	} {
-		w := newTimed(t)
-		lie(w)
-		if w.State().LastSettled(0) != 1 || settled(w) != 0 {
-			t.Errorf("by %s, the ledger has %d settled, and the stopwatch %d", name, w.State().LastSettled(0), settled(w))
-		}
-	}
-	honest := newTimed(t)
-	honest.RevealAll(1)
-	if settled(honest) != 1 {
-		t.Error("true openings do not settle an epoch")
-	}
-}
-
-// The liar keeps openings out of this replica's ledger, and tells it that there are none.
-func TestAReplicaSignsNoLapseWhileOpeningsAreHiddenFromIt(t *testing.T) {
 	w := newTimed(t)
-	w.standBy(window)
-	for name, c := range map[string]struct {
-		peer  audit.Revealed
-		signs bool
-	}{
-		"nothing":                     {audit.Revealed{}, true},
-		"an opening of a later epoch": {audit.Revealed{Later: map[uint64][]byte{2: {1}}}, true},
-		"an opening":                  {audit.Revealed{Later: map[uint64][]byte{1: {1}}}, false},
-		"every opening":               {audit.Revealed{Settled: 1}, false},
-	} {
-		peers := maps.All(map[string]audit.Revealed{"replica-2": c.peer})
-		if signs := len(w.watch.Lapses(w.As("replica-1"), "replica-1", peers)) > 0; signs != c.signs {
-			t.Errorf("with a peer that has seen %s, the replica signs: %v", name, signs)
+	reveals := func(signer string, index func(uint32) uint32) (batch audit.Batch) {
+		for i := range uint32(4) {
+			batch = append(batch, audit.Reveal{Epoch: 1, Index: index(i), Blob: audit.Hash{1}})
+			w.SignAs(&batch[i], signer)
 		}
+		return batch
+	}
+	each := func(i uint32) uint32 { return i }
+	for name, p := range map[string]rulestest.Proposal{
+		"openings that it signs itself": w.ProposeBatch(1, reveals("replica-0", each)...),
+		"one true opening four times":   w.ProposeBatch(1, reveals("tap-0", func(uint32) uint32 { return 0 })...),
+		"openings of no challenge":      w.ProposeBatch(1, reveals("tap-0", func(i uint32) uint32 { return i + 4 })...),
+		"an archive":                    w.ProposeArchive(1),
+	} {
+		if w.Check(w.State(), p) == nil {
+			t.Errorf("the replicas endorse %s", name)
+		}
+	}
+	valid := w.ProposeBatch(1, reveals("tap-0", each)...)
+	alone, endorsed := w.Endorsed(valid, "replica-0"), w.Endorsed(valid, w.Majority()...)
+	alone.Cosigned = true
+	renamed := *endorsed
+	renamed.Cosigned = true
+	for _, f := range []audit.Fact{&reveals("tap-0", each)[0], alone, endorsed, &renamed} {
+		if w.State().Wanted(audit.Marshal(f)) != nil {
+			t.Errorf("%s is saved without a majority's cosignatures", f.Key())
+		}
+	}
+	must(t, w.Decide(valid))
+	if w.State().LastSettled() != 1 {
+		t.Error("true openings do not settle an epoch")
 	}
 }
 

@@ -2,7 +2,6 @@ package rules_test
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -19,8 +18,8 @@ import (
 )
 
 // This file goes on where liar_test.go stops. It takes two published epochs through their draws, reveals, misses and votes,
-// while replica-0 lies. The liar leads Raft, so each honest replica has a ledger of its own, which gets only the writes that
-// the liar lets through, and whatever it makes up. Meanwhile honest replicas and taps restart, and are cut off.
+// while replica-0 lies. The liar leads Raft and proposes every batch, so it picks who hears of each, and offers whatever it makes
+// up. The store of the trial's World is the liar's, and has every fact. Meanwhile honest replicas and taps restart, and are cut off.
 //
 // The rules, the stopwatches and every Verify are the real ones. The taps, the vault and the checkers are small models.
 // Here the operator opens each challenge at once or never. In liar_timing_test.go it is slow, or late.
@@ -77,7 +76,9 @@ type trial struct {
 	seals      map[uint64]*audit.Seal
 	honest     []*trialReplica
 	taps       []*trialTap
-	toTaps     []audit.Revealed  // what the liar may tell a tap
+	toTaps     []progress                        // what the liar may tell a tap
+	raft       map[audit.Slot]rulestest.Proposal // the first proposal that a majority endorsed
+	certified  map[audit.Slot]audit.Hash
 	challenges []*trialChallenge // by epoch, and then by index
 }
 
@@ -90,43 +91,48 @@ type trialChallenge struct {
 	withheld  bool // the vault has not handed in its opening yet
 	late      bool // the vault withholds that for more than a deadline, so a miss is no lie
 
-	reveal *audit.Reveal
-	lapses map[string]audit.Signed
-	votes  map[string]audit.Vote
+	opening *audit.Reveal // as a tap signed it
+	reveal  *audit.Reveal // as certified
+	lapses  map[string]audit.Signed
+	votes   map[string]audit.Vote
+}
+
+// A progress is what a replica tells a tap.
+type progress struct {
+	settled  uint64
+	revealed map[uint64][]byte
 }
 
 type trialReplica struct {
 	name    string
 	view    *kv.View
 	watch   *rules.Stopwatch
-	disk    *kv.View       // its saved evidence
-	copied  uint64         // the revision of view up to which it has saved that
-	saved   audit.Revealed // what it tells others
-	starved bool           // the liar lets no honest write through to it
-	cutOff  bool           // from the taps
+	cursors map[*trialReplica]uint64 // nil stands for the liar
+	starved bool                     // the liar tells it of no batch, and it copies from nobody unless it must
+	cutOff  bool                     // from the taps
 }
 
 // A trialTap does what package tap/relay does: it believes only a majority, and says when it holds an opening.
 type trialTap struct {
 	name    string
-	replies map[string]audit.Revealed
+	replies map[string]progress
 	nonces  map[string]audit.Hash
 	settled uint64
 }
 
 func newTrialTap(name string) *trialTap {
-	return &trialTap{name: name, replies: map[string]audit.Revealed{}, nonces: map[string]audit.Hash{}}
+	return &trialTap{name: name, replies: map[string]progress{}, nonces: map[string]audit.Hash{}}
 }
 
 func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 	w.Reset(t)
 	s := &trial{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 9)), seals: map[uint64]*audit.Seal{}}
+	s.raft, s.certified = map[audit.Slot]rulestest.Proposal{}, map[audit.Slot]audit.Hash{}
 	replicas, lane := s.Accord.Names(audit.Replica), s.Lanes[s.Open("tap-0")]
 	for epoch := uint64(1); epoch <= trialEpochs; epoch++ {
 		lane.Add(20)
 		s.Skip(simEpoch)
-		s.Commit(s.ProposeSeal(simEpoch, 0))
-		s.Cosign(replicas...)
+		s.Publish()
 		must(t, s.Draw(epoch))
 		s.seals[epoch] = s.State().Seal(epoch)
 		samples, err := s.State().Draw(epoch).Samples(s.Accord, s.seals[epoch])
@@ -137,10 +143,10 @@ func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 		}
 	}
 	for _, name := range replicas[1:] {
-		s.honest = append(s.honest, &trialReplica{name: name, view: s.View, watch: new(rules.Stopwatch), starved: s.chance(0.3)})
+		s.honest = append(s.honest, &trialReplica{name: name, view: s.View, watch: new(rules.Stopwatch), cursors: map[*trialReplica]uint64{}, starved: s.chance(0.3)})
 	}
 	s.taps = []*trialTap{newTrialTap("tap-0"), newTrialTap("tap-1")}
-	s.toTaps = []audit.Revealed{{}, {Settled: trialEpochs}, {Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}}}
+	s.toTaps = []progress{{}, {settled: trialEpochs}, {revealed: map[uint64][]byte{1: {0xff}, 2: {0xff}}}}
 	return s
 }
 
@@ -153,9 +159,8 @@ func (s *trial) fatalf(format string, args ...any) {
 }
 
 func (s *trial) step() {
-	s.now += audit.StandbyEvery
+	s.now, s.Time = s.now+audit.StandbyEvery, s.Time+audit.StandbyEvery
 	for _, r := range s.honest {
-		s.force(r, s.stateAt(r).NextTick(liarName, audit.StandbyEvery))
 		s.runReplica(r)
 	}
 	for i, tap := range s.taps {
@@ -165,10 +170,10 @@ func (s *trial) step() {
 		s.runTap(s.taps[i])
 	}
 	s.scribble(oneOf(s, s.honest...), oneOf(s, s.challenges...))
-	oneOf(s, s.forgeADraw, s.forgeAMiss, s.forgeAMiss, s.forgeAVerdict, s.forgeAVerdict, s.frameAReplica)(oneOf(s, s.challenges...))
+	oneOf(s, s.forgeADraw, s.forgeAMiss, s.forgeAMiss, s.forgeAVerdict, s.forgeAVerdict)(oneOf(s, s.challenges...))
 }
 
-// stateAt returns an honest replica's own ledger. The liar overhears what the replica signs.
+// stateAt returns an honest replica's own state. The liar overhears what the replica signs.
 func (s *trial) stateAt(r *trialReplica) rules.State {
 	state := s.As(r.name)
 	state.View = r.view
@@ -181,18 +186,83 @@ func (s *trial) stateAt(r *trialReplica) rules.State {
 	return state
 }
 
-func (s *trial) force(r *trialReplica, txns ...kv.Txn) { r.view, _ = r.view.After(txns...) }
+func (r *trialReplica) apply(change kv.Txn) {
+	r.view = r.view.Draft()
+	r.view.Apply(change)
+}
 
-// propose sends an honest write to the replicas that the liar lets have it.
-func (s *trial) propose(txns ...kv.Txn) {
-	for _, r := range s.honest {
-		if !r.starved {
-			s.force(r, txns...)
-		}
+// offer has a replica save a fact, if it is valid.
+func (s *trial) offer(r *trialReplica, data []byte) {
+	if f := s.stateAt(r).Wanted(data); f != nil {
+		r.apply(s.stateAt(r).Save(f))
 	}
 }
 
-// runReplica does what package replica's tasks watchReveals and judge do, after perhaps a fault.
+// copyFrom has r copy the facts of another honest replica, or of the liar if that is nil.
+func (s *trial) copyFrom(r, other *trialReplica) {
+	state := s.State()
+	if other != nil {
+		state = s.stateAt(other)
+	}
+	page, cursor := state.SavedPage(r.cursors[other], -1)
+	r.cursors[other] = cursor
+	for _, data := range page {
+		s.offer(r, data)
+	}
+}
+
+// propose takes a batch through its slot, with the replicas that are not starved. If it may split them, it ignores what Raft chose
+// before, and shows the batch to only some.
+func (s *trial) propose(p rulestest.Proposal, split bool) {
+	if first, ok := s.raft[p.Slot]; ok && !split {
+		p = first
+	}
+	asked := slices.DeleteFunc(slices.Clone(s.honest), func(r *trialReplica) bool { return r.starved })
+	endorsers := []string{liarName}
+	for _, r := range asked {
+		s.copyFrom(r, nil)
+		if len(endorsers) < s.Accord.Majority() && s.Check(s.stateAt(r), p) == nil {
+			endorsers = append(endorsers, r.name)
+		}
+	}
+	if _, ok := s.raft[p.Slot]; !ok && len(endorsers) == s.Accord.Majority() {
+		s.raft[p.Slot] = p
+	}
+	chosen, f := s.Endorsed(p, endorsers...), &audit.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
+	own := f.Endorsement()
+	s.SignAs(own, liarName)
+	signatures := []audit.Signed{own.Signed}
+	for _, r := range asked {
+		if split && s.chance(0.2) || len(signatures) == s.Accord.Majority() {
+			continue
+		}
+		if cosignature, change, err := s.stateAt(r).Cosign(p.Slot, chosen); err == nil {
+			r.apply(change)
+			signatures = append(signatures, cosignature.(*audit.Endorsement).Signed)
+		}
+	}
+	if rules.Certify(f, signatures).Verify(s.Accord) != nil {
+		return
+	}
+	if first, ok := s.certified[p.Slot]; ok && first != own.Value {
+		s.fatalf("%s has two certificates", p.Slot)
+	}
+	s.certified[p.Slot] = own.Value
+	batch, err := audit.ParseBatch(p.Value)
+	must(s.T, err)
+	for _, reveal := range batch {
+		c := s.challenges[(reveal.Epoch-1)*trialSamples+uint64(reveal.Index)]
+		if reveal.Verify(s.Accord) != nil || c.reveal != nil && c.reveal.Blob != reveal.Blob {
+			s.fatalf("challenge %d of epoch %d has a false reveal, or can get two verdicts", c.Index, c.Epoch)
+		}
+		c.reveal = &reveal
+	}
+	if !split || s.chance(0.5) { // Otherwise it keeps the certificate to itself, and tries for a rival.
+		s.Save(f, "")
+	}
+}
+
+// runReplica does what package replica's tasks keepNotes and enforceDeadlines do, after perhaps a fault.
 func (s *trial) runReplica(r *trialReplica) {
 	switch {
 	case s.chance(0.02):
@@ -202,29 +272,25 @@ func (s *trial) runReplica(r *trialReplica) {
 	case s.chance(0.02):
 		r.cutOff = s.chance(0.3)
 	}
-	state := s.stateAt(r)
-	state.Saved = r.disk
-	r.disk, r.copied = rulestest.CopyLedger(state, r.copied), r.view.Revision()
-	state.Saved = r.disk
-	must(s.T, r.watch.Follow(state, 0))
-	r.saved = r.watch.Revealed()
-	txns := r.watch.Lapses(state, r.name, s.peersOf(r))
-	if s.chance(0.2) {
-		epoch := oneOf(s, s.challenges...).Epoch
-		txns = append(txns, state.EnforceDeadlines()...)
-		s.frameAChecker(state, epoch)
+	if !r.starved {
+		s.copyFrom(r, nil)
 	}
-	s.force(r, txns...)
-	s.propose(txns...)
-}
-
-// peersOf gives a replica the others' answers about their reveals. The liar is the first, and admits to none.
-func (s *trial) peersOf(r *trialReplica) iter.Seq2[string, audit.Revealed] {
-	return func(yield func(string, audit.Revealed) bool) {
-		more := yield(liarName, audit.Revealed{})
-		for _, peer := range s.honest {
-			more = more && (peer == r || yield(peer.name, peer.saved))
+	r.watch.Follow(s.stateAt(r))
+	if len(r.watch.Lapsed(s.stateAt(r))) > 0 {
+		// It copies from a majority, in which the liar is, and shows nothing.
+		others := slices.DeleteFunc(slices.Clone(s.honest), func(other *trialReplica) bool { return other == r })
+		for _, i := range s.rand.Perm(len(others))[:s.Accord.Majority()-2] {
+			s.copyFrom(r, others[i])
 		}
+		r.watch.Follow(s.stateAt(r))
+	}
+	for _, epoch := range r.watch.Lapsed(s.stateAt(r)) {
+		for _, lapse := range s.stateAt(r).SignLapses(epoch, r.name) {
+			r.apply(s.stateAt(r).Save(lapse))
+		}
+	}
+	if s.chance(0.2) {
+		s.frameAChecker(s.stateAt(r), oneOf(s, s.challenges...).Epoch)
 	}
 }
 
@@ -236,62 +302,62 @@ func (s *trial) runTap(tap *trialTap) {
 			continue
 		}
 		standby.Waiting = c.Epoch
-		if c.reveal == nil {
-			c.reveal = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}} // one opening can serve several challenges
-			s.SignAs(c.reveal, tap.name)
+		if c.opening == nil {
+			c.opening = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}} // one opening can serve several challenges
+			s.SignAs(c.opening, tap.name)
 		}
-		s.propose(rules.Create(rules.FactEntry(c.reveal)))
+		if c.reveal == nil {
+			s.propose(s.ProposeBatch(c.Epoch, *c.opening), false)
+		}
 	}
 	for _, r := range s.honest {
 		if !r.cutOff {
 			standby.Nonce, tap.nonces[r.name] = tap.nonces[r.name], audit.Hash{byte(s.rand.Uint32()), 1}
 			r.watch.StandBy(s.now, tap.name, standby, tap.nonces[r.name])
-			tap.replies[r.name] = r.saved
+			tap.replies[r.name] = progress{s.stateAt(r).LastSettled(), s.stateAt(r).Revealed()}
 		}
 	}
 	tap.replies[liarName] = oneOf(s, s.toTaps...)
 
-	majority := func(holds func(audit.Revealed) bool) bool {
-		return len(slices.DeleteFunc(slices.Collect(maps.Values(tap.replies)), func(r audit.Revealed) bool { return !holds(r) })) >= s.Accord.Majority()
+	majority := func(holds func(progress) bool) bool {
+		return len(slices.DeleteFunc(slices.Collect(maps.Values(tap.replies)), func(r progress) bool { return !holds(r) })) >= s.Accord.Majority()
 	}
-	for majority(func(r audit.Revealed) bool { return r.Settled > tap.settled }) {
+	for majority(func(r progress) bool { return r.settled > tap.settled }) {
 		tap.settled++
 	}
 	for _, c := range s.challenges {
-		if c.Epoch <= tap.settled || majority(func(r audit.Revealed) bool { return audit.ChallengeSet(r.Later[c.Epoch]).Has(c.Index) }) {
+		if c.Epoch <= tap.settled || majority(func(r progress) bool { return audit.ChallengeSet(r.revealed[c.Epoch]).Has(c.Index) }) {
 			c.delivered = true
-			if c.reveal == nil && len(c.lapses)+1 < s.Accord.Majority() {
+			if c.reveal == nil {
 				s.fatalf("the vault may prune challenge %d of epoch %d, which has no reveal", c.Index, c.Epoch)
 			}
 		}
 	}
 }
 
-// scribble writes one lie about a challenge to a replica's ledger.
+// scribble offers a replica one lie about a challenge.
 func (s *trial) scribble(r *trialReplica, c *trialChallenge) {
-	state, prefix := s.stateAt(r), audit.EpochPrefix(c.Epoch)
-	put := func(f audit.Fact) { s.force(r, kv.Txn{Put: []kv.Entry{rules.FactEntry(f)}}) }
-	switch s.rand.IntN(6) {
-	case 0, 1:
-		s.force(r, kv.Txn{DeletePrefix: []string{prefix + oneOf(s, "reveal/", "reveal/", "reveal/", "vote/", "lapse/", "pace")}})
-	case 2:
-		s.force(r, state.TickTo(liarName, state.Now()+time.Hour))
-	case 3: // a draw whose deadline passed long ago
-		draw := state.Draw(c.Epoch)
+	reveal := audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: oneOf(s, audit.Hash{}, audit.Hash{2})}
+	s.SignAs(&reveal, liarName)
+	switch s.rand.IntN(4) {
+	case 0: // a draw whose deadline passed long ago
+		draw := s.State().Draw(c.Epoch)
 		draw.At, draw.Due = 0, 0
 		s.SignAs(draw, liarName)
-		put(draw)
-	case 4:
-		reveal := &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: oneOf(s, audit.Hash{}, audit.Hash{2})}
-		s.SignAs(reveal, liarName)
-		for _, r = range s.honest {
-			if s.chance(0.7) {
-				put(reveal)
-			}
+		s.offer(r, audit.Marshal(draw))
+	case 1:
+		s.propose(s.ProposeBatch(c.Epoch, reveal), false)
+	case 2:
+		f := s.Endorsed(s.ProposeBatch(c.Epoch, reveal), liarName)
+		f.Cosigned = true
+		for _, r := range s.honest {
+			s.offer(r, audit.Marshal(f))
 		}
-	case 5:
+	case 3:
 		for _, checker := range s.Accord.Names(audit.Checker) {
-			put(&audit.Vote{Epoch: c.Epoch, Index: c.Index, Reason: oneOf(s, audit.Replayed, audit.TextDiffers), Signed: audit.Signed{Signer: checker}})
+			vote := audit.Vote{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}, Reason: oneOf(s, audit.Replayed, audit.TextDiffers)}
+			vote.Signer = checker
+			s.offer(r, audit.Marshal(&vote))
 		}
 	}
 }
@@ -312,7 +378,7 @@ func (s *trial) forgeADraw(c *trialChallenge) {
 }
 
 // forgeAMiss makes a miss from the lapses that the liar has heard. If they are too few, it may add its own again, or those of
-// another challenge. It shows the miss to the checkers, and writes it to the ledgers.
+// another challenge. It then proposes the miss.
 func (s *trial) forgeAMiss(c *trialChallenge) {
 	own := &audit.Lapse{Epoch: c.Epoch, Index: c.Index}
 	s.SignAs(own, liarName)
@@ -327,22 +393,15 @@ func (s *trial) forgeAMiss(c *trialChallenge) {
 	for _, name := range slices.Sorted(maps.Keys(lapses)) {
 		miss.Lapses = append(miss.Lapses, lapses[name])
 	}
+	miss.Lapses = miss.Lapses[:min(len(miss.Lapses), s.Accord.Majority())]
 	s.SignAs(miss, liarName)
-	if miss.Verify(s.Accord) != nil {
-		return
-	}
-	if c.late {
-		s.force(oneOf(s, s.honest...), kv.Txn{Put: []kv.Entry{rules.FactEntry(miss)}})
-		return
-	}
-	if c.truth != audit.DeadlinePassed {
+	if miss.Verify(s.Accord) == nil && !c.late && c.truth != audit.DeadlinePassed {
 		s.fatalf("the operator is accused of missing challenge %d of epoch %d, which it opened", c.Index, c.Epoch)
 	}
-	c.reveal = miss
-	s.propose(kv.Txn{Put: []kv.Entry{rules.FactEntry(miss)}})
+	s.propose(s.ProposeBatch(c.Epoch, *miss), c.late)
 }
 
-// vote has the checkers vote on a challenge's reveal, if it has a valid one.
+// vote has the checkers vote on a challenge's reveal, if it has a certified one.
 func (s *trial) vote(c *trialChallenge) {
 	if c.reveal == nil || len(c.votes) > 0 {
 		return
@@ -354,7 +413,7 @@ func (s *trial) vote(c *trialChallenge) {
 		}
 		s.SignAs(&v, checker)
 		c.votes[checker] = v
-		s.propose(rules.Create(rules.FactEntry(&v)))
+		s.Save(&v, "")
 	}
 }
 
@@ -379,32 +438,9 @@ func (s *trial) forgeAVerdict(c *trialChallenge) {
 	c.decided = true
 }
 
-// frameAChecker requires that the votes in a replica's ledger, forged ones included, give no finding that verifies.
+// frameAChecker requires that the votes in a replica's store give no finding that verifies.
 func (s *trial) frameAChecker(state rules.State, epoch uint64) {
-	if state.CosignedSeal(epoch) == nil || state.Draw(epoch) == nil {
-		return
-	}
 	for _, f := range state.Bundle(epoch, make([]audit.Proof, state.ChallengeCount(epoch))).Findings(s.Accord) {
-		if f.Verify(s.Accord) == nil {
-			s.fatalf("%s is accused: %s", f.Subject, f.Detail())
-		}
-	}
-}
-
-// frameAReplica asks an honest replica for its count of an epoch, and tries to disprove that with the true votes.
-func (s *trial) frameAReplica(of *trialChallenge) {
-	r := oneOf(s, s.honest...)
-	// These replicas have no saved evidence, so they count their ledgers' votes, forged ones included.
-	state := s.stateAt(r)
-	f := &audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted, Subject: r.name, Number: of.Epoch}, Summary: state.Summary(of.Epoch, state.CountVotes(of.Epoch))}
-	state.Sign(f.Summary)
-	for _, c := range s.challenges {
-		if c.Epoch == of.Epoch && len(c.votes) > 0 {
-			f.Votes = append(f.Votes, c.votes["checker-0"], c.votes["checker-1"])
-		}
-	}
-	s.SignAs(f, liarName)
-	if f.Verify(s.Accord) == nil {
-		s.fatalf("%s, which is honest, is named a liar", r.name)
+		s.fatalf("%s is accused: %s", f.Subject, f.Detail())
 	}
 }

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -8,26 +9,25 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // This file adds a lying replica to the simulation, beside the honest faults. The liar acknowledges records that it never
 // stores, signs false reports, has lanes fenced, forges seals from any reports that it has ever seen, and cosigns anything.
-// It also stands for a lying Raft leader: it overwrites the ledger, and shows each replica a ledger of its choice.
+// It also stands for a lying Raft leader, and shows each replica a proposal of its choice for any slot.
 //
-// So the ledger proves nothing here. The checks are on what could be shown to a reader: every seal that the liar's
+// The checks are on what could be shown to a reader: every seal that the liar's
 // cosignature would bring to a majority, and every finding that it could assemble from the statements that it has heard.
 
 // TestSimulationWithALiar runs random schedules with three to six replicas, of which replica-0 lies. With four or six, no
 // released record may be left out, and no epoch may get two roots. With any number, nobody honest may be accused.
 func TestSimulationWithALiar(t *testing.T) {
 	worlds := []*rulestest.World{worldOf(t, 4), worldOf(t, 6), worldOf(t, 4), worldOf(t, 3), worldOf(t, 4), worldOf(t, 5)}
-	var forged, published, named atomic.Int64
+	var forged, published, own atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d seals were forged, %d epochs could be published, and %d findings named the liar", forged.Load(), published.Load(), named.Load())
-		if *oneSeed < 0 && (published.Load() == 0 || named.Load() == 0) {
+		t.Logf("%d seals were forged, %d epochs could be published, of which the liar proposed %d", forged.Load(), published.Load(), own.Load())
+		if *oneSeed < 0 && (published.Load() == 0 || own.Load() == 0) {
 			t.Error("the schedules never got far enough to show anything")
 		}
 	})
@@ -38,7 +38,7 @@ func TestSimulationWithALiar(t *testing.T) {
 		l.check()
 		forged.Add(int64(l.forged))
 		published.Add(int64(len(l.published)))
-		named.Add(int64(l.named))
+		own.Add(int64(l.own))
 	})
 }
 
@@ -54,7 +54,7 @@ type liar struct {
 	published map[uint64]*audit.Published          // for each epoch, the first seal that a majority could have cosigned
 	covered   map[audit.Hash]map[*simWriter]uint64 // by a seal's root, what had been released when it was first signed
 
-	forged, named int
+	forged, own int
 }
 
 func (s *schedule) lies(r *simReplica) bool { return s.liar != nil && r == s.liar.self }
@@ -69,7 +69,7 @@ func newLiar(s *schedule) *liar {
 	pause := pick(s, 200*time.Millisecond, time.Second)
 	var act func()
 	act = func() {
-		pick(s, l.forgeASeal, l.forgeASeal, l.forgeASeal, l.forgeASeal, l.scribble)()
+		l.forgeASeal()
 		l.check()
 		s.in(s.upTo(2*pause), act)
 	}
@@ -85,9 +85,6 @@ func (l *liar) overhear(st audit.Statement) {
 			l.reports = append(l.reports, *st)
 		}
 	case *audit.Seal:
-		if st.Signer != l.self.name && audit.SealFault(l.Accord, nil, st) != nil {
-			l.fatalf("%s, which is honest, signed a false seal", st.Signer)
-		}
 		if l.seals[st.LogRoot()] == nil {
 			own := st.Cosignature()
 			l.SignAs(own, l.self.name)
@@ -105,13 +102,6 @@ func (l *liar) overhear(st audit.Statement) {
 		if !slices.ContainsFunc(p.Cosignatures, func(co audit.Cosignature) bool { return co.Signer == st.Signer }) {
 			p.Cosignatures = append(p.Cosignatures, *st)
 			l.cosignedByOneMore(p)
-		}
-	case *audit.Exhibit:
-		if st.Cause == audit.FalseSeal && st.Verify(l.Accord) == nil {
-			l.named++
-			if st.Subject != l.self.name {
-				l.fatalf("%s, which is honest, is named a liar", st.Subject)
-			}
 		}
 	}
 }
@@ -215,8 +205,8 @@ func (l *liar) awake() []*simReplica {
 	return awake
 }
 
-// forgeASeal makes a seal for the open epoch, or a rival of the last one, and shows it to each honest replica in a ledger
-// of its own. If enough of them cosign, or now and then anyway, it writes that seal to the shared ledger.
+// forgeASeal makes a seal for the open epoch, or a rival of the last one, and asks the honest replicas to endorse it. With
+// whatever endorsements it gets, it then shows some or all of them that seal as Raft's choice.
 func (l *liar) forgeASeal() {
 	state := l.As(l.self.name)
 	epoch := max(1, state.LastSealed()+pick[uint64](l.schedule, 0, 1, 1))
@@ -247,25 +237,29 @@ func (l *liar) forgeASeal() {
 	length := seal.Length
 	seal.Derive(previous)
 	seal.Length = length
-	l.shownTo(l.self, l.View).Sign(seal)
+	l.local(l.self).Sign(seal)
 	l.forged++
 
-	forgery, _ := l.View.After(state.ReplaceSeal(seal))
-	for _, r := range l.awake() {
-		// It may first have to catch up with earlier seals.
-		for view, more := forgery, true; more; {
-			txns, err := l.cosign(r, l.shownTo(r, view))
-			view, _ = view.After(txns...)
-			more = err == nil && len(txns) > 0
+	f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Chain, Epoch: epoch}, Value: audit.Marshal(seal)}
+	var endorsements []audit.Signed
+	for _, r := range append([]*simReplica{l.self}, l.awake()...) {
+		if e := l.endorse(r, f); e != nil && len(endorsements) < l.Accord.Majority() {
+			endorsements = append(endorsements, e.(*audit.Endorsement).Signed)
 		}
 	}
-	if p := l.seals[seal.LogRoot()]; len(p.Cosignatures) > 1 || l.chance(0.01) {
-		l.log("the liar writes its seal of epoch %d", epoch)
-		l.Commit(state.ReplaceSeal(seal))
-		for _, co := range p.Cosignatures {
-			l.Commit(rules.Create(rules.FactEntry(&co)))
+	f.SetSignatures(endorsements)
+	share := pick(l.schedule, 0.5, 1, 1, 1)
+	if len(endorsements) == l.Accord.Majority() && share == 1 { // Honest proposers may then finish the slot.
+		l.raft[f.Slot] = cmp.Or(l.raft[f.Slot], f)
+	}
+	for _, r := range l.awake() {
+		if l.chance(share) {
+			l.cosign(r, f)
 		}
-		l.broadcast()
+	}
+	if p := l.seals[seal.LogRoot()]; len(p.Cosignatures) >= l.Accord.Majority() && p.Verify(l.Accord) == nil {
+		l.own++
+		l.in(l.span(), func() { l.save(l.self, p) }) // It keeps the certificate to itself for a while.
 	}
 }
 
@@ -330,17 +324,3 @@ func (l *liar) reviveALane(seal *audit.Seal) {
 }
 
 func (l *liar) shorten(seal *audit.Seal) { seal.Length /= 2 }
-
-// scribble writes one of the unsigned entries falsely, or erases cosignatures.
-func (l *liar) scribble() {
-	state := l.As(l.self.name)
-	switch open := state.OpenLanes(); {
-	case len(open) > 0 && l.chance(0.1):
-		l.Commit(rules.ForgetLane(pick(l.schedule, open...)))
-	case l.chance(0.2):
-		l.Commit(state.TickTo(l.self.name, state.Now()+l.span()))
-	default:
-		l.Commit(kv.Txn{DeletePrefix: []string{(&audit.Cosignature{Epoch: state.LastSealed()}).Key()}})
-	}
-	l.broadcast()
-}

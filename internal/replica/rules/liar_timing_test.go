@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // This file runs the trials of liar_challenges_test.go with an operator that takes its time.
@@ -38,8 +36,8 @@ func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
 		for _, c := range s.challenges {
 			c.truth, c.withheld = audit.Replayed, true
 		}
-		s.toTaps = []audit.Revealed{{Settled: trialEpochs, Later: map[uint64][]byte{1: {0xff}, 2: {0xff}}}} // so that no tap stops the clock for long
-		var busyAt time.Duration                                                                            // when an opening was last on its way
+		s.toTaps = []progress{{settled: trialEpochs, revealed: map[uint64][]byte{1: {0xff}, 2: {0xff}}}} // so that no tap stops the clock for long
+		var busyAt time.Duration                                                                         // when an opening was last on its way
 		for range trialStepCount {
 			next := slices.IndexFunc(s.challenges, func(c *trialChallenge) bool { return !c.delivered })
 			if next >= 0 && (!s.challenges[next].withheld || s.now-busyAt >= pause) {
@@ -47,11 +45,6 @@ func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
 			}
 			for i, r := range s.honest {
 				r.starved, r.cutOff = i == int(s.now/turn)%len(s.honest), false
-			}
-			for _, c := range s.challenges {
-				if c.delivered { // A replica whose turn is over gets what it missed, so that the tap still has a majority.
-					s.propose(rules.Create(rules.FactEntry(c.reveal)))
-				}
 			}
 			s.step()
 		}
@@ -62,45 +55,28 @@ func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
 }
 
 // The operator is silent for more than a deadline, and then opens everything. So the liar has both a valid miss and a valid
-// opening of each challenge, and keeps swapping them in the replicas' ledgers. Checkers must be able to vote on only one.
+// opening of each challenge, and keeps proposing both. Only one may get a certificate, on which checkers vote.
 func TestSimulationOfALateOperatorWithALiar(t *testing.T) {
 	worlds, contested := trialWorlds(t), mustReach(t, "challenges had both reveals, and could get a verdict")
 	runSchedules(t, max(*schedules/64, 6), func(t *testing.T, seed int, _ logger) {
 		s := newTrial(t, *worlds[seed%len(worlds)], seed)
-		confirmed := map[audit.Vote]map[string]bool{} // who has ever told a checker that it may cast the vote
-		mayCast := func(c *trialChallenge, blob audit.Hash) bool {
-			vote := audit.Vote{Epoch: c.Epoch, Index: c.Index, Blob: blob}
-			if confirmed[vote] == nil {
-				confirmed[vote] = map[string]bool{liarName: true}
-			}
-			for _, r := range s.honest {
-				if r.saved.Confirms(&vote) {
-					confirmed[vote][r.name] = true
-				}
-			}
-			return len(confirmed[vote]) >= s.Accord.Majority()
-		}
 		for _, c := range s.challenges {
 			c.truth, c.withheld, c.late = audit.Replayed, true, true
 		}
 		for range trialStepCount {
 			s.step()
 			for _, c := range s.challenges {
-				if c.reveal == nil && len(c.lapses)+1 >= s.Accord.Majority() && s.chance(0.2) {
-					c.reveal, c.withheld = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}}, false
-					s.SignAs(c.reveal, "tap-0")
+				if c.opening == nil && len(c.lapses)+1 >= s.Accord.Majority() && s.chance(0.2) {
+					c.opening, c.withheld = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}}, false
+					s.SignAs(c.opening, "tap-0")
 				}
-				if c.reveal != nil && s.chance(0.3) {
-					s.force(oneOf(s, s.honest...), kv.Txn{Put: []kv.Entry{rules.FactEntry(c.reveal)}})
-				}
-				onMiss, onOpening := mayCast(c, audit.Hash{}), mayCast(c, audit.Hash{1})
-				if onMiss && onOpening {
-					s.fatalf("challenge %d of epoch %d can get two verdicts", c.Index, c.Epoch)
+				if c.opening != nil && s.chance(0.3) {
+					s.propose(s.ProposeBatch(c.Epoch, *c.opening), true)
 				}
 			}
 		}
 		for _, c := range s.challenges {
-			if c.reveal != nil && (mayCast(c, audit.Hash{}) || mayCast(c, audit.Hash{1})) {
+			if c.opening != nil && c.reveal != nil {
 				contested.Add(1)
 			}
 		}

@@ -7,23 +7,30 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// If a majority of the replicas' disks is restored from old copies, the ledger looks healthy but may have forgotten a
-// published seal. The office therefore keeps sending the replicas the last seal that it accepted. This file compares
-// the ledger with that seal, and marks the ledger if they differ. loss.go in package replica acts on the mark.
+// If a majority of the replicas' disks is restored from old copies, the replicas look healthy but may have forgotten a
+// published seal. The office therefore keeps sending them the last seal that it accepted. This file compares the store with that
+// seal, and marks it if they differ. loss.go in package replica acts on the mark. Each replica marks only itself.
 
-// Contradiction says how the ledger differs from a seal that was once published, or returns "" if it does not. A
-// difference means that a majority of the disks were restored from old copies. s must come from a quorum read that
-// began after the seal was published. Otherwise a replica that merely lags would find a difference too.
+// Contradiction says how the store differs from a seal that was once published, or returns "" if it does not. If s has all that a
+// majority had saved after the seal was published, a difference means that a majority of the disks were restored from old copies.
+//
+// A liar can gather a seal's cosignatures, and show the result only to the office. But each honest cosigner saved its
+// cosignature first, so that is no difference.
 func (s State) Contradiction(accepted *audit.Seal) string {
 	epoch, root := accepted.Epoch, accepted.Root()
-	if epoch > s.LastPublished() {
-		return fmt.Sprintf("the office accepted epoch %d, and the ledger has published only %d", epoch, s.LastPublished())
+	if epoch > s.LastSealed() {
+		for co := range cosignatures.below(epoch).values(s) {
+			if co.LogRoot == accepted.LogRoot() {
+				return ""
+			}
+		}
+		return fmt.Sprintf("the office accepted epoch %d, and the replicas have published only %d", epoch, s.LastSealed())
 	}
 	held := root
 	if seal := s.Seal(epoch); seal != nil {
 		held = seal.Root()
-	} else if summary := summaries.at(epoch).get(s); summary != nil {
-		held = summary.Root
+	} else if archive := s.Archive(epoch); archive != nil {
+		held = archive.Summary.Root
 	}
 	if held != root {
 		return fmt.Sprintf("epoch %d had the root %s, and now has %s", epoch, root, held)
@@ -31,8 +38,8 @@ func (s State) Contradiction(accepted *audit.Seal) string {
 	return ""
 }
 
-// RecordRollback returns the transaction that marks the ledger as an old copy, for good.
-func RecordRollback(why string) kv.Txn { return create(lostKey.entry(why)) }
+// RecordRollback returns the change that marks the store as an old copy, for good.
+func RecordRollback(why string) kv.Txn { return put(lostKey.entry(why)) }
 
-// RolledBack reports whether the ledger is marked as an old copy, and why.
+// RolledBack reports whether the store is marked as an old copy, and why.
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }

@@ -12,11 +12,10 @@ import (
 
 // This file and delays.go have what one replica sees for itself, and signs as measurements (see incidents.go).
 //
-// A liar can write any time, gap or note to the ledger. So an observer takes from the ledger only what is signed by others,
-// and measures every duration by its own clock. That clock follows ledger time, and so stands still during an outage of
+// An observer measures every duration by its own clock. That clock follows ledger time, and so stands still during an outage of
 // the replicas, but never runs faster than real time.
 //
-// A liar can also hold up whatever a party sends. So a party is charged only for time in which the next move was its own.
+// A liar can hold up whatever a party sends. So a party is charged only for time in which the next move was its own.
 // Taps and the office call every replica several times a second, and their clocks run only while those calls have
 // stopped. The rest of a wait is the inspection's.
 const (
@@ -51,7 +50,7 @@ type Observer struct {
 	callers    map[string]*caller
 	lanes      map[audit.LaneID]*observedLane
 	epochs     map[uint64]*observedEpoch
-	counts     VoteCountCache // of the saved evidence
+	counts     VoteCountCache
 
 	taken []*audit.Measurement // during this look
 }
@@ -137,9 +136,6 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 	defer o.mu.Unlock()
 	o.listenedAt = o.now
 	for i, id := range ids {
-		if !o.sawClaim(s, id) {
-			continue
-		}
 		l, at := o.lane(s, id), o.now-silences[i]
 		if at <= l.heardAt {
 			continue
@@ -159,26 +155,7 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 	}
 }
 
-// hasValidClaim reports whether the ledger has a claim to a lane that its tap did sign.
-func (s State) hasValidClaim(id audit.LaneID) bool {
-	claim := s.LaneClaim(id)
-	return claim != nil && claim.Lane == id && claim.Verify(s.Accord) == nil
-}
-
-// SawClaim reports whether the ledger has, or was seen to have, a claim to a lane that its tap did sign. A liar can
-// spoil a claim afterwards, which must not make a dead lane look as if it had never begun.
-func (o *Observer) SawClaim(s State, id audit.LaneID) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.sawClaim(s, id)
-}
-
-func (o *Observer) sawClaim(s State, id audit.LaneID) bool {
-	previous := o.lanes[audit.LaneID{Tap: id.Tap, Number: id.Number - 1}]
-	return o.lanes[id] != nil || previous != nil && previous.succeeded || s.hasValidClaim(id)
-}
-
-// Follow looks at the ledger and the saved evidence. It is called about once a tick, with the real time since the process
+// Follow looks at the store. It is called about once a tick, with the real time since the process
 // started. It returns the signed measurements that the saved evidence lacks, which the caller must add to it.
 func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement {
 	o.mu.Lock()
@@ -198,7 +175,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement 
 	}
 
 	for _, id := range gaps.lanes(s) {
-		if o.sawClaim(s, id) {
+		if !s.isFinished(id) {
 			o.lane(s, id)
 		}
 	}
@@ -244,7 +221,7 @@ func (o *Observer) measure(s State, m audit.Measurement, over bool) {
 
 // dateExhibits notes when this replica first held each exhibit.
 func (o *Observer) dateExhibits(s State) {
-	for entry := range s.saved().View.Since(o.dated) {
+	for entry := range s.View.Since(o.dated) {
 		// An exhibit that was passed over may have become a finding by the others' measurements.
 		var e *audit.Exhibit
 		if exhibits.contains(entry.Key) {
@@ -261,7 +238,7 @@ func (o *Observer) dateExhibits(s State) {
 		}
 		o.measure(s, m, final)
 	}
-	o.dated = s.saved().View.Revision()
+	o.dated = s.View.Revision()
 }
 
 // timeGap adds up the time since a lane was last heard in which its tap was away, until the tap claims the next lane.
@@ -273,10 +250,10 @@ func (o *Observer) timeGap(s State, id audit.LaneID, l *observedLane) {
 	if absence < l.absence && l.absence > audit.StandbyEvery*3/2 { // Anything less is only the time between two calls.
 		l.earlier += l.absence
 	}
-	l.absence, l.succeeded, l.endedAt = absence, s.hasValidClaim(successor(id)), o.now
+	l.absence, l.succeeded, l.endedAt = absence, laneClaims.at(successor(id)).exists(s), o.now
 }
 
-// hasEnded reports whether a lane has a gap. A liar can write one to the ledger, and the next lane's claim too, so a
+// hasEnded reports whether a lane has a gap. A liar can keep a claim to the next lane for later, so a
 // majority must also have stopped hearing the lane.
 func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
 	return l.closed || (s.HasGap(id) || l.succeeded) && o.listenedAt-l.heardAt >= silentAfter
@@ -289,7 +266,7 @@ func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
 // A link's retirement ends its gap too. If the gap had been reported by then, it is likewise an outage (TapRetired).
 // Otherwise it is only the tap's exit.
 func (o *Observer) measureGap(s State, id audit.LaneID, l *observedLane) {
-	if !o.hasEnded(s, id, l) || s.isConcealed(id) || complaints.at(id).exists(s.saved()) {
+	if !o.hasEnded(s, id, l) || s.isConcealed(id) || complaints.at(id).exists(s) {
 		return // A complaint is about to become an exhibit of concealment.
 	}
 	m := audit.Measurement{Topic: laneTopic(audit.TapSilent, id), Time: l.heardWall}

@@ -31,45 +31,19 @@ func lie(w *rulestest.World, cause audit.Cause, subject string, number uint64, m
 
 func about(d, want time.Duration) bool { return (d - want).Abs() <= rules.TickEvery }
 
-func TestNothingThatALiarWritesToTheLedgerMakesAFinding(t *testing.T) {
-	w, id := observed(t)
-	// Each stage of the epoch takes an hour of ledger time, and the live lane has a gap throughout, and then a successor.
-	hour := func() {
-		w.Pass(rules.TickEvery)
-		w.Stalled -= time.Hour
-		w.Commit(w.State().TickTo("replica-0", w.State().Now()+time.Hour))
-		w.Pass(rules.TickEvery)
-	}
-	epoch := w.Publish()
-	w.Commit(w.State().OpenGap(id, 0))
-	hour()
-	must(t, w.Draw(epoch))
-	hour()
-	w.RevealAll(epoch)
-	hour()
-	w.VoteAll(epoch, audit.Replayed, 0, 1)
-	hour()
-	w.Commit(rules.Freeze(epoch))
-	w.Open("tap-0")
-	w.Lanes[id].Dead = false
-	w.Pass(12 * time.Second)
-	if page, _ := w.State().IncidentsPage(0, -1); len(page) > 0 {
-		t.Errorf("honest replicas signed %d measurements, each of which the liar could make a finding of", len(page))
-	}
-}
-
-// The liar moves each of the ledger's notes of when a step is due into the future.
-func TestDelaysAreReportedThoughTheLedgerSaysThatNothingIsDue(t *testing.T) {
+// A liar signs the draw, and says in it that the openings are due in an hour.
+func TestDelaysAreReportedThoughTheDrawSaysThatNothingIsDue(t *testing.T) {
 	w, _ := observed(t)
 	epoch := w.Publish()
-	w.Commit(w.State().PutOff(epoch, time.Hour))
 	w.Pass(19 * time.Second)
 	w.WantFindings()
 	w.Pass(2 * time.Second)
 	w.WantFindings(audit.DrawOverdue)
 
+	d := w.OfficeDraw(epoch)
+	d.At, d.Due = time.Hour, 2*time.Hour
+	w.Save(d, "replica-0")
 	must(t, w.Draw(epoch))
-	w.Commit(w.State().PutOff(epoch, time.Hour))
 	w.Pass(14 * time.Second)
 	w.RevealAll(epoch)
 	w.Pass(29 * time.Second)
@@ -77,7 +51,7 @@ func TestDelaysAreReportedThoughTheLedgerSaysThatNothingIsDue(t *testing.T) {
 	w.Pass(2 * time.Second)
 	w.VoteAll(epoch, audit.Replayed, 0, 1)
 	w.Pass(10 * time.Second)
-	w.Commit(rules.Freeze(epoch))
+	w.Archive(epoch)
 	w.WantFindings(audit.DrawOverdue, audit.RevealsOverdue, audit.VerdictOverdue, audit.CheckerAbsent)
 }
 
@@ -86,7 +60,7 @@ func TestTimeWithoutRoomMakesNobodyLate(t *testing.T) {
 	epoch := w.Publish()
 	withoutRoom := func() {
 		for range 30 {
-			w.Commit(w.State().RecordNoRoom(epoch, w.State().Now())...)
+			w.Commit(w.State().NoteNoRoom(epoch))
 			w.Pass(time.Second)
 		}
 	}
@@ -130,7 +104,7 @@ func TestLateOpeningsAreChargedToWhoeverHadTheNextMove(t *testing.T) {
 	}
 }
 
-// A lying leader drops the office's draw, and then a checker's votes.
+// A liar takes the office's draw, and drops it.
 func TestAPartyWhoseWritesAreDroppedIsNotCalledLate(t *testing.T) {
 	w, _ := observed(t)
 	epoch := w.Publish()
@@ -138,15 +112,7 @@ func TestAPartyWhoseWritesAreDroppedIsNotCalledLate(t *testing.T) {
 	w.Pass(30 * time.Second)
 	must(t, w.Draw(epoch))
 	w.RevealAll(epoch)
-	w.VoteAll(epoch, audit.Replayed, 0, 1)
-	w.Observe()
-	for _, o := range w.Observers.Observers {
-		o.Thwarted(&audit.Vote{Epoch: epoch, Signed: audit.Signed{Signer: "checker-2"}})
-	}
-	w.Pass(11 * time.Second)
-	w.Commit(rules.Freeze(epoch))
 	lie(w, audit.DrawOverdue, "office-0", epoch, audit.Measurement{Length: time.Hour})
-	lie(w, audit.CheckerAbsent, "checker-2", epoch, audit.Measurement{Count: 4})
 	if f := w.WantFindings(audit.DrawOverdue)[0]; f.Subject != audit.Inspection || !about(f.Length, 30*time.Second) {
 		t.Error(f.Subject, f.Detail())
 	}

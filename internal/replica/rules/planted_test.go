@@ -15,16 +15,12 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"write a rival seal", "seal.go", "	return t, nil\n", "t.Put, t.Create = t.Create, nil\nreturn t, nil\n"},
 		{"close a lane that is not fenced", "seal.go", "		from := edge.Previous\n", "from := edge.Previous\nedge.Fence = from.Lane.Number < s.LatestLane(from.Lane.Tap) || edge.Fence\n"},
 		{"never close a lane", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
-		{"leave a closed lane open", "seal.go", "t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)", ""},
-		{"cosign only the last seal", "cosign.go", "	seal := s.Seal(epoch)\n", "epoch = max(epoch, s.LastSealed())\nseal := s.Seal(epoch)\n"},
-		{"open a gap after the close", "gaps.go", "t.Present = []string{openLanes.at(id).name}", ""},
+		{"leave a closed lane open", "state.go", "if !e.Closed {", "if true {"},
 		{"fence too soon", "gaps.go", "s.Now()-silences[i])", "s.Now()-2*silences[i])"},
 		{"fence no superseded lane", "gaps.go", "superseded := id.Number < s.LatestLane(id.Tap)", "superseded := false"},
 		{"forget a gap before its finding", "gaps.go", "final := s.isConcealed(id) ||", "final := true ||"},
-		{"tick on a stale time", "clock.go", "return s.duringThisTick(put(", "return (put("},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))
@@ -44,8 +40,10 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 		{"take an old epoch's reports", reasons, "r.Epoch != s.Epoch || r.Previous != s.Previous", "false"},
 		{"seal a closed lane again", reasons, "id.Number != last[id.Tap]", "false"},
 		{"convict on a bare majority of three", reasons, "a.Majority() + 2", "a.Majority() + 1"},
-		{"forget what was cosigned", "cosign.go", "if !s.leadsTo(seal, last) {", "if false {"},
-		{"cosign a seal that is not due", "cosign.go", "seal.Verify(s.Accord), s.checkDue(seal)", "seal.Verify(s.Accord)"},
+		{"cosign twice", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
+		{"endorse unchecked", "slots.go", "err = s.checkSeal(d.Seal)", "err = d.Seal.Follows(s.Seal(s.LastSealed()))"},
+		{"cosign what nobody endorsed", "slots.go", " || chosen.Verify(s.Accord) != nil", ""},
+		{"endorse a seal that is not due", "seal.go", "seal.Follows(previous), s.checkDue(seal)", "seal.Follows(previous)"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiar$", fmt.Sprint("-schedules=", longSchedules))
@@ -59,12 +57,11 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	const audit = "../../../audit/"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
-		{"believe any reveal", "saved.go", "s.Lacks(f) && f.Verify(s.Accord) == nil", "s.Lacks(f)"},
-		{"forget reveals in a restart", "lapse.go", "	if w.seen.Later == nil {\n", "if w.seen.Later == nil {\nw.revision = saved.View.Revision()\n"},
+		{"believe any fact", "facts.go", "s.Lacks(f) && f.Verify(s.Accord) == nil", "s.Lacks(f)"},
+		{"endorse any reveal", "reveals.go", "err := r.Verify(s.Accord)", "err := error(nil)"},
 		{"count time while an opening waits", "lapse.go", "\tcase s.waiting:\n", ""},
 		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
 		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
-		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
@@ -73,16 +70,14 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	}
 }
 
-// A liar gains nothing by either of these faults alone, because an honest replica signs no lapse that a majority
-// does not bear out, and counts no vote that it has not verified. So a test of the verifier must catch each.
+// A liar gains nothing by this fault alone, because an honest replica signs no lapse that a majority
+// does not bear out. So a test of the verifier must catch it.
 func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 	longtest.Only(t)
 	const audit = "../../../audit/"
 	for _, p := range []struct{ name, file, right, wrong, folder, test, message string }{
 		{"miss on half of the lapses", "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1",
 			".", "TestOneLyingReplicaCannotMakeAMiss", "a reveal with one lapse verifies"},
-		{"blame a count that is not final", "lies.go", "if !s.Archived() {", "if false {",
-			audit, "TestOnlyAReplicasOwnFalseStatementNamesItALiar", "a count that is not final"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
@@ -100,13 +95,14 @@ func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 // TestTheLiarExploitsPlantedFaultsInTiming does the same for the defences of an operator that is slow or late.
 func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
 	longtest.Only(t)
-	for _, p := range []struct{ name, operator, right, wrong string }{
-		{"sign lapses without asking the others", "Slow", "own.Covers(theirs, last)", "own.Covers(theirs, 0)"},
-		{"forget misses in a restart", "Late", "add(w.seen.Missed, r)", "if w.revision > 0 {\nadd(w.seen.Missed, r)\n}"},
+	for _, p := range []struct{ name, operator, file, right, wrong string }{
+		{"never restart a window", "Slow", "reveals.go", "\tif opened {", "if opened && false {"},
+		{"cosign twice", "Late", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
+		{"reveal a challenge twice", "Late", "reveals.go", " || state.revealed.Has(r.Index)", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			longtest.WantCaught(t, "lapse.go", p.right, p.wrong, "-run=^TestSimulationOfA"+p.operator+"OperatorWithALiar$", fmt.Sprint("-schedules=", longSchedules))
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationOfA"+p.operator+"OperatorWithALiar$", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }
@@ -116,37 +112,29 @@ func TestTheLiarExploitsPlantedFaultsInTiming(t *testing.T) {
 func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, scenario, file, right, wrong string }{
-		{"miss at the deadline itself", "deadline_silence", "deadline.go", "case s.Now() > deadline &&", "case s.Now() == deadline || s.Now() > deadline &&"},
-		{"take openings after the deadline", "deadline_silence", "admit.go", "if s.progress(r.Epoch).closed() {", "if false {"},
-		{"never move the deadline", "deadline_example", "deadline.go", "quietSince: s.Now(), awaited: unrevealed", "quietSince: p.quietSince, awaited: unrevealed"},
-		{"never stop service", "deadline_example", "deadline.go", "if s.quietSince(epoch) > s.overdueAt(epoch) ||", "if"},
-		{"stop service for silence", "deadline_slow", "deadline.go", "if s.quietSince(epoch) > s.overdueAt(epoch)", "if s.Now() > s.overdueAt(epoch)"},
-		{"allow no tick to notice an opening", "deadline_slow", "delays.go", "window + LongestTick", "window"},
+		{"miss at the deadline itself", "deadline_silence", "lapse.go", "s.Now() <= s.Deadline(epoch)", "s.Now() < s.Deadline(epoch)"},
+		{"take openings after the miss", "deadline_silence", "reveals.go", "case held != nil && held.Blob != r.Blob:", "case held != nil && false:"},
+		{"never move the deadline", "deadline_example", "deadline.go", ", s.marked(openingTimes.at(epoch)))", ")"},
+		{"never stop service", "deadline_example", "deadline.go", "if s.quietSince(epoch) > overdue ||", "if"},
+		{"stop service for silence", "deadline_slow", "deadline.go", "if s.quietSince(epoch) > overdue", "if s.Now() > overdue"},
 		{"ignore draws that pile up", "deadline_slow", "delays.go", "limit = min(limit, inFlight*policy.Epoch.Duration)", ""},
-		{"ignore an opening that is not recorded", "deadline_races", "deadline.go", "if s.Unrevealed(epoch) < int(p.awaited) {", "if false {"},
-		{"let a paused coordinator close an epoch", "deadline_races", "deadline.go", "t.Unchanged = []kv.Entry{progressKey(epoch).unchanged(s)}", ""},
-		{"write to an archived epoch", "deadline_races", "state.go", ", summaries.at(epoch).name)", ")"},
-		{"restart only the epoch's own window", "deadline_order", "deadline.go", "case openingCame:", "case openingCame && unrevealed < p.awaited:"},
-		{"miss an epoch before an earlier one", "deadline_order", "deadline.go", "\t\t\tdeadline = max(deadline, s.Deadline(epoch))", "deadline = s.Deadline(epoch)"},
+		{"take a proposal for a slot that is decided", "deadline_races", "slots.go", "return slot.Epoch <= s.LastArchived() || slot.Number < next.Number", "return false"},
+		{"restart only the epoch's own window", "deadline_order", "reveals.go", "epoch > after && r.unrevealed > 0", "false"},
+		{"miss an epoch before an earlier one", "deadline_order", "lapse.go", "s.Deadline(epoch) {\n\t\t\tbreak", "s.Deadline(epoch) {\ncontinue"},
 		{"blame checkers for an earlier epoch's window", "deadline_order", "delays.go", "			e.stage = reached\n			e.restart()", "e.stage = reached"},
-		{"give a long epoch no more time", "deadline_order", "draw.go", "Window(len(picked))", "Window(0)"},
-		{"close an epoch without a majority's lapses", "deadline_lapses", "deadline.go", " && s.lapsed(epoch):", ":"},
+		{"give a long epoch no more time", "deadline_order", "deadline.go", "int(s.ChallengeCount(epoch))", "0"},
 		{"stop service with no finding", "deadline_lapses", "delays.go", "(over || !heldUp)", "(over || !heldUp || true)"},
-		{"serve on while the misses are held up", "deadline_lapses", "deadline.go", " || s.heldUp(epoch, deadline) {", " {"},
-		{"miss what there was no room for", "deadline_full", "deadline.go", "max(p.quietSince, s.noRoomAt(epoch))", "p.quietSince"},
+		{"serve on while the misses are held up", "deadline_lapses", "deadline.go", " || heldUp {", " || heldUp && false {"},
+		{"miss what there was no room for", "deadline_full", "deadline.go", "s.noRoomAt(epoch), s.marked(openingTimes", "s.marked(openingTimes"},
 		{"report what there was no room for", "deadline_full", "delays.go", "e.stage <= awaitingReveals &&", "false &&"},
-		{"write a draw with a stale time", "deadline_draws", "draw.go", "return s.duringThisTick(", "return ("},
-		{"let a silent vault hold the draws", "deadline_draws", "draw.go", "s.Draw(epoch-1).At + halfEpoch", "s.Draw(epoch-1).Due"},
-		{"hold a draw beyond due", "deadline_draws", "draw.go", "+halfEpoch, due)", "+halfEpoch, 2*due)"},
+		{"let a silent vault hold the draws", "deadline_draws", "draw.go", "s.marked(drawTimes.at(epoch-1)) + halfEpoch", "s.dueAt(epoch - 1)"},
+		{"hold a draw beyond due", "deadline_draws", "draw.go", "+halfEpoch, s.dueAt(old))", "+halfEpoch, 2*s.dueAt(old))"},
 		{"blame the office for a draw that was held", "deadline_draws", "delays.go", "if paced ||", "if paced && false ||"},
-		{"count an outage", "ledger_time", "clock.go", "max(1, min(elapsed, LongestTick)*LongestTick/max(latency, LongestTick))", "elapsed"},
-		{"seal a forgotten epoch again", "seal_rivals", "seal.go", "unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal)))", "create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal))"},
 		{"never close a lane", "seal_lanes", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
-		{"cosign a seal that does not follow", "seal_cosign", "cosign.go", "err := seal.Follows(s.Seal(epoch - 1))", "err := error(nil)"},
-		{"publish without a majority", "seal_cosign", "state.go", "< s.Accord.Majority()", "< 2"},
+		{"endorse a seal that does not follow", "seal_forged", "seal.go", "seal.Follows(previous), ", ""},
 		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, ServiceLimit(s.policy(epoch)))", "age"},
 		{"ignore what was served after a cut", "seal_length", "seal.go", "report.Length += s.servedAfterCut(previous, previousAge)", ""},
-		{"rename a key", "keys", "keys.go", `+ "pace"`, `+ "progress"`},
+		{"rename a key", "keys", "keys.go", `own+"review/"`, `own+"progress/"`},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()

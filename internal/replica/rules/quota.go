@@ -50,7 +50,7 @@ func (s State) OverQuota(f audit.Fact, self string) bool {
 func (s State) watchesBeside(w *audit.Watch, replica string) (n int) {
 	start := min(w.From, s.Now()).Truncate(watchPeriod)
 	from, to := (&audit.Watch{From: start, Signed: audit.Signed{Signer: replica}}).Key(), (&audit.Watch{From: start + watchPeriod, Signed: audit.Signed{Signer: replica}}).Key()
-	for e := range s.saved().View.Range(watches.under(replica).name, from) {
+	for e := range s.View.Range(watches.under(replica).name, from) {
 		if e.Key >= to && start+watchPeriod <= s.Now() {
 			break
 		}

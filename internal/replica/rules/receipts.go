@@ -18,7 +18,7 @@ import (
 // there is no proof yet, because the lane could still grow. The release is then saved as a complaint, which gets the
 // lane fenced and closed (see gaps.go). The seal that closes the lane is the proof.
 
-// A Location says where the ledger puts one record of a lane.
+// A Location says where the seals put one record of a lane.
 type Location struct {
 	Unopened bool       // the lane was never claimed
 	ClosedBy uint64     // the epoch that closed the lane before it reached the record, or 0
@@ -56,24 +56,33 @@ func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *au
 	return Location{Expired: index < e.FromSize, Epoch: epoch, Head: e.Head}
 }
 
+// HasEverySeal reports whether the store has each seal that is not forgotten, as [State.Locate] needs. It lacks some for a moment
+// after this replica has been away.
+func (s State) HasEverySeal() bool {
+	return uint64(lengths.count(s)) == s.LastSealed()-s.LastForgotten()
+}
+
 // HasUnopenedLaneExhibit reports whether a tap has an exhibit of a receipt from a lane that it never claimed. Callers
 // then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
 // replicas' disks with exhibits.
 func (s State) HasUnopenedLaneExhibit(tap string) bool {
 	return slices.ContainsFunc([]audit.Cause{audit.ReceiptMissing, audit.ReceiptUnproven}, func(cause audit.Cause) bool {
-		return exhibits.under(cause.String()).under(tap).lastNumber(s.saved()) > s.LatestLane(tap)
+		return exhibits.under(cause.String()).under(tap).lastNumber(s) > s.LatestLane(tap)
 	})
 }
 
-// DropComplaint returns the transaction that deletes a lane's complaint.
+// DropComplaint returns the change that deletes a lane's complaint.
 func DropComplaint(id audit.LaneID) kv.Txn {
 	return kv.Txn{DeletePrefix: []string{complaints.at(id).name}}
 }
 
-// SaveComplaint returns the transaction that adds a complaint to the saved evidence, unless its lane has one there.
-func SaveComplaint(release *audit.Release) kv.Txn {
-	return create(complaints.at(release.Lane).entry(release))
+// SaveComplaint returns the change that adds a complaint, unless its lane has one.
+func (s State) SaveComplaint(release *audit.Release) kv.Txn {
+	if complaints.at(release.Lane).exists(s) {
+		return kv.Txn{}
+	}
+	return put(complaints.at(release.Lane).entry(release))
 }
 
-// SavedComplaints yields the complaints in the saved evidence.
-func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s.saved()) }
+// SavedComplaints yields the complaints that this replica has heard.
+func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s) }

@@ -25,17 +25,17 @@ func TestOfTwoRivalSealsOneIsWrittenHoweverLateTheOther(t *testing.T) {
 	rival := w.ProposeSeal(time.Minute, 0)
 	for range 3 {
 		epoch := w.DrawnEpoch()
-		if w.Commit(rival)[0].OK {
+		if w.Decide(rival) == nil {
 			t.Fatal("a second seal of epoch 1 was written")
 		}
 		w.RevealAll(epoch)
 		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 		w.Archive(epoch)
-		w.Skip(2 * time.Hour)
-		w.Commit(w.State().Forget()...)
 	}
-	if w.State().Seal(1) != nil || w.Commit(rival)[0].OK {
-		t.Fatal("epoch 1 should have left the ledger, and left no room for another")
+	passAnHour(w)
+	w.Forget()
+	if w.State().Seal(1) != nil || w.Decide(rival) == nil {
+		t.Fatal("epoch 1 should have left the store, and left no room for another")
 	}
 }
 
@@ -69,15 +69,15 @@ func TestEveryRecordIsInExactlyOneEpoch(t *testing.T) {
 	}
 }
 
-func TestAReplicaCosignsOnlyASealThatFollows(t *testing.T) {
+func TestAReplicaEndorsesOnlyASealThatFollows(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.DrawnEpoch()
 	dropsALane := w.State().Seal(1).Next()
 	dropsALane.Length = time.Minute
 	w.Justify(dropsALane, w.State().Seal(1))
-	w.Commit(w.State().ForceSeal(dropsALane))
-	if err := w.TryCosign("replica-2"); err == nil || w.Cosigned["replica-2"].Epoch != 1 {
-		t.Fatalf("cosigned up to epoch %d and got %v, want epoch 1 and a refusal", w.Cosigned["replica-2"].Epoch, err)
+	w.SignAs(dropsALane, "replica-0")
+	if err := w.Decide(rulestest.Proposal{Slot: w.State().NextSlot(audit.Chain, 0), Value: audit.Marshal(dropsALane)}); err == nil || !strings.Contains(err.Error(), "still open") {
+		t.Fatalf("got %v, want a refusal", err)
 	}
 }
 
@@ -86,8 +86,7 @@ func TestALongEpochGetsMoreSamplesAndMoreTime(t *testing.T) {
 	w.Lanes[w.Open("tap-0")].Add(1)
 	w.Skip(rules.TickEvery)
 	w.Stalled = 24*time.Hour - rules.TickEvery
-	w.Commit(w.ProposeSeal(24*time.Hour, 0)) // service stopped after four minutes of it
-	w.Cosign("replica-1", "replica-2")
+	must(t, w.Decide(w.ProposeSeal(24*time.Hour, 0))) // service stopped after four minutes of it
 	must(t, w.Draw(1))
 	if n, d := w.State().ChallengeCount(1), w.State().Draw(1); n != 16 || d.Due-d.At != 400*time.Second {
 		t.Fatalf("%d samples are due in %v", n, d.Due-d.At)
@@ -105,11 +104,10 @@ func TestBlockingTheLedgerJustAfterACutBuysNoThinEpoch(t *testing.T) {
 	w.Publish() // cut on time, and committed a day later
 	w.Observe()
 	lane.Add(1)
-	w.Commit(w.ProposeSeal(time.Minute, 24*time.Hour))
+	must(t, w.Decide(w.ProposeSeal(time.Minute, 24*time.Hour)))
 	if n := w.State().Seal(2).SampleCount(w.Accord); n != 16 {
 		t.Fatalf("four minutes of service got %d samples", n)
 	}
-	w.Cosign("replica-0", "replica-1")
 	if f := w.WantFindings(audit.SealOverdue)[0]; f.Epoch != 1 {
 		t.Fatal(f.Detail())
 	}
@@ -119,18 +117,17 @@ func TestADrawNeedsAPublishedRootAndTheOfficesKey(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Lanes[w.Open("tap-0")].Add(1)
 	early := w.ProposeSeal(time.Minute, 0)
-	_, err := w.State().AdmitDraw(&audit.Draw{Epoch: 1})
-	want(t, err, rules.ErrNotYet)
-	w.Commit(early)
-	w.Cosign("replica-0")
-	want(t, w.Draw(1), rules.ErrNotYet)
-	w.Cosign("replica-2")
+	want(t, w.State().AdmitDraw(&audit.Draw{Epoch: 1}), rules.ErrNotYet)
+	_, cosigned, err := w.State().Cosign(early.Slot, w.Endorsed(early, w.Majority()...))
+	must(t, err)
+	w.Commit(cosigned)
+	want(t, w.State().AdmitDraw(&audit.Draw{Epoch: 1}), rules.ErrNotYet)
+	must(t, w.Decide(early))
 
 	forged, err := audit.NewDraw(w.Accord, w.State().Seal(1), w.Secrets["checker-0"].CheckersDraw())
 	must(t, err)
 	forged.Office = forged.Checkers
-	_, err = w.State().AdmitDraw(forged)
-	want(t, err, rules.ErrRejected)
+	want(t, w.State().AdmitDraw(forged), rules.ErrRejected)
 
 	must(t, w.Draw(1))
 	first := *w.State().Draw(1)
@@ -141,13 +138,24 @@ func TestADrawNeedsAPublishedRootAndTheOfficesKey(t *testing.T) {
 	}
 }
 
+// The draw's times may also be a liar's.
 func TestADrawThatWasHeldUpDoesNotEatTheVaultsTime(t *testing.T) {
-	w := rulestest.New(t, 1)
-	d := w.OfficeDraw(w.Publish())
-	recorded := w.State().RecordDraw(*d, nil, nil)
-	w.Skip(rules.TickEvery)
-	if w.Commit(recorded)[0].OK {
-		t.Fatal("a draw was written with a stale time")
+	for _, timeIsOld := range []bool{false, true} {
+		w := rulestest.New(t, 1)
+		w.Lanes[w.Open("tap-0")].Add(1)
+		d := w.OfficeDraw(w.Publish())
+		must(t, w.State().AdmitDraw(d))
+		if state := w.State(); timeIsOld { // The replica has just started, and its clock is about to jump.
+			state.TimeIsOld = true
+			w.Commit(state.Save(d))
+		}
+		w.Skip(time.Hour)
+		w.Save(d, "")
+		w.Commit(w.State().Date())
+		w.Skip(time.Second)
+		if left := w.State().Deadline(1) - w.Time; left != 99*time.Second {
+			t.Errorf("the vaults have %v left", left)
+		}
 	}
 }
 
@@ -180,7 +188,7 @@ func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	must(t, w.Reveal(epoch, 0, "the true opening"))
 	want(t, w.Reveal(epoch, 0, "another"), rules.ErrConflict)
 	for _, checker := range w.Accord.Names(audit.Checker) {
-		if reveals, _ := w.State().Unvoted(checker, 0, 10); len(reveals) != 1 || !slices.Equal(reveals[0], audit.Marshal(w.State().Reveal(epoch, 0))) {
+		if reveals, _ := w.State().Unvoted(checker, 0); len(reveals) != 2 || !slices.Equal(reveals[1], audit.Marshal(w.State().Reveal(epoch, 0))) {
 			t.Fatalf("%s does not see the one reveal", checker)
 		}
 	}
@@ -197,10 +205,10 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	w.RevealAll(epoch)
-	w.Commit(w.EnforceDeadlines()...)
+	w.EnforceDeadlines()
 	w.Skip(24 * time.Hour)
 	c := w.State().CountVotes(epoch)
-	if len(w.EnforceDeadlines()) > 0 || w.State().MayFreeze(epoch, c, 24*time.Hour) {
+	if len(w.ProposeMisses()) > 0 || w.State().MayArchive(epoch, c) {
 		t.Fatal("the epoch moved on without its checkers")
 	}
 	w.WantFindings(audit.VerdictOverdue)
@@ -210,39 +218,38 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	}
 }
 
-func TestLedgerTimeNeitherCountsAnOutageNorRunsTwice(t *testing.T) {
-	w := rulestest.New(t, 1)
-	state := w.State()
-	w.Commit(state.NextTick("replica-1", time.Hour), state.NextTick("replica-2", time.Hour))
-	if got := w.State(); got.Now() != rules.LongestTick || got.Coordinator() != "replica-1" {
-		t.Fatalf("%s set the time to %v", got.Coordinator(), got.Now())
-	}
-}
+// A liar can propose a bundle without a dissent that a majority has saved.
+func TestAVoteThatTheArchivedBundleLacksStillCounts(t *testing.T) {
+	for _, savedFirst := range []bool{true, false} {
+		w := rulestest.New(t, 1)
+		epoch := w.DrawnEpoch()
+		w.RevealAll(epoch)
+		vote := &audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: audit.TextDiffers}
+		w.SignAs(vote, "checker-2")
+		_, err := w.State().Admit("checker-2", audit.Marshal(vote))
+		must(t, err)
 
-func TestAVoteValidatedBeforeAPauseCannotLandAfterTheArchive(t *testing.T) {
-	w := rulestest.New(t, 1)
-	epoch := w.DrawnEpoch()
-	w.RevealAll(epoch)
-	vote := &audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: audit.TextDiffers}
-	w.SignAs(vote, "checker-2")
-	_, paused, err := w.State().Admit(rules.Offer{Caller: "checker-2", Data: audit.Marshal(vote)})
-	must(t, err)
-
-	w.VoteAll(epoch, audit.Replayed, 0, 1)
-	c, grace := w.State().CountVotes(epoch), w.Accord.Policy.Grace.Duration
-	if w.State().MayFreeze(epoch, c, grace-1) || !w.State().MayFreeze(epoch, c, grace) {
-		t.Fatal("an epoch that lacks a checker should finish just when the grace period does")
-	}
-	w.Skip(grace)
-	w.Commit(rules.Freeze(epoch))
-	want(t, rules.ConflictError(vote, w.Commit(*paused)[0].Conflict), rules.ErrFrozen)
-	w.Archive(epoch)
-	want(t, rules.ConflictError(vote, w.Commit(*paused)[0].Conflict), rules.ErrFrozen)
-	if w.Commit(rules.Freeze(epoch))[0].OK || w.State().View.Count("epoch/") > 0 {
-		t.Fatal("the archived epoch is back in the ledger")
-	}
-	if f := w.WantFindings(audit.CheckerAbsent)[0]; f.Subject != "checker-2" || f.Count != 4 {
-		t.Fatal(f.Subject, f.Detail())
+		w.VoteAll(epoch, audit.Replayed, 0, 1)
+		w.Commit(w.State().NoteVerdicts(new(rules.VoteCountCache)))
+		proposal := w.ProposeArchive(epoch)
+		w.Skip(w.Accord.Policy.Grace.Duration - 1)
+		want(t, w.Decide(proposal), rules.ErrNotYet)
+		if savedFirst {
+			w.Save(vote, "")
+		}
+		w.Skip(1)
+		must(t, w.Decide(proposal))
+		if !savedFirst {
+			want(t, w.Offer(vote, "checker-2", nil), rules.ErrFrozen)
+			w.WantFindings(audit.CheckerAbsent)
+			w.Save(vote, "") // Another replica had saved it.
+		}
+		if f := w.WantFindings(audit.Dissented, audit.CheckerAbsent)[1]; f.Subject != "checker-2" || savedFirst && f.Count != 3 {
+			t.Fatal(f.Subject, f.Detail())
+		}
+		if n := w.View.Count("epoch/"); n != 1 {
+			t.Fatalf("%d of the archived epoch's facts are in the store", n)
+		}
 	}
 }
 
@@ -256,22 +263,22 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 		fact         audit.Fact
 		signer, want string
 	}{
-		"a second vote":                {&audit.Vote{Epoch: 1, Blob: blob, Reason: audit.TextDiffers}, "checker-0", "another fact"},
+		"a second vote":                {&audit.Vote{Epoch: 1, Blob: blob, Reason: audit.TextDiffers}, "checker-0", "a rival fact"},
 		"a vote by the office":         {&audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}, "office-0", "lacks a valid signature"},
-		"a vote on another blob":       {&audit.Vote{Epoch: 1, Reason: audit.Replayed}, "checker-1", "not on the challenge's reveal"},
-		"a vote beyond the draw":       {&audit.Vote{Epoch: 1, Index: 4, Reason: audit.Replayed}, "checker-1", "has no challenge"},
-		"a vote in an undrawn epoch":   {&audit.Vote{Epoch: 2, Reason: audit.Replayed}, "checker-1", "has no challenge"},
+		"a vote on another blob":       {&audit.Vote{Epoch: 1, Reason: audit.Replayed}, "checker-1", "nothing for"},
+		"a vote beyond the draw":       {&audit.Vote{Epoch: 1, Index: 4, Reason: audit.Replayed}, "checker-1", "nothing for"},
+		"a vote in an undrawn epoch":   {&audit.Vote{Epoch: 2, Reason: audit.Replayed}, "checker-1", "is not drawn"},
 		"a reveal beyond the draw":     {&audit.Reveal{Epoch: 1, Index: 4, Blob: blob}, "tap-0", "has no challenge"},
-		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "tap-0", "does not name the blob"},
+		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "tap-0", "does not name a blob"},
 		"a reveal by a checker":        {&audit.Reveal{Epoch: 1, Index: 1, Blob: blob}, "checker-0", "lacks a valid signature"},
 		"a deadline, said by a tap":    {&audit.Reveal{Epoch: 1, Index: 1}, "tap-0", "lacks a valid signature"},
 		"a deadline, said out of turn": {&audit.Reveal{Epoch: 1, Index: 1}, "replica-1", "0 replicas signed"},
-		"a lane out of order":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "the next lane"},
-		"a lane opened twice":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Nonce: audit.Hash{1}}, "tap-0", "another fact"},
+		"a lane out of order":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "nothing for"},
+		"a lane opened twice":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Nonce: audit.Hash{1}}, "tap-0", "a rival fact"},
 		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
 		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
 		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
-		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "takes no such fact"},
+		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "no such fact"},
 	} {
 		before := w.View.Revision()
 		if err := w.Offer(c.fact, c.signer, []byte("opening")); err == nil || !strings.Contains(err.Error(), c.want) || w.View.Revision() != before {
@@ -282,7 +289,7 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 
 	relayed := &audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}
 	w.SignAs(relayed, "checker-1")
-	if _, txn, _ := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(relayed)}); txn != nil {
+	if _, err := w.State().Admit("office-0", audit.Marshal(relayed)); err == nil {
 		t.Error("the office relayed a checker's vote")
 	}
 }
@@ -300,11 +307,12 @@ func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	if w.Offer(amendment(2), "office-0", nil) == nil {
 		t.Fatal("the open epoch was amended")
 	}
-	_, slow, err := w.State().Admit(rules.Offer{Caller: "office-0", Data: audit.Marshal(amendment(3))})
-	must(t, err)
+	slow := rulestest.Proposal{Slot: w.State().NextSlot(audit.Chain, 0), Value: audit.Marshal(amendment(3))}
+	must(t, w.Check(w.State(), slow))
+	chosen := w.Endorsed(slow, w.Majority()...)
 	w.Publish()
-	if w.Commit(*slow)[0].OK {
-		t.Fatal("an amendment that a seal overtook was written")
+	if _, _, err := w.State().Cosign(slow.Slot, chosen); err == nil || w.Offer(amendment(3), "office-0", nil) == nil {
+		t.Fatal("an amendment that a seal overtook was taken")
 	}
 	must(t, w.Offer(amendment(4), "office-0", nil))
 }
@@ -317,19 +325,21 @@ func TestRecordsExpireOnlyWhenArchivedAndPastTheWindow(t *testing.T) {
 	id := audit.LaneID{Tap: "tap-0", Number: 1}
 	expect := func(epoch uint64) {
 		t.Helper()
-		w.Commit(w.State().Forget()...)
+		w.Forget()
 		state := w.State()
-		if state.LastForgotten() != epoch || state.LastExpired(0) != epoch || state.Locate(id, 0, state.Seal).Expired != (epoch > 0) || state.Locate(id, 2, state.Seal).Epoch != 2 {
-			t.Fatalf("epochs up to %d are forgotten and up to %d expired, want %d", state.LastForgotten(), state.LastExpired(0), epoch)
+		if state.LastForgotten() != epoch || state.LastExpired() != epoch || state.Locate(id, 0, state.Seal).Expired != (epoch > 0) || state.Locate(id, 2, state.Seal).Epoch != 2 {
+			t.Fatalf("epochs up to %d are forgotten and up to %d expired, want %d", state.LastForgotten(), state.LastExpired(), epoch)
 		}
 	}
 	for epoch := uint64(1); epoch <= 2; epoch++ {
 		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 		w.Archive(epoch)
 	}
-	w.Skip(time.Hour - time.Second)
+	for range 14 { // Epochs 2 and 3 have lasted two minutes.
+		must(t, w.Decide(w.ProposeSeal(4*time.Minute, 0)))
+	}
 	expect(0)
-	w.Skip(time.Hour)
+	passAnHour(w)
 	expect(1) // epoch 3's bundle will need epoch 2's seal
 }
 
@@ -343,23 +353,22 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 	for range 2 {
 		w.RevealAll(w.DrawnEpoch())
 	}
-	w.Skip(2 * time.Hour)
+	passAnHour(w)
 	for epoch := uint64(1); epoch <= 2; epoch++ {
 		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 		w.Archive(epoch)
 	}
-	w.Commit(w.State().Forget()...)
 	state, want := w.State(), []audit.Head{{Lane: open, Size: 2}, {Lane: closed, Size: 6}}
-	if got := state.ExpiredHeads(0, state.LastExpired(0)); state.Seal(1) != nil || !slices.Equal(got, want) {
-		t.Fatalf("with epoch %d forgotten, these expire: %v", state.LastForgotten(), got)
+	if got := state.ExpiredHeads(state.LastExpired()); state.LastExpired() != 1 || !slices.Equal(got, want) {
+		t.Fatalf("with epoch %d expired, these do: %v", state.LastExpired(), got)
 	}
 }
 
 func TestAPageOfLargeExhibitsFitsInAMessage(t *testing.T) {
 	const count = 100
-	w, large := rulestest.New(t, 1), make([]byte, kv.MaxTxnBytes)
+	w, large := rulestest.New(t, 1), make([]byte, audit.MaxPageBytes)
 	for i := range count {
-		w.Saved, _ = w.Saved.After(rules.Create(kv.Entry{Key: fmt.Sprint("exhibit/", i), Value: large}))
+		w.Commit(kv.Txn{Put: []kv.Entry{{Key: fmt.Sprint("exhibit/", i), Value: large}}})
 	}
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte
@@ -388,7 +397,8 @@ func TestRememberedCountsAgreeWithFreshOnes(t *testing.T) {
 		}
 	}
 	w.Archive(epoch)
-	cs.Get(w.State(), epoch+1)
+	next := w.DrawnEpoch()
+	cs.Get(w.State(), next)
 	if cs.Remembers(epoch) {
 		t.Fatal("an archived epoch is still remembered")
 	}
@@ -404,8 +414,36 @@ func FuzzAdmit(f *testing.F) {
 		f.Add(e.Value)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, txn, _ := w.State().Admit(rules.Offer{Caller: "checker-0", Data: data}); txn != nil {
+		if f, err := w.State().Admit("checker-0", data); err == nil && w.State().Lacks(f) {
 			t.Fatal("a new fact was admitted without a key to sign it")
 		}
 	})
+}
+
+// passAnHour seals enough empty epochs to end the receipt windows of all the earlier ones.
+func passAnHour(w *rulestest.World) {
+	for range 15 {
+		must(w.T, w.Decide(w.ProposeSeal(4*time.Minute, 0)))
+	}
+}
+
+// A lying checker gives each replica another vote, and they all spread.
+func TestACheckerThatVotesTwiceTakesAwayNeitherAVerdictNorADissent(t *testing.T) {
+	for others, causes := range map[int][]audit.Cause{1: nil, 2: {audit.Dissented}} {
+		w := rulestest.New(t, 1)
+		epoch := w.DrawnEpoch()
+		w.RevealAll(epoch)
+		for checker := range others {
+			must(t, w.Vote(checker, epoch, 0, audit.TextDiffers))
+		}
+		for _, reason := range []audit.Reason{audit.TextDiffers, audit.Replayed, audit.BadOpening} {
+			w.Save(&audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: reason}, "checker-2")
+			bundle := w.State().Bundle(epoch, w.Proofs[epoch])
+			must(t, bundle.VerifySoFar(w.Accord))
+			if verdict := bundle.Challenges[0].Verdict(); verdict != audit.TextDiffers {
+				t.Fatalf("after a vote of %s, the verdict is %s", reason, verdict)
+			}
+		}
+		w.WantFindings(causes...)
+	}
 }

@@ -12,14 +12,13 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // TestScenarios runs the files in testdata. Each holds commands, and after "----" the output that each must give.
-// The output is what the command changed in the ledger, with the ledger time. The methods of scenario document
+// The output is what the command changed in the store, with the ledger time. The methods of scenario document
 // the commands. To write a scenario, leave the outputs empty, run the test with -rewrite, and check what it fills in.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -31,18 +30,18 @@ func TestScenarios(t *testing.T) {
 // A scenario is the state of one file as it runs.
 type scenario struct {
 	*rulestest.World
-	args    []datadriven.CmdArg  // of the present command
-	out     strings.Builder      // of the present command
-	shown   rules.State          // the state up to which changes have been printed
-	delayed map[string][]kv.Txn  // transactions that are on their way to the ledger, by name
-	found   map[audit.Topic]bool // the findings that have been printed
+	args    []datadriven.CmdArg             // of the present command
+	out     strings.Builder                 // of the present command
+	shown   rules.State                     // the state up to which changes have been printed
+	delayed map[string][]rulestest.Proposal // by name
+	found   map[audit.Topic]bool            // the findings that have been printed
 }
 
 func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 	command, ok := map[string]func(){
-		"start": func() { s.start(t) }, "wait": s.wait, "tick": s.tick, "deliver": s.deliver,
+		"start": func() { s.start(t) }, "wait": s.wait, "deliver": s.deliver,
 		"open": s.open, "serve": s.serve, "crash": s.crash, "locate": s.locate,
-		"seal": s.seal, "forge-seal": s.forgeSeal, "cosign": s.cosign, "publish": s.publish,
+		"seal": s.seal, "forge-seal": s.forgeSeal, "publish": s.publish,
 		"draw": s.draw, "reveal": s.reveal, "judge": s.judge, "deadlines": s.deadlines,
 		"vote": s.vote, "archive": s.archive, "keys": s.keys,
 	}[d.Cmd]
@@ -112,7 +111,7 @@ func (s *scenario) printf(format string, args ...any) {
 	fmt.Fprintf(&s.out, "%s: %s\n", seconds(s.State().Now()), fmt.Sprintf(format, args...))
 }
 
-// printChanges prints what has happened in the ledger since the last call.
+// printChanges prints what has happened since the last call.
 func (s *scenario) printChanges() {
 	before, now := s.shown, s.State()
 	s.shown = now
@@ -121,10 +120,8 @@ func (s *scenario) printChanges() {
 		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
 		case *audit.LaneClaim:
 			s.printf("lane %s is open", f.Lane)
-		case *audit.Seal:
-			s.printSeal(f)
-		case *audit.Cosignature:
-			s.printf("%s cosigns epoch %d", f.Signer, f.Epoch)
+		case *audit.Published:
+			s.printSeal(&f.Seal)
 		case *audit.Draw:
 			s.printf("epoch %d is drawn: %d challenges, due at %s", f.Epoch, now.ChallengeCount(f.Epoch), seconds(f.Due))
 		case *audit.Reveal:
@@ -133,16 +130,15 @@ func (s *scenario) printChanges() {
 			} else {
 				opened[f.Epoch] = append(opened[f.Epoch], f.Index)
 			}
-		case *audit.Summary:
-			s.printf("epoch %d is archived", f.Epoch)
+		case *audit.Certificate:
+			if f.Decides(audit.Archive) {
+				s.printf("epoch %d is archived", f.Slot.Epoch)
+			}
 		}
 	}
-	for epoch := now.LastFrozen() + 1; epoch <= now.LastDrawn(); epoch++ {
+	for epoch := now.LastArchived() + 1; epoch <= now.LastDrawn(); epoch++ {
 		if len(opened[epoch]) > 0 {
 			s.printf("epoch %d has openings for %v", epoch, opened[epoch])
-		}
-		if now.Unrevealed(epoch) > 0 && now.DeadlinePassed(epoch) && !before.DeadlinePassed(epoch) {
-			s.printf("the deadline of epoch %d has passed", epoch)
 		}
 		if len(missed[epoch]) > 0 {
 			s.printf("epoch %d has MISSED %v", epoch, missed[epoch])
@@ -160,13 +156,10 @@ func (s *scenario) printChanges() {
 		}
 		s.found[f.Topic()] = true
 	}
-	for epoch := before.LastPublished() + 1; epoch <= now.LastPublished(); epoch++ {
-		s.printf("epoch %d is published", epoch)
-	}
 	for epoch := before.LastForgotten() + 1; epoch <= now.LastForgotten(); epoch++ {
 		s.printf("epoch %d is forgotten", epoch)
 	}
-	if was, is := before.StalledEpoch(0), now.StalledEpoch(0); is != was && is > 0 {
+	if was, is := before.StalledEpoch(), now.StalledEpoch(); is != was && is > 0 {
 		s.printf("SERVICE STOPS because of epoch %d", is)
 	} else if is != was {
 		s.printf("service resumes")
@@ -184,39 +177,36 @@ func (s *scenario) printSeal(seal *audit.Seal) {
 	}
 }
 
-// propose commits transactions. If the command has delay=NAME, they are instead kept for "deliver NAME",
-// as if the replica had been paused just after it ran the rule.
-func (s *scenario) propose(txns ...kv.Txn) {
+// propose has the replicas decide on proposals. If the command has delay=NAME, they are instead kept for "deliver NAME",
+// as if the replica had been paused just after it made them.
+func (s *scenario) propose(proposals ...rulestest.Proposal) {
 	if name := s.text("delay", ""); name != "" {
-		s.delayed[name] = txns
-		s.printf("%q is on its way to the ledger", name)
+		s.delayed[name] = proposals
+		s.printf("%q is on its way to the replicas", name)
 		return
 	}
-	s.Commit(txns...)
-}
-
-// deliver NAME
-//
-// commits transactions that were delayed. It may be repeated.
-func (s *scenario) deliver() {
-	name := s.args[0].Key
-	for _, result := range s.Commit(s.delayed[name]...) {
-		if !result.OK {
-			s.printf("%q fails its condition on %s", name, result.Conflict.Key)
+	for _, p := range proposals {
+		if err := s.Decide(p); err != nil {
+			s.printf("refused: %v", err)
 		}
 	}
 }
 
+// deliver NAME
+//
+// has the replicas decide on proposals that were delayed. It may be repeated.
+func (s *scenario) deliver() { s.propose(s.delayed[s.args[0].Key]...) }
+
 // start [replicas=3] [taps=1] [epoch=60s] [samples=4] [deadline=100s] [overdue=180s]
 //
-// begins a new ledger at time 0, with a lane open for tap-0.
+// begins at time 0, with a lane open for tap-0.
 func (s *scenario) start(t *testing.T) {
 	s.World = &rulestest.World{T: t}
 	policy := accord.DefaultPolicy(s.duration("epoch", time.Minute), uint32(s.number("samples", 4)), s.duration("deadline", 100*time.Second))
 	policy.Overdue.Duration = s.duration("overdue", 3*time.Minute)
 	counts := nodetest.Counts{audit.Replica: int(s.number("replicas", 3)), audit.Tap: int(s.number("taps", 1))}
 	s.World = rulestest.Of(t, nodetest.New(t, counts, func(terms *audit.Terms) { terms.Policy = policy }))
-	s.shown, s.delayed = s.State(), map[string][]kv.Txn{}
+	s.shown, s.delayed = s.State(), map[string][]rulestest.Proposal{}
 	s.found = map[audit.Topic]bool{}
 	s.StartObservers()
 	s.Open("tap-0")
@@ -224,7 +214,7 @@ func (s *scenario) start(t *testing.T) {
 
 // wait until=TIME [no-standby] [no-room-from=EPOCH] [unattended]
 //
-// moves ledger time on a second at a time. After each second the coordinator watches the lanes, and judges.
+// moves ledger time on a second at a time. After each second the replicas watch the lanes, and judge.
 // Meanwhile no tap may be standing by, or the replicas may lack room for the blobs of an epoch and all later ones.
 // With unattended, time moves on in one step and no rule runs.
 func (s *scenario) wait() {
@@ -235,23 +225,14 @@ func (s *scenario) wait() {
 	for s.State().Now() < until {
 		step := min(time.Second, until-s.State().Now())
 		if s.has("no-room-from") {
-			s.Commit(s.State().RecordNoRoom(s.number("no-room-from", 0), s.State().Now()+step)...)
+			later := s.State()
+			later.Time += step
+			s.Commit(later.NoteNoRoom(s.number("no-room-from", 0)))
 		}
 		s.Skip(step)
 		s.Listen()
 		s.judge()
 		s.printChanges()
-	}
-}
-
-// tick by=REPLICA elapsed=DURATION [latency=0s] [delay=NAME]
-//
-// writes one tick, for a replica that saw the last one that long ago in real time.
-func (s *scenario) tick() {
-	length := rules.TickLength(s.duration("elapsed", 0), s.duration("latency", 0))
-	s.propose(s.State().NextTick(s.text("by", ""), length))
-	if !s.has("delay") {
-		s.printf("%s is the coordinator", s.State().Coordinator())
 	}
 }
 
@@ -306,7 +287,7 @@ func (s *scenario) seal() {
 
 // forge-seal (drop-lane | skip-record | other-parent | hide | close-unfenced | own-word)
 //
-// has a faulty replica write a seal that does not continue the last one, or that its reports do not call for.
+// has a faulty replica propose a seal that does not continue the last one, or that its reports do not call for.
 func (s *scenario) forgeSeal() {
 	state := s.State()
 	last, id := state.Seal(state.LastSealed()), s.lane()
@@ -330,85 +311,63 @@ func (s *scenario) forgeSeal() {
 	case s.has("own-word"):
 		seal.Reports = seal.Reports[:1]
 	}
-	s.Commit(state.ForceSeal(seal))
-}
-
-// cosign by=(REPLICA, ...)
-//
-// has each replica check and cosign the seals that it has not.
-func (s *scenario) cosign() {
-	replicas, _ := s.values("by")
-	for _, name := range replicas {
-		err := s.TryCosign(name)
-		s.printChanges()
-		if err != nil {
-			s.printf("%s: %v", name, err)
-		}
-	}
+	s.SignAs(seal, "replica-0")
+	s.propose(rulestest.Proposal{Slot: state.NextSlot(audit.Chain, 0), Value: audit.Marshal(seal)})
 }
 
 // publish [epochs=1] [age=EPOCH] [empty]
 //
-// is short for serve, seal and cosign, for the scenarios that are about what comes later.
+// is short for serve and seal, for the scenarios that are about what comes later.
 func (s *scenario) publish() {
 	for range s.number("epochs", 1) {
 		if !s.has("empty") {
 			s.Lanes[s.lane()].Add(1)
 		}
 		s.seal()
-		s.Cosign("replica-0", "replica-1")
 		s.shown = s.State()
-		s.printf("epoch %d is published", s.State().LastPublished())
+		s.printf("epoch %d is published", s.State().LastSealed())
 	}
 }
 
-// draw [epoch=NEXT] [delay=NAME]
+// draw [epoch=NEXT]
 //
 // has the office ask for a draw.
 func (s *scenario) draw() {
-	epoch := s.number("epoch", s.State().LastDrawn()+1)
-	if s.has("delay") {
-		d := s.OfficeDraw(epoch)
-		picked, err := s.State().AdmitDraw(d)
-		must(s.T, err)
-		s.propose(s.State().RecordDraw(*d, picked, nil))
-	} else if err := s.Draw(epoch); err != nil {
+	if err := s.Draw(s.number("epoch", s.State().LastDrawn()+1)); err != nil {
 		s.printf("refused: %v", err)
 	}
 }
 
-// reveal [epoch=1] index=(INDEX, ...) [unnoticed] [delay=NAME]
+// reveal [epoch=1] index=(INDEX, ...) [delay=NAME]
 //
-// has a tap offer openings. The coordinator then judges at once, unless they are to go unnoticed for now.
+// has a tap offer openings.
 func (s *scenario) reveal() {
+	var batch audit.Batch
+	epoch, blob := s.number("epoch", 1), []byte("opening")
 	indexes, _ := s.values("index")
 	for _, index := range indexes {
-		blob := []byte("opening")
-		r := &audit.Reveal{Epoch: s.number("epoch", 1), Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
-		s.SignAs(r, "tap-0")
-		_, txn, err := s.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(r), Blobs: rules.NewBlobSet(blob)})
-		if err != nil {
+		r := audit.Reveal{Epoch: epoch, Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
+		s.SignAs(&r, "tap-0")
+		if err := s.State().AdmitReveal("tap-0", &r, blob); err != nil {
 			s.printf("refused: %v", err)
 			return
 		}
-		if txn != nil {
-			s.propose(*txn)
+		if s.State().Reveal(epoch, r.Index) == nil {
+			batch = append(batch, r)
 		}
 	}
-	if !s.has("unnoticed") && !s.has("delay") {
-		s.judge()
+	if len(batch) > 0 {
+		s.propose(s.ProposeBatch(epoch, batch...))
 	}
 }
 
 // judge [no-standby] [delay=NAME]
 //
-// is one round of the coordinator's: it enforces deadlines.
-// Before it, a majority signs the lapses that are due, unless no tap is standing by.
+// has a majority sign the lapses that are due, unless no tap is standing by, and proposes the misses.
 func (s *scenario) judge() {
 	if !s.has("no-standby") {
-		s.SignLapses()
+		s.propose(s.ProposeMisses()...)
 	}
-	s.propose(s.State().EnforceDeadlines()...)
 }
 
 // deadlines
@@ -416,7 +375,7 @@ func (s *scenario) judge() {
 // prints the deadline of each epoch that lacks openings.
 func (s *scenario) deadlines() {
 	state := s.State()
-	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
+	for epoch := state.LastArchived() + 1; epoch <= state.LastDrawn(); epoch++ {
 		if lacks := state.Unrevealed(epoch); lacks > 0 {
 			s.printf("epoch %d lacks %d, and its deadline is %s", epoch, lacks, seconds(state.Deadline(epoch)))
 		} else {
@@ -445,12 +404,12 @@ func (s *scenario) archive() {
 	s.RevealAll(epoch)
 	s.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 	s.Archive(epoch)
-	s.Commit(s.State().Forget()...)
+	s.Forget()
 }
 
 // keys
 //
-// prints every key in the ledger. Values are printed too, unless they hold a signature and so differ from run to run.
+// prints every key in the store. Values are printed too, unless they hold a signature and so differ from run to run.
 func (s *scenario) keys() {
 	for e := range s.View.Range("", "") {
 		if _, err := audit.ParseFact(e.Value); err == nil {

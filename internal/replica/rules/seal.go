@@ -18,9 +18,8 @@ import (
 //  1. [State.Edges] lists every open lane, with the head at which the last seal left it.
 //  2. The replica asks a majority for signed reports of the lanes that they hold, which each begins with
 //     [State.BeginReport]. Each lane's highest reported head goes into the cut.
-//  3. [State.NextSeal] makes the seal. Creating it in the ledger is the commit point. A replica that
-//     crashes earlier leaves nothing, and of several rival seals exactly one is written.
-//  4. Each replica checks the seal and cosigns it, with [State.Cosign] (cosign.go). A majority makes it published.
+//  3. [State.NextSeal] makes the seal, which the replica proposes for the next slot of the chain (slots.go).
+//  4. The slot's certificate publishes it. That is the commit point, and of several rival seals exactly one reaches it.
 //
 // Each seal starts every lane exactly where the previous seal ended it. A lane is closed only at a head that was taken
 // after the lane was fenced, that is, after a majority began to refuse its records. So every committed record is in
@@ -30,12 +29,8 @@ import (
 // epoch's length, a longer epoch gets more samples, and service stops at the [ServiceLimit].
 // testdata/seal_*.txt has examples.
 
-const (
-	// SealTakeOver is how late a seal must be before a replica other than the coordinator makes it.
-	SealTakeOver = 2 * time.Second
-	// SealSlack is how long taking a cut or committing a seal may take without adding to an epoch's length.
-	SealSlack = time.Second
-)
+// SealSlack is how long taking a cut or publishing a seal may take without adding to an epoch's length.
+const SealSlack = time.Second
 
 // ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends.
 // Without it, an operator who could stall the sealing could serve without being audited.
@@ -51,41 +46,65 @@ type Edge struct {
 
 // A ClosedLane says where a lane ended.
 type ClosedLane struct {
-	openedAt time.Duration
-	Epoch    uint64 // the epoch whose seal closed the lane
-	Size     uint64 // the final number of records
+	Lane  audit.LaneID
+	Epoch uint64 // the epoch whose seal closed the lane
+	Size  uint64 // the final number of records
 }
 
 func (l *ClosedLane) code(c *canon.Coder) {
-	canon.I64(c, &l.openedAt)
+	l.Lane.Code(c)
 	c.U64(&l.Epoch)
 	c.U64(&l.Size)
 }
 
-// Seal returns an epoch's seal, or nil if the epoch is not sealed or is forgotten.
-func (s State) Seal(epoch uint64) *audit.Seal { return seals.at(epoch).get(s) }
-
-// SealedAt returns the ledger time of an epoch's seal. For epoch 0 it returns 0.
-func (s State) SealedAt(epoch uint64) time.Duration { return sealTimes.at(epoch).get(s) }
-
-// CosignedSeal returns an epoch's seal with the cosignatures that it has so far, or nil.
-func (s State) CosignedSeal(epoch uint64) *audit.Published {
-	seal := s.Seal(epoch)
-	if seal == nil {
-		return nil
+// closedBy returns the lanes that a seal closes.
+func closedBy(seal *audit.Seal) (closed []ClosedLane) {
+	for _, e := range seal.Cut {
+		if e.Closed {
+			closed = append(closed, ClosedLane{e.Head.Lane, seal.Epoch, e.Head.Size})
+		}
 	}
-	p := &audit.Published{Seal: *seal}
-	for cosignature := range cosignatures(epoch).values(s) {
-		p.Cosignatures = append(p.Cosignatures, *cosignature)
-	}
-	return p
+	return closed
 }
+
+// noteClosed returns the notes on lanes that have been closed. Each has a gap, though this replica may have missed the fence.
+func (s State) noteClosed(closed []ClosedLane) (entries []kv.Entry) {
+	for _, l := range closed {
+		if !closedLanes.at(l.Lane).exists(s) && !s.HasGap(l.Lane) {
+			entries = append(entries, s.mark(gaps.at(l.Lane)))
+		}
+		entries = append(entries, closedLanes.at(l.Lane).entry(l))
+	}
+	return entries
+}
+
+// notePublished returns the notes that a published seal adds.
+func (s State) notePublished(seal *audit.Seal) kv.Txn {
+	change := put(append(s.noteClosed(closedBy(seal)), lengths.at(seal.Epoch).entry(seal.Length))...)
+	if seal.Epoch > s.LastSealed() {
+		change.Put = append(change.Put, s.mark(sealedAt))
+	}
+	return change
+}
+
+// Published returns an epoch's seal with its cosignatures, or nil if the epoch is not published or is forgotten.
+func (s State) Published(epoch uint64) *audit.Published { return publishedSeals.at(epoch).get(s) }
+
+// Seal is like [State.Published], without the cosignatures.
+func (s State) Seal(epoch uint64) *audit.Seal {
+	if p := s.Published(epoch); p != nil {
+		return &p.Seal
+	}
+	return nil
+}
+
+// SealedAt returns the ledger time at which this replica saved the last seal, or 0 if there is none.
+func (s State) SealedAt() time.Duration { return s.marked(sealedAt) }
 
 // Edges returns the lanes that the next cut must include, which are all the open ones.
 // A lane that has a gap is to be closed, so its head must be taken behind a fence.
 func (s State) Edges() []Edge {
 	previous, ids := s.Seal(s.LastSealed()), s.OpenLanes()
-	slices.SortFunc(ids, audit.LaneID.Compare)
 	edges := make([]Edge, len(ids))
 	for i, id := range ids {
 		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasExhibit(id, audit.LaneForked)}
@@ -106,7 +125,7 @@ func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
 // BeginReport returns this replica's report for the open epoch, with no lanes or signature yet.
 //
 // age is how long the open epoch has lasted. previousAge is how long the previous epoch was open, up to the moment at
-// which its seal reached the ledger. The replica measures that by its own clock, and passes 0 if it did not see that
+// which its seal was published. The replica measures that by its own clock, and passes 0 if it did not see that
 // epoch both begin and end.
 func (s State) BeginReport(age, previousAge time.Duration) *audit.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
@@ -139,14 +158,13 @@ type Cut struct {
 	Reports []audit.HeadReport
 }
 
-// NextSeal returns the transaction that seals the open epoch, and closes the fenced lanes.
-func (s State) NextSeal(cut Cut) (kv.Txn, error) {
+// NextSeal returns the signed seal of the open epoch, which closes the fenced lanes.
+func (s State) NextSeal(cut Cut) (*audit.Seal, error) {
 	previous := s.Seal(s.LastSealed())
 	seal := &audit.Seal{Epoch: 1, Previous: s.Accord.ID()}
 	if previous != nil {
 		seal = previous.Next()
 	}
-	epoch := seal.Epoch
 	for i, edge := range cut.Edges {
 		from := edge.Previous
 		seal.Cut = append(seal.Cut, audit.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
@@ -155,28 +173,34 @@ func (s State) NextSeal(cut Cut) (kv.Txn, error) {
 			seal.Forks = append(seal.Forks, *s.exhibit(laneTopic(audit.LaneForked, from.Lane)).Fork)
 		}
 	}
-	seal.Version, seal.Reports = s.Accord.Version(), cut.Reports
+	seal.Version, seal.Reports = s.certifiedAccord().Version(), cut.Reports
 	seal.Derive(previous)
-	// A replica that signed a false seal would be named a liar, so the check comes first.
-	if err := errors.Join(seal.CheckReasons(s.Accord), s.checkDue(seal), seal.Follows(previous)); err != nil {
-		return kv.Txn{}, err
+	if err := s.checkDue(seal); err != nil {
+		return nil, err
 	}
+	s.Sign(seal)
+	return seal, nil
+}
 
-	t := unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal)))
-	// If an amendment is written first, the seal must be made again, so that it names that amendment.
-	t.Absent = append(t.Absent, keyOf(&audit.Amendment{Number: uint64(len(s.Accord.Amendments())) + 1}).name)
-	for _, e := range seal.Cut {
-		if id := e.Head.Lane; e.Closed {
-			openedAt, _ := s.openedAt(id)
-			t.Create = append(t.Create, closedLanes.at(id).entry(ClosedLane{openedAt, epoch, e.Head.Size}))
-			t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)
+// checkSeal checks a proposed seal of the open epoch, in every way but that this replica holds its records.
+func (s State) checkSeal(seal *audit.Seal) error {
+	previous := s.Seal(s.LastSealed())
+	if err := errors.Join(seal.Verify(s.Accord), seal.Follows(previous), s.checkDue(seal)); err != nil {
+		return err
+	}
+	if seal.Version != s.certifiedAccord().Version() {
+		return errors.New("the seal does not name the amendments that are certified")
+	}
+	for _, id := range seal.Latest {
+		if id.Number > s.LatestLane(id.Tap) {
+			return fmt.Errorf("the seal has lane %s, which was never claimed", id)
 		}
 	}
-	return t, nil
+	return audit.CheckAmendedInTime(s.Accord, previous, seal)
 }
 
 // servedAfterCut returns for how long taps went on serving between the previous seal's cut and its commit.
-// A seal can be cut on time and then be delayed on its way into the ledger. What is served meanwhile falls
+// A seal can be cut on time and then be delayed on its way to a certificate. What is served meanwhile falls
 // into the next epoch, so that epoch's length, and with it the number of samples, must include this time.
 //
 // For example, epoch 5 is cut after 60 s, so its Length is 60 s, but its seal commits only 20 s later. Then

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -18,17 +19,15 @@ type simReplica struct {
 	name      string
 	lanes     map[audit.LaneID]*simCopy
 	deafUntil time.Duration // it hears no tap before this
-	cosigned  rules.Cosigned
+	view      *kv.View      // its store
 
 	// A restart loses the fields below.
-	view        *kv.View
+	cursors     map[*simReplica]uint64
 	observer    *rules.Observer
 	lastHeard   rules.LastHeard
 	awake       time.Duration // for how long it has run
-	ticked      time.Duration // when it first saw the last tick
 	sealSeen    time.Duration // when it first saw the last seal
 	previousAge time.Duration
-	sealsRead   uint64 // the last published epoch whose closings it has applied
 }
 
 // A simCopy is what one replica holds of one lane.
@@ -45,14 +44,10 @@ func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
 	return r.lanes[id]
 }
 
+// local returns a replica's present state.
 func (s *schedule) local(r *simReplica) rules.State {
-	return s.shownTo(r, r.view)
-}
-
-// shownTo returns a view of the ledger as a replica reads it.
-func (s *schedule) shownTo(r *simReplica, view *kv.View) rules.State {
 	state := s.As(r.name)
-	state.View = view
+	state.View = r.view
 	state.Sign = func(st audit.Statement) {
 		s.SignAs(st, r.name)
 		if s.liar != nil {
@@ -62,40 +57,47 @@ func (s *schedule) shownTo(r *simReplica, view *kv.View) rules.State {
 	return state
 }
 
-// learn gives a replica a later view of the ledger, and has it close the lanes that newly published seals have closed.
-func (s *schedule) learn(r *simReplica, view *kv.View) {
-	was := s.local(r)
-	if view.Revision() <= was.View.Revision() {
-		return
-	}
-	r.view = view
-	state := s.local(r)
-	if state.Now() != was.Now() {
-		r.ticked = s.now
-	}
-	heads, err := state.ClosedHeads(r.sealsRead)
-	if err != nil && s.liar == nil {
-		s.fatalf("%s cannot tell which lanes are closed: %v", r.name, err)
-	}
-	if err == nil {
-		r.sealsRead = state.LastPublished()
-		for _, head := range heads {
-			c := r.copyOf(head.Lane)
-			c.size, c.fenced, c.closed = head.Size, true, true
+func (s *schedule) apply(r *simReplica, change kv.Txn) {
+	r.view = r.view.Draft()
+	r.view.Apply(change)
+}
+
+// copyFrom has r save the facts that another replica has and it lacks.
+func (s *schedule) copyFrom(r, other *simReplica) {
+	page, cursor := s.local(other).SavedPage(r.cursors[other], -1)
+	r.cursors[other] = cursor
+	for _, data := range page {
+		if f := s.local(r).Wanted(data); f != nil {
+			s.save(r, f)
 		}
 	}
-	if state.LastSealed() == was.LastSealed() {
+}
+
+// save gives a replica a verified fact, and has it close the lanes that a newly published seal has closed.
+func (s *schedule) save(r *simReplica, f audit.Fact) {
+	was := s.local(r)
+	s.apply(r, was.Save(f))
+	p, isSeal := f.(*audit.Published)
+	if isSeal {
+		s.check(&p.Seal)
+	}
+	s.Save(f, "")
+	if !isSeal || !was.Lacks(f) {
 		return
 	}
-	r.previousAge = 0
-	if state.LastSealed() == was.LastSealed()+1 {
-		r.previousAge = s.now - r.sealSeen
+	s.apply(r, s.local(r).Prune())
+	for _, head := range s.local(r).ClosedHeads(was.View.Revision()) {
+		c := r.copyOf(head.Lane)
+		c.size, c.fenced, c.closed = head.Size, true, true
 	}
-	r.sealSeen = s.now
+	for _, w := range s.writers {
+		s.checkClose(w)
+	}
+	r.previousAge, r.sealSeen = s.now-r.sealSeen, s.now
 }
 
 func (s *schedule) age(r *simReplica, state rules.State) time.Duration {
-	return max(s.now-r.sealSeen, state.Now()-state.SealedAt(state.LastSealed()))
+	return max(s.now-r.sealSeen, state.Now()-state.SealedAt())
 }
 
 func (s *schedule) restart(r *simReplica) {
@@ -110,7 +112,7 @@ func (s *schedule) restart(r *simReplica) {
 
 func (s *schedule) start(r *simReplica) {
 	p := new(process)
-	r.process, r.view, r.lastHeard, r.ticked, r.sealSeen, r.previousAge = p, s.View, nil, s.now, s.now, 0
+	r.process, r.cursors, r.lastHeard, r.sealSeen, r.previousAge = p, map[*simReplica]uint64{}, nil, s.now, 0
 	r.observer = &rules.Observer{Name: r.name}
 	for _, c := range r.lanes {
 		c.heard = r.awake
@@ -127,37 +129,73 @@ func (s *schedule) start(r *simReplica) {
 	last := s.now
 	every(rules.TickEvery/2, func(r *simReplica, state rules.State) {
 		r.awake, last = r.awake+min(s.now-last, rules.TickEvery), s.now
-		if elapsed := s.now - r.ticked; elapsed >= state.TickWait(r.name) {
-			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]kv.Txn{state.NextTick(r.name, elapsed)}, nil) })
-		}
 	})
 	every(2*rules.TickEvery, s.watchLanes)
 	every(2*rules.TickEvery, s.sealLanes)
 	every(rules.TickEvery, func(r *simReplica, state rules.State) {
-		txns, err := s.cosign(r, state)
-		if err != nil && s.liar == nil {
-			s.fatalf("%s: %v", r.name, err)
-		}
-		if len(txns) > 0 {
-			s.propose(txns, nil)
-		}
+		other := pick(s, s.replicas...)
+		s.send(s.on(other.process, func() { s.send(s.on(p, func() { s.copyFrom(r, other) })) }))
 	})
 }
 
-// cosign does one round of cosigning, and returns what the replica would commit.
-func (s *schedule) cosign(r *simReplica, state rules.State) ([]kv.Txn, error) {
-	seal, err := state.NextToCosign(r.name, r.cosigned)
-	if err != nil {
-		if e := state.FalseSealExhibit(seal); e != nil {
-			state.Sign(e)
-		}
-		return nil, err
+// decide takes a proposed seal through its slot.
+func (s *schedule) decide(r *simReplica, f *audit.Certificate) {
+	gather := func(f *audit.Certificate, sign func(*simReplica) audit.Fact, then func([]audit.Signed)) {
+		s.ask(r, func(other *simReplica) any {
+			s.copyFrom(other, r)
+			if signed := sign(other); signed != nil {
+				signature, err := rules.SignatureIn(s.Accord, f, other.name, audit.Marshal(signed))
+				must(s.T, err)
+				return signature
+			}
+			return refused{}
+		}, func(answers []any) {
+			var signatures []audit.Signed
+			for _, a := range answers {
+				signatures = append(signatures, a.(audit.Signed))
+			}
+			then(signatures)
+		})
 	}
-	if seal == nil || slices.ContainsFunc(seal.Cut, func(e audit.Entry) bool { return !s.fetch(r, e.Head) }) {
-		return nil, nil
+	p := r.process
+	gather(f, func(other *simReplica) audit.Fact { return s.endorse(other, f) }, func(signatures []audit.Signed) {
+		endorsed := *f
+		endorsed.SetSignatures(signatures)
+		s.send(func() { // Raft takes it even if its sender has died since.
+			chosen := cmp.Or(s.raft[f.Slot], &endorsed)
+			s.raft[f.Slot] = chosen
+			final := &audit.Certificate{Slot: f.Slot, Value: chosen.Value, Cosigned: true}
+			s.send(s.on(p, func() {
+				gather(final, func(other *simReplica) audit.Fact { return s.cosign(other, chosen) }, func(signatures []audit.Signed) {
+					s.save(r, rules.Certify(final, signatures))
+				})
+			}))
+		})
+	})
+}
+
+// endorse returns a replica's endorsement of a proposed seal, or nil.
+func (s *schedule) endorse(r *simReplica, f *audit.Certificate) audit.Fact {
+	data, err := s.local(r).CheckProposal(f.Slot, f.Value)
+	if err != nil && s.liar == nil && !errors.Is(err, rules.ErrDecided) {
+		s.fatalf("%s: %v", r.name, err)
 	}
-	r.cosigned = r.cosigned.After(seal)
-	return []kv.Txn{state.Cosign(seal)}, nil
+	if !s.lies(r) && (err != nil || slices.ContainsFunc(data.Seal.Cut, func(e audit.Entry) bool { return !s.fetch(r, e.Head) })) {
+		return nil
+	}
+	e := f.Endorsement()
+	s.SignAs(e, r.name)
+	return e
+}
+
+// cosign returns a replica's cosignature of what its copy of Raft has chosen, or nil.
+func (s *schedule) cosign(r *simReplica, chosen *audit.Certificate) audit.Fact {
+	cosignature, change, err := s.local(r).Cosign(chosen.Slot, chosen)
+	if err != nil && s.liar == nil && !errors.Is(err, rules.ErrDecided) {
+		s.fatalf("%s: %v", r.name, err)
+	}
+	s.apply(r, change)
+	return cosignature
 }
 
 // fetch reports whether r holds a head's records, after copying them from any honest replica that is running.
@@ -263,7 +301,7 @@ func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then 
 
 func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 	age, edges := s.age(r, state), state.Edges()
-	if age < simEpoch || state.Coordinator() != r.name && age < simEpoch+rules.SealTakeOver {
+	if age < simEpoch || r != s.replicas[state.LastSealed()%2] && age < simEpoch+time.Second {
 		return
 	}
 	usable := state.ReportFilter()
@@ -284,9 +322,9 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 		}
 		s.hold(r, edges, sizes, func(heads []audit.Head) {
 			cut.Heads = heads
-			t, err := state.NextSeal(cut)
+			seal, err := state.NextSeal(cut)
 			if err == nil {
-				s.propose([]kv.Txn{t}, nil)
+				s.decide(r, &audit.Certificate{Slot: state.NextSlot(audit.Chain, 0), Value: audit.Marshal(seal)})
 			} else if s.liar == nil && !errors.Is(err, rules.ErrNotYet) {
 				s.fatalf("%s cannot seal: %v", r.name, err)
 			}
@@ -300,7 +338,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 		if m.Verify(s.Accord) != nil || (&audit.Finding{Cause: m.Cause}).Kind() == "concealment" {
 			s.fatalf("a false measurement: %s", m.Key())
 		}
-		s.Save(m, "")
+		s.save(r, m)
 	}
 	ids := state.OpenLanes()
 	s.ask(r, func(other *simReplica) any {
@@ -320,12 +358,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 		maps.DeleteFunc(h, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 		r.lastHeard = h
 		r.observer.Hear(state, ids, least)
-		if state.Coordinator() != r.name {
-			return
-		}
-		if txns := state.ClearGaps(); len(txns) > 0 {
-			s.propose(txns, nil)
-		}
+		s.apply(r, s.local(r).ClearGaps())
 		edges := state.LanesToFence(h)
 		for _, e := range edges {
 			id := e.Previous.Lane
@@ -337,7 +370,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 			s.cut(r, edges, func(heads []audit.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
-					s.propose([]kv.Txn{state.OpenGap(head.Lane, h[head.Lane])}, nil)
+					s.apply(r, s.local(r).OpenGap(head.Lane, h[head.Lane]))
 				}
 			})
 		}
@@ -353,29 +386,30 @@ type simWriter struct {
 	replaced bool
 }
 
-// startTap starts a tap, which first opens its next lane.
+// startTap starts a tap, which first claims its next lane. It tries again each second until it has one.
 func (s *schedule) startTap(tap string) {
-	r, opened := pick(s, s.replicas...), false
-	state := s.local(r)
-	o := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: state.LatestLane(tap) + 1}}
-	s.SignAs(o, tap)
-	gaveUp := s.now + time.Second
-	if _, t, _ := state.Admit(rules.Offer{Caller: tap, Data: audit.Marshal(o)}); t != nil {
-		s.propose([]kv.Txn{*t}, func(results []kv.Result) {
-			if !results[0].OK {
-				return
-			}
-			s.log("%s is opened", o.Lane)
-			w := &simWriter{process: new(process), id: o.Lane, acked: make([]uint64, len(s.replicas))}
-			s.writers, s.Lanes[w.id] = append(s.writers, w), new(rulestest.Lane)
-			opened = s.now < gaveUp
-			if opened {
-				s.beat(w)
-			} else {
-				s.replace(w, true) // a lane that nobody will write
-			}
-		})
-	}
+	claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: s.State().LatestLane(tap) + 1}}
+	s.SignAs(claim, tap)
+	w := &simWriter{process: new(process), id: claim.Lane, acked: make([]uint64, len(s.replicas))}
+	opened, gaveUp := false, s.now+time.Second
+	s.ask(&simReplica{process: w.process}, func(r *simReplica) any {
+		f, err := s.local(r).Admit(tap, audit.Marshal(claim))
+		if err != nil {
+			return refused{}
+		}
+		if s.Lanes[w.id] == nil { // The claim spreads from here, even if nobody will write the lane.
+			s.Lanes[w.id] = new(rulestest.Lane)
+		}
+		s.save(r, f)
+		return nil
+	}, func([]any) {
+		opened = s.now < gaveUp && s.State().LatestLane(tap) == w.id.Number && !slices.ContainsFunc(s.writers, func(o *simWriter) bool { return o.id == w.id })
+		if opened {
+			s.log("%s is opened", w.id)
+			s.writers = append(s.writers, w)
+			s.beat(w)
+		}
+	})
 	s.in(time.Second, func() {
 		if !opened {
 			s.startTap(tap)
@@ -388,11 +422,7 @@ func (s *schedule) replace(w *simWriter, kill bool) {
 	w.dead = w.dead || kill
 	if !w.replaced {
 		w.replaced = true
-		s.in(s.span(), func() {
-			if s.State().LatestLane(w.id.Tap) == w.id.Number {
-				s.startTap(w.id.Tap)
-			}
-		})
+		s.in(s.span(), func() { s.startTap(w.id.Tap) })
 	}
 }
 

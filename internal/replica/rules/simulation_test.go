@@ -13,18 +13,17 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
-// The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
-// Each replica runs them on its own lagging view, and its transactions arrive late or never.
+// The simulation runs the real rules for lane claims, fencing, gaps, seals and their certificates.
+// Each replica runs them on its own store, and its messages arrive late or never.
 //
-// Two things are only modelled. The ledger is a single list of transactions, and a replica's lanes are just
-// sizes and fences that survive a restart. The tests of packages raftkv and lanes show that the real ones behave so.
+// Three things are only modelled. Raft is one map, ledger time runs while a majority does, and a replica's lanes are just
+// sizes and fences that survive a restart. The tests of packages raftkv, ledgertime and lanes show that the real ones behave so.
 
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
@@ -89,7 +88,7 @@ func worldOf(t *testing.T, replicas int) *rulestest.World {
 	}))
 }
 
-// A schedule is one run. Everything in it happens on one thread, in an order that its seed decides.
+// A schedule is one run. The store of its World has every fact that any replica has saved. Everything in it happens on one thread, in an order that its seed decides.
 type schedule struct {
 	*rulestest.World
 	seed   int
@@ -104,8 +103,8 @@ type schedule struct {
 
 	replicas []*simReplica
 	writers  []*simWriter // every one that there has been
-	roots    []audit.Hash // of each epoch, as first seen
-	liar     *liar        // nil if all replicas are honest
+	raft     map[audit.Slot]*audit.Certificate
+	liar     *liar // nil if all replicas are honest
 }
 
 type event struct {
@@ -124,15 +123,16 @@ func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string
 // newSchedule starts the replicas and the taps.
 func newSchedule(t *testing.T, w rulestest.World, seed int, logf logger) *schedule {
 	w.Reset(t)
-	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
+	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf, raft: map[audit.Slot]*audit.Certificate{}}
 	for _, name := range s.Accord.Names(audit.Replica) {
-		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
+		r := &simReplica{name: name, view: s.View, lanes: map[audit.LaneID]*simCopy{}}
 		s.replicas = append(s.replicas, r)
 		s.start(r)
 	}
 	for _, tap := range s.Accord.Names(audit.Tap) {
 		s.startTap(tap)
 	}
+	s.in(rules.TickEvery, s.tick)
 	return s
 }
 
@@ -208,27 +208,12 @@ func (s *schedule) on(p *process, do func()) func() {
 	}
 }
 
-// propose sends transactions to the ledger, which applies them even if their sender has died since.
-func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
-	s.send(func() {
-		before := s.State()
-		results := s.Commit(txns...)
-		if s.liar == nil { // a liar may write anything, so what matters then is what gets signed
-			s.check(before, s.State())
-		}
-		s.broadcast()
-		if then != nil {
-			then(results)
-		}
-	})
-}
-
-// broadcast sends the ledger to every replica.
-func (s *schedule) broadcast() {
-	for _, r := range s.replicas {
-		view := s.View
-		s.send(s.on(r.process, func() { s.learn(r, view) }))
+// tick moves ledger time on, if a majority is running.
+func (s *schedule) tick() {
+	if running := slices.DeleteFunc(slices.Clone(s.replicas), func(r *simReplica) bool { return r.dead || s.now < r.resumes }); len(running) >= s.Accord.Majority() {
+		s.Time += rules.TickEvery
 	}
+	s.in(rules.TickEvery, s.tick)
 }
 
 // injectFaults runs the schedule for d, with faults. Each schedule picks its own
@@ -265,33 +250,19 @@ func (s *schedule) injectFaults(d time.Duration) {
 	}
 }
 
-// check tests one change of the ledger against the promises.
-func (s *schedule) check(before, state rules.State) {
-	if state.Now() < before.Now() || state.Now() > s.now {
-		s.fatalf("ledger time went from %v to %v", before.Now(), state.Now())
-	}
-	for e := range state.View.Since(before.View.Revision()) {
-		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
-		case *audit.Seal:
-			if f.Epoch != uint64(len(s.roots))+1 || f.Follows(state.Seal(f.Epoch-1)) != nil {
-				s.fatalf("the seal of epoch %d does not follow that of %d", f.Epoch, len(s.roots))
-			}
-			s.roots = append(s.roots, f.Root())
-			for _, e := range f.Cut {
-				s.log("epoch %d has %s at %d, closed: %v", f.Epoch, e.Head.Lane, e.Head.Size, e.Closed)
-			}
-		case *audit.Cosignature:
-			if seal := state.Seal(f.Epoch); seal.Root() != s.roots[f.Epoch-1] || f.LogRoot != seal.LogRoot() {
-				s.fatalf("%s cosigned another root for epoch %d", f.Signer, f.Epoch)
-			}
+// check tests a seal that a replica is about to save against the promises.
+func (s *schedule) check(seal *audit.Seal) {
+	if first := s.State().Seal(seal.Epoch); first != nil {
+		if first.Root() != seal.Root() && (s.liar == nil || s.liar.even()) {
+			s.fatalf("epoch %d has two roots", seal.Epoch)
 		}
+		return
 	}
-	for _, w := range s.writers {
-		s.checkClose(w)
-		_, wasClosed := before.Closed(w.id)
-		if state.HasGap(w.id) && !before.HasGap(w.id) && wasClosed {
-			s.fatalf("%s has a new gap after its close, which will be counted twice", w.id)
-		}
+	if s.liar == nil && seal.Follows(s.State().Seal(s.State().LastSealed())) != nil {
+		s.fatalf("the seal of epoch %d does not follow the last", seal.Epoch)
+	}
+	for _, e := range seal.Cut {
+		s.log("epoch %d has %s at %d, closed: %v", seal.Epoch, e.Head.Lane, e.Head.Size, e.Closed)
 	}
 }
 
@@ -312,11 +283,11 @@ func (s *schedule) recover() {
 	}
 	state := s.State()
 	seals := make([]*audit.Seal, state.LastSealed()+1)
-	for i, root := range s.roots {
-		p := state.CosignedSeal(uint64(i + 1))
-		seals[i+1] = &p.Seal
-		if p.Seal.Root() != root || len(p.Cosignatures) < s.Accord.Majority() {
-			s.fatalf("the root of epoch %d has changed, or was never published", i+1)
+	for epoch := range state.LastSealed() {
+		p := state.Published(epoch + 1)
+		seals[epoch+1] = &p.Seal
+		if err := p.Verify(s.Accord); err != nil {
+			s.fatalf("epoch %d is not published: %v", epoch+1, err)
 		}
 	}
 	for _, w := range s.writers {
@@ -337,8 +308,10 @@ func (s *schedule) recover() {
 // unsettled says what has yet to happen before the run is over, or returns nil.
 func (s *schedule) unsettled() error {
 	state := s.State()
-	if state.LastPublished() != state.LastSealed() || state.View.Count("gap/") > 0 {
-		return fmt.Errorf("%d epochs of %d are published, and %d gaps are open", state.LastPublished(), state.LastSealed(), state.View.Count("gap/"))
+	for _, r := range s.replicas {
+		if own := s.local(r); own.LastSealed() != state.LastSealed() || own.GapCount() > 0 {
+			return fmt.Errorf("%s has %d epochs of %d, and %d open gaps", r.name, own.LastSealed(), state.LastSealed(), own.GapCount())
+		}
 	}
 	last := state.Seal(state.LastSealed())
 	for _, tap := range s.Accord.Names(audit.Tap) {

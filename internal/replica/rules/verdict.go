@@ -2,17 +2,17 @@ package rules
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Each of the three checkers votes on each challenge, and two equal votes are the challenge's verdict. This file
-// counts an epoch's votes, and lists the votes that a checker still owes.
+// counts an epoch's votes.
 
 // A VoteCount sums up the reveals and votes of one drawn epoch.
-// The ledger does not store verdicts, because they follow from the votes.
+// Verdicts are not stored, because they follow from the votes.
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
@@ -29,25 +29,13 @@ func (c *VoteCount) Pending() (n uint32) {
 	return n
 }
 
-// Votes returns how many votes there are.
-func (c *VoteCount) Votes() (n uint32) {
-	for _, p := range c.Participation {
-		n += p.Votes
-	}
-	return n
-}
-
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
 	var bases []audit.Basis
-	if s.ChallengeCount(epoch) > 0 {
+	challenges := s.challenges(epoch)
+	if len(challenges) > 0 {
 		bases = s.Seal(epoch).Bases(s.Accord)
 	}
-	return s.count(bases, s.challenges(epoch))
-}
-
-// count sums up an epoch's challenges, which were drawn on the given bases.
-func (s State) count(bases []audit.Basis, challenges []audit.Challenge) *VoteCount {
 	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(audit.Checker)
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
@@ -84,57 +72,74 @@ func (s State) count(bases []audit.Basis, challenges []audit.Challenge) *VoteCou
 	return c
 }
 
-// challenges returns an epoch's challenges as the ledger has them, without their proofs.
+// challenges returns an epoch's challenges as this replica has them, without their proofs.
 func (s State) challenges(epoch uint64) []audit.Challenge {
 	challenges := make([]audit.Challenge, s.ChallengeCount(epoch))
-	for r := range reveals(epoch).values(s) {
+	for r := range indexedReveals.below(epoch).values(s) {
 		challenges[r.Index].Reveal = r
 	}
-	for v := range votes(epoch).values(s) {
-		challenges[v.Index].Votes = append(challenges[v.Index].Votes, *v)
+	if len(challenges) > 0 {
+		s.AddVotes(epoch, challenges)
 	}
 	return challenges
 }
 
-// Summary returns the unsigned summary of a published epoch that is not archived.
-func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
-	summary := summarize(s.CosignedSeal(epoch), s.CosignedSeal(epoch-1), c)
-	summary.Drawn = samplesKey(epoch).exists(s)
-	return summary
+// HasVotes reports whether the store has any vote of an epoch. Those of an archived epoch are votes that its bundle lacks.
+func (s State) HasVotes(epoch uint64) bool { return votes(epoch).any(s) }
+
+// AddVotes adds the saved votes of an epoch to its challenges.
+func (s State) AddVotes(epoch uint64, challenges []audit.Challenge) {
+	for v := range votes(epoch).values(s) {
+		if ch := &challenges[v.Index]; ch.Reveal.Blob == v.Blob {
+			ch.Votes = append(ch.Votes, *v)
+		}
+	}
+	for i := range challenges {
+		challenges[i].Votes = oneEach(challenges[i].Votes)
+	}
 }
 
-func summarize(p, previous *audit.Published, c *VoteCount) *audit.Summary {
-	var before *audit.Seal
-	if previous != nil {
-		before = &previous.Seal
+// votesLike returns the keys of the votes that have v's challenge and signer.
+func votesLike(v *audit.Vote) prefix[*audit.Vote] {
+	return prefix[*audit.Vote]{v.Key() + "/", statement[audit.Vote]()}
+}
+
+// oneEach sorts a challenge's votes by their signers, and keeps one of each signer's. A lying checker can give each replica another
+// vote, and they all spread. The one that is kept dissents if the others have a verdict, and otherwise completes one if it can. So
+// more votes take away neither a verdict nor a dissent.
+func oneEach(votes []audit.Vote) []audit.Vote {
+	all := slices.Clone(votes)
+	isKept := func(v audit.Vote) bool {
+		others := slices.DeleteFunc(slices.Clone(all), func(w audit.Vote) bool { return w.Signer == v.Signer })
+		if verdict := audit.Verdict(others); verdict != audit.Undecided {
+			return v.Reason != verdict
+		}
+		return audit.Verdict(append(others, v)) != audit.Undecided
+	}
+	slices.SortStableFunc(votes, func(v, w audit.Vote) int {
+		switch {
+		case v.Signer != w.Signer || isKept(v) == isKept(w):
+			return strings.Compare(v.Signer, w.Signer)
+		case isKept(v):
+			return -1
+		}
+		return 1
+	})
+	return slices.CompactFunc(votes, func(v, w audit.Vote) bool { return v.Signer == w.Signer })
+}
+
+// Summary returns this replica's signed summary of a published epoch that is not archived, or nil if it lacks the seal.
+func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
+	p := s.Published(epoch)
+	if p == nil {
+		return nil
 	}
 	summary := audit.SummaryOf(p)
-	summary.Service, summary.Reveals, summary.Participation = audit.ServiceOf(&p.Seal, before), c.Reveals, c.Participation
+	summary.Service, summary.Drawn = audit.ServiceOf(&p.Seal, s.Seal(epoch-1)), s.Draw(epoch) != nil
+	summary.Reveals, summary.Participation = c.Reveals, c.Participation
 	summary.ByRequest, summary.ByByte, summary.ByCredit = c.Verdicts[audit.ByRequest], c.Verdicts[audit.ByByte], c.Verdicts[audit.ByCredit]
+	s.Sign(summary)
 	return summary
-}
-
-// Unvoted returns up to limit encoded reveals that were written after a revision, and on which the named checker has
-// not voted. It leaves out frozen epochs. It also returns the revision up to which it has looked.
-func (s State) Unvoted(checker string, after uint64, limit int) (unvoted [][]byte, cursor uint64) {
-	frozen := s.LastFrozen()
-	for e := range s.View.Since(after) {
-		if !drawnEpochs.contains(e.Key) {
-			continue
-		}
-		epoch := drawnEpochs.numberIn(e.Key)
-		if epoch <= frozen || !reveals(epoch).contains(e.Key) {
-			continue
-		}
-		vote := &audit.Vote{Epoch: epoch, Index: reveals(epoch).parse(e).Index, Signed: audit.Signed{Signer: checker}}
-		if !keyOf(vote).exists(s) {
-			unvoted = append(unvoted, e.Value)
-			if len(unvoted) == limit {
-				return unvoted, e.Revision
-			}
-		}
-	}
-	return unvoted, s.View.Revision()
 }
 
 // A VoteCountCache remembers each epoch's count until the epoch has a new fact, so that a long backlog of
@@ -147,39 +152,24 @@ type VoteCountCache struct {
 
 // Get returns an epoch's count in s. The caller must not change it.
 func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
-	return c.get(s.View, epoch, s.CountVotes)
-}
-
-// GetSaved is like Get, for the saved evidence. One cache must not be used for both.
-func (c *VoteCountCache) GetSaved(s State, epoch uint64) *VoteCount {
-	if !s.HasSavedVotes(epoch) { // Nothing would ever remove it from the cache.
-		return s.countSaved(epoch)
-	}
-	return c.get(s.saved().View, epoch, s.countSaved)
-}
-
-func (c *VoteCountCache) get(view *kv.View, epoch uint64, count func(epoch uint64) *VoteCount) *VoteCount {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if view.Revision() < c.revision {
-		return count(epoch)
+	if s.View.Revision() < c.revision || s.CheckUnderReview(epoch) != nil {
+		return s.CountVotes(epoch)
 	}
 	if c.byEpoch == nil {
 		c.byEpoch = map[uint64]*VoteCount{}
 	}
-	for e := range view.Since(c.revision) {
-		switch {
-		case drawnEpochs.contains(e.Key):
-			delete(c.byEpoch, drawnEpochs.numberIn(e.Key))
-		case publishedSeals.contains(e.Key):
-			delete(c.byEpoch, publishedSeals.numberIn(e.Key))
-		case summaries.contains(e.Key):
-			delete(c.byEpoch, summaries.numberIn(e.Key))
+	for e := range s.View.Since(c.revision) {
+		for _, table := range []string{drawnEpochs.name, batches.name, archives.name} {
+			if strings.HasPrefix(e.Key, table) {
+				delete(c.byEpoch, byEpoch(table, raw).numberIn(e.Key))
+			}
 		}
 	}
-	c.revision = view.Revision()
+	c.revision = s.View.Revision()
 	if c.byEpoch[epoch] == nil {
-		c.byEpoch[epoch] = count(epoch)
+		c.byEpoch[epoch] = s.CountVotes(epoch)
 	}
 	return c.byEpoch[epoch]
 }

@@ -1,5 +1,5 @@
-// Package saved is a replica's own store of evidence: a small key-value map in one file, which no other replica can
-// write to. Package replica says what goes into it, and why the ledger is not enough.
+// Package saved is a replica's store of facts: a small key-value map in one file, which no other replica can write to.
+// Package rules says what goes into it.
 //
 // The file is a header that names the format's version and the accord, and then a log of records. Each record is a
 // list of entries, with its length in front and its checksum behind. Deletions are not logged. They reach the disk
@@ -8,11 +8,14 @@ package saved
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/disk"
@@ -20,7 +23,7 @@ import (
 )
 
 // FileName is the name of the store's file.
-const FileName = "evidence"
+const FileName = "facts"
 
 // slack is how far the file may exceed twice the size of its live entries before it is rewritten.
 const slack = 64 << 10
@@ -36,38 +39,80 @@ type Store struct {
 	syncing sleep.Mutex // guards the rest
 	synced  uint64      // the file has every entry up to this revision
 	size    int64       // of the file; 0 if it must be rewritten, because it is missing or its end is in doubt
+	sum     uint32      // of the file
+	digest  audit.Hash  // see Digest
 }
 
-// Open reads the store from d. A missing file is an empty store. Of a damaged one it keeps the records before the damage,
-// which is all that a crash during a write can cost, and reports that there was some. It fails if the disk gives no answer.
-func Open(d disk.Disk, header []byte) (s *Store, damaged bool, _ error) {
-	s = &Store{disk: d, header: header}
-	view := kv.Empty()
-	data, err := disk.ReadFile(d, FileName)
-	if err != nil && disk.Classify(err) != disk.Absent {
-		return nil, false, err
+// New returns a store that is empty until it is opened.
+func New(d disk.Disk, header []byte) *Store {
+	s := &Store{disk: d, header: header}
+	s.view.Store(kv.Empty())
+	return s
+}
+
+// ErrDamaged means that a file has lost something that may have been synced.
+var ErrDamaged = errors.New("the file of facts is damaged")
+
+// Open reads the file, and is the first call that may change the store. Of a damaged file it keeps the records before the
+// damage, and returns ErrDamaged. What a crash leaves of an unsynced record is no damage. If the file is missing or the
+// disk gives no answer, the store stays empty.
+func (s *Store) Open() error {
+	data, err := disk.ReadFile(s.disk, FileName)
+	if err != nil {
+		return err
 	}
-	log, sound := bytes.CutPrefix(data, header)
-	for sound && len(log) > 0 {
-		var entries []kv.Entry
-		entries, log, sound = cutRecord(log)
-		view.Apply(kv.Txn{Put: entries})
-	}
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
 	// The last process may have died before it synced the file, so size stays 0, and the first Sync rewrites it.
-	s.view.Store(view)
-	return s, err == nil && !sound, nil
+	s.digest = sha256.Sum256(data)
+	log, sound := bytes.CutPrefix(data, s.header)
+	s.Update(func(draft *kv.View) {
+		for sound && len(log) > 0 {
+			entries, rest, ok := cutRecord(log)
+			if !ok {
+				sound = isTorn(len(data)-len(log), log)
+				return
+			}
+			draft.Apply(kv.Txn{Put: entries})
+			log = rest
+		}
+	})
+	if !sound {
+		return ErrDamaged
+	}
+	return nil
+}
+
+// isTorn reports whether the end of a file, which begins with a bad record at the given offset, is as a crash may leave it: the
+// record is cut short, or has only zeros in one of its sectors.
+func isTorn(offset int, tail []byte) bool {
+	const sector = 512
+	if len(tail) < 8 || uint64(binary.BigEndian.Uint32(tail)) > uint64(len(tail)-8) {
+		return true
+	}
+	record := tail[:8+binary.BigEndian.Uint32(tail)]
+	for n := sector - offset%sector; len(record) > 0; n = sector {
+		part := record[:min(n, len(record))]
+		if n >= 4 && bytes.Count(part, []byte{0}) == len(part) { // A record's length usually starts with zeros.
+			return true
+		}
+		record = record[len(part):]
+	}
+	return false
 }
 
 // View returns the store's content. Revisions start again whenever the store is opened.
 func (s *Store) View() *kv.View { return s.view.Load() }
 
-// Update calls change with a draft of the content, and makes the result the content.
+// Update calls change with a draft of the content, and makes the result the content. That wakes whoever waits on the old view.
 func (s *Store) Update(change func(draft *kv.View)) {
 	s.updating.Lock()
 	defer s.updating.Unlock()
 	draft := s.View().Draft()
 	change(draft)
-	s.view.Store(draft)
+	if draft.Revision() != s.View().Revision() {
+		s.view.Swap(draft).Supersede()
+	}
 }
 
 // Sync makes every entry durable. It costs nothing if none is new. After a failure the file's end is in doubt, so the
@@ -79,21 +124,56 @@ func (s *Store) Sync() error {
 	if view.Revision() == s.synced {
 		return nil
 	}
-	var data []byte
-	var err error
 	if s.size == 0 || s.size > 2*view.Bytes()+slack {
-		data, s.size = appendRecords(slices.Clone(s.header), slices.Collect(view.Since(0))), 0
-		err = disk.Replace(s.disk, FileName, data)
-	} else {
-		data = appendRecords(nil, slices.Collect(view.Since(s.synced)))
-		err = s.extend(data)
+		_, err := s.rewrite()
+		return err
 	}
-	if err != nil {
+	data := appendRecords(nil, slices.Collect(view.Since(s.synced)))
+	if err := s.extend(data); err != nil {
 		s.size = 0
 		return err
 	}
-	s.synced, s.size = view.Revision(), s.size+int64(len(data))
+	s.synced, s.size, s.sum = view.Revision(), s.size+int64(len(data)), disk.Checksum(s.sum, data)
 	return nil
+}
+
+// rewrite replaces the file with what is in memory, and returns what it wrote.
+func (s *Store) rewrite() ([]byte, error) {
+	view := s.View()
+	data := appendRecords(slices.Clone(s.header), slices.Collect(view.Since(0)))
+	s.size = 0
+	if err := disk.Replace(s.disk, FileName, data); err != nil {
+		return nil, err
+	}
+	s.synced, s.size, s.sum = view.Revision(), int64(len(data)), disk.Checksum(0, data)
+	return data, nil
+}
+
+// Scrub reads the file back, and writes it again from memory unless it is as it should be.
+func (s *Store) Scrub() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if data, err := disk.ReadFile(s.disk, FileName); err == nil && int64(len(data)) == s.size && disk.Checksum(0, data) == s.sum {
+		return nil
+	}
+	_, err := s.rewrite()
+	return err
+}
+
+// Close writes the file afresh, so that [Store.Digest] comes from memory and vouches for no damage on the disk.
+func (s *Store) Close() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	data, err := s.rewrite()
+	s.digest = sha256.Sum256(data)
+	return err
+}
+
+// Digest returns the hash of the file as Open found it, or as Close left it.
+func (s *Store) Digest() audit.Hash {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	return s.digest
 }
 
 // extend adds to the end of the file. It fails if the file has gone.

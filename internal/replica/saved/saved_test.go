@@ -15,8 +15,8 @@ var header = []byte("header")
 
 func open(t testing.TB, d disk.Disk) *Store {
 	t.Helper()
-	s, _, err := Open(d, header)
-	if err != nil {
+	s := New(d, header)
+	if err := s.Open(); err != nil && disk.Classify(err) != disk.Absent {
 		t.Fatal(err)
 	}
 	return s
@@ -88,12 +88,15 @@ func TestDamageCostsOnlyTheRecordsFromThereOnAndAFailedReadCostsNothing(t *testi
 		if at >= first {
 			want = 1
 		}
-		if s, damaged, err := Open(broken, header); err != nil || !damaged || s.View().Len() != want {
-			t.Fatalf("with damage at byte %d: damaged is %v, and the error %v", at, damaged, err)
+		// A length that has grown looks like a record that a crash cut short. The replica catches up after either.
+		inLength := at >= first && at < first+4 || at >= int64(len(header)) && at < int64(len(header))+4
+		s := New(broken, header)
+		if err := s.Open(); err != ErrDamaged && (err != nil || !inLength) || s.View().Len() != want {
+			t.Fatalf("with damage at byte %d, the error is %v", at, err)
 		}
 	}
 	d.FailReads(FileName, syscall.EIO)
-	if _, _, err := Open(d, header); err == nil {
+	if err := New(d, header).Open(); err == nil || err == ErrDamaged {
 		t.Error("a file that could not be read was taken for empty")
 	}
 }

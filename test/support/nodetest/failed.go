@@ -67,15 +67,25 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 	return b
 }
 
-// ServeSaved plays a replica whose ledger cannot be read, until the test ends. As its saved bundle of epoch 1, it sends
-// the chunks that send gives it. If send is nil, it has saved none.
-func (c *Cluster) ServeSaved(name string, send iter.Seq[[]byte]) {
-	self, access := c.Self(name), rpc.Access{}
-	for _, method := range []string{pb.Replica_Status_FullMethodName, pb.Replica_Incidents_FullMethodName, pb.Replica_Failures_FullMethodName, pb.Replica_Failure_FullMethodName} {
-		access[method] = audit.Roles
+// Certified returns a value with a majority's cosignatures for a slot.
+func (c *Cluster) Certified(slot audit.Slot, value []byte) *audit.Certificate {
+	f := &audit.Certificate{Slot: slot, Value: value, Cosigned: true}
+	var signatures []audit.Signed
+	for _, name := range c.Accord.Names(audit.Replica)[:c.Accord.Majority()] {
+		e := f.Endorsement()
+		c.Sign(e, name)
+		signatures = append(signatures, e.Signed)
 	}
+	f.SetSignatures(signatures)
+	return f
+}
+
+// ServeBundle plays a replica that answers only for epoch 1, until the test ends. As its bundle, it sends the chunks that send
+// gives it. If send is nil, the epoch is not drawn.
+func (c *Cluster) ServeBundle(name string, send iter.Seq[[]byte]) {
+	self, access := c.Self(name), rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles}
 	server := self.RPC.Server(access)
-	pb.RegisterReplicaServer(server, savedOnly{send: send})
+	pb.RegisterReplicaServer(server, bundleOnly{send: send})
 	listener, err := self.Machine.Listen(self.Node().Addr)
 	if err != nil {
 		c.t.Fatal(err)
@@ -85,33 +95,21 @@ func (c *Cluster) ServeSaved(name string, send iter.Seq[[]byte]) {
 	c.t.Cleanup(func() { server.Stop(); running.Wait() })
 }
 
-// Chunks returns a bundle as [Cluster.ServeSaved] takes it.
+// Chunks returns a bundle as [Cluster.ServeBundle] takes it.
 func Chunks(b *audit.Bundle) iter.Seq[[]byte] { return slices.Chunk(audit.Marshal(b), 1<<18) }
 
-type savedOnly struct {
+type bundleOnly struct {
 	pb.UnimplementedReplicaServer
 	send iter.Seq[[]byte]
 }
 
-func (savedOnly) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
+func (bundleOnly) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
 	return new(pb.Progress), nil
 }
 
-// Incidents fails with a code that readers do not retry, so that tests are quick.
-func (savedOnly) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
-	return nil, status.Error(codes.InvalidArgument, "the ledger cannot be read")
-}
-
-func (s savedOnly) Failures(context.Context, *pb.Empty) (*pb.EpochList, error) {
+func (s bundleOnly) Bundle(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	if s.send == nil {
-		return new(pb.EpochList), nil
-	}
-	return &pb.EpochList{Epochs: []uint64{1}}, nil
-}
-
-func (s savedOnly) Failure(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	if s.send == nil {
-		return status.Error(codes.FailedPrecondition, "no failed verdict is saved")
+		return status.Error(codes.FailedPrecondition, "the epoch is not drawn")
 	}
 	for chunk := range s.send {
 		if err := out.Send(&pb.Data{Data: chunk}); err != nil {

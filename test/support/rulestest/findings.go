@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// Observers are two honest replicas that measure whenever a [World]'s time passes. They share the saved evidence.
+// Observers are two honest replicas that measure whenever a [World]'s time passes.
 type Observers struct {
 	Observers []*rules.Observer
 	Skew      map[string]time.Duration // of each one's wall clock
@@ -18,9 +17,6 @@ type Observers struct {
 	Calling    map[string]bool // the nodes that call the replicas, besides each tap whose latest lane is alive
 	NoStandby  bool            // those taps do not call either
 	Unrecorded bool            // the taps call, but the replicas record none of their openings
-
-	copied  uint64                   // the ledger's revision
-	bundles map[uint64]*audit.Bundle // of the archived epochs
 }
 
 // TakingOpenings stands in for a stopwatch.
@@ -35,13 +31,15 @@ func (w *World) StartObservers() {
 	w.Observe()
 }
 
-// Save signs a fact as the named node, unless that is "", and adds it to the saved evidence if that lacks it.
+// Save signs a fact as the named node, unless that is "", and saves it if the store lacks it.
 func (w *World) Save(f audit.Fact, name string) {
 	if name != "" {
 		w.SignAs(f, name)
 	}
-	if w.State().Lacks(f) {
-		w.Saved, _ = w.Saved.After(w.State().Save(f))
+	w.Commit(w.State().Save(f))
+	switch f.(type) {
+	case *audit.Certificate, *audit.Published:
+		w.Commit(w.State().Prune())
 	}
 }
 
@@ -56,7 +54,6 @@ func (w *World) Observe() {
 	if w.Observers.Observers == nil {
 		return
 	}
-	w.Saved, w.copied = CopyLedger(w.State(), w.copied), w.View.Revision()
 	for _, e := range w.State().BypassExhibits() {
 		w.Save(e, "replica-1")
 	}
@@ -74,7 +71,7 @@ func (w *World) Observe() {
 	}
 }
 
-// Findings returns what a reader would derive from the saved evidence and the published epochs.
+// Findings returns what a reader would derive from the incidents and the published epochs.
 func (w *World) Findings() []*audit.Finding {
 	w.Observe()
 	state := w.State()
@@ -86,14 +83,17 @@ func (w *World) Findings() []*audit.Finding {
 		facts = append(facts, f)
 	}
 	var epochs []*audit.Summary
-	for epoch, last := uint64(1), state.LastPublished(); epoch <= last; epoch++ {
+	for epoch, last := uint64(1), state.LastSealed(); epoch <= last; epoch++ {
 		switch {
-		case w.bundles[epoch] != nil:
-			epochs = append(epochs, w.bundles[epoch].Count(w.Accord))
-		case state.Draw(epoch) != nil && state.HasSavedVotes(epoch):
-			epochs = append(epochs, state.SavedBundle(epoch, w.Proofs[epoch]).Count(w.Accord))
+		case epoch <= state.LastArchived():
+			bundle := new(audit.Bundle)
+			must(w.T, audit.Unmarshal(w.Blobs[state.Archive(epoch).Chunks[0]], bundle))
+			state.AddVotes(epoch, bundle.Challenges)
+			epochs = append(epochs, bundle.Count(w.Accord))
+		case state.HasVotes(epoch):
+			epochs = append(epochs, state.Bundle(epoch, w.Proofs[epoch]).Count(w.Accord))
 		default:
-			epochs = append(epochs, &audit.Summary{Findings: audit.BudgetFindings(state.CosignedSeal(epoch), w.Accord, state.CosignedSeal(epoch-1))})
+			epochs = append(epochs, &audit.Summary{Findings: audit.BudgetFindings(state.Published(epoch), w.Accord, state.Published(epoch-1))})
 		}
 	}
 	return audit.Findings(audit.Incidents{}.With(facts...), epochs)
@@ -119,27 +119,4 @@ func (w *World) WantFindings(causes ...audit.Cause) []*audit.Finding {
 		w.T.Fatalf("the findings are %v, want %v", have, causes)
 	}
 	return findings
-}
-
-func (w *World) offerToSave(f audit.Fact, name string) error {
-	if _, err := w.State().AdmitToSave(rules.Offer{Caller: name, Data: audit.Marshal(f)}); err != nil {
-		return err
-	}
-	for _, o := range w.Observers.Observers {
-		if probe, ok := f.(*audit.Probe); ok {
-			o.Probed(probe)
-		}
-	}
-	w.Save(f, "")
-	return nil
-}
-
-// CopyLedger returns saved evidence with the valid facts that a state's ledger has gained since a revision.
-func CopyLedger(state rules.State, revision uint64) *kv.View {
-	for _, data := range state.NewEvidence(revision) {
-		if f := state.Wanted(data); f != nil {
-			state.Saved, _ = state.Saved.After(state.Save(f))
-		}
-	}
-	return state.Saved
 }

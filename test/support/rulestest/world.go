@@ -2,6 +2,7 @@
 package rulestest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -17,18 +18,18 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-// A World runs the rules with no replica. Its ledger is a view in memory, its lanes are slices, and its time
+// A World runs the rules with no replica. Its replicas share one store in memory, its lanes are slices, and its time
 // moves only when a test says so. Its methods play the part of every role, and fail the test on an unexpected error.
 type World struct {
 	*nodetest.Cluster
 	T         testing.TB
 	View      *kv.View
-	Saved     *kv.View // the saved evidence, which all replicas share
+	Time      time.Duration // ledger time
 	Keys      map[string]ed25519.PrivateKey
 	Lanes     map[audit.LaneID]*Lane
 	LastHeard rules.LastHeard
 	Proofs    map[uint64][]audit.Proof
-	Cosigned  map[string]rules.Cosigned // what each replica has on its own disk
+	Blobs     map[audit.Hash][]byte // the bundles that have been proposed
 
 	Clock time.Duration // how far the wall clock has been moved from its fixed date
 
@@ -86,36 +87,36 @@ func (w *World) SignAs(s audit.Statement, name string) { audit.Sign(w.Accord, s,
 
 // As returns the present state, as the named replica reads it.
 func (w *World) As(replica string) rules.State {
-	return rules.State{View: w.View, Saved: w.Saved, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
+	return rules.State{View: w.View, Time: w.Time, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
 }
 
 // State returns the present state, as replica-0 reads it.
 func (w *World) State() rules.State { return w.As("replica-0") }
 
-// Commit applies transactions to the ledger.
-func (w *World) Commit(txns ...kv.Txn) (results []kv.Result) {
-	w.View, results = w.View.After(txns...)
-	return results
+// Commit applies a change to the store.
+func (w *World) Commit(change kv.Txn) {
+	w.View = w.View.Draft()
+	w.View.Apply(change)
 }
 
 // Skip moves ledger time on in one step, and runs no rule but the observers'.
 func (w *World) Skip(d time.Duration) {
 	w.Observe()
 	defer w.Observe()
-	w.Commit(w.State().TickTo("replica-0", w.State().Now()+d))
+	w.Time += d
 }
 
-// Reset empties the ledger and the lanes, and has failures reported to t. It keeps the keys and the accord,
+// Reset empties the store and the lanes, and has failures reported to t. It keeps the keys and the accord,
 // which are slow to make, so a copy of a World can be reset to get an independent one.
 func (w *World) Reset(t testing.TB) {
-	w.T, w.View, w.Saved, w.LastHeard = t, nil, nil, nil
-	w.Observers = Observers{Skew: map[string]time.Duration{}, Calling: map[string]bool{}, bundles: map[uint64]*audit.Bundle{}}
+	w.T, w.View, w.Time, w.LastHeard = t, kv.Empty(), 0, nil
+	w.Observers = Observers{Skew: map[string]time.Duration{}, Calling: map[string]bool{}}
+	w.Blobs = map[audit.Hash][]byte{}
 	w.Lanes, w.Proofs = map[audit.LaneID]*Lane{}, map[uint64][]audit.Proof{}
-	w.Cosigned = map[string]rules.Cosigned{}
-	w.Commit(kv.Txn{Create: []kv.Entry{rules.Genesis()}})
+	w.Commit(rules.Genesis())
 }
 
-// Pass moves ledger time on tick by tick, with the coordinator watching the lanes.
+// Pass moves ledger time on tick by tick, and watches the lanes.
 func (w *World) Pass(d time.Duration) {
 	for ; d > 0; d -= rules.TickEvery {
 		w.Skip(rules.TickEvery)
@@ -144,26 +145,38 @@ func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
 	for _, o := range w.Observers.Observers {
 		o.Hear(w.observerState(o), ids, silences)
 	}
-	w.Commit(state.ClearGaps()...)
+	w.Commit(state.ClearGaps())
 	for _, edge := range state.LanesToFence(w.LastHeard) {
 		w.Commit(state.OpenGap(edge.Previous.Lane, w.LastHeard[edge.Previous.Lane]))
 	}
 }
 
-// Offer signs a fact and submits it, as the named node.
+// Offer signs a fact and submits it, as the named node. Only a reveal has a blob.
 func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
 	w.SignAs(f, name)
-	switch f.(type) {
-	case *audit.Probe, *audit.ProbeReport, *audit.Note:
-		return w.offerToSave(f, name)
+	state := w.State()
+	switch f := f.(type) {
+	case *audit.Amendment:
+		return w.Decide(Proposal{state.NextSlot(audit.Chain, 0), audit.Marshal(f)})
+	case *audit.Reveal:
+		if sha256.Sum256(blob) != f.Blob {
+			blob = nil
+		}
+		if err := cmp.Or(f.Verify(w.Accord), state.AdmitReveal(name, f, blob)); err != nil || state.Reveal(f.Epoch, f.Index) != nil {
+			return err
+		}
+		return w.Decide(w.ProposeBatch(f.Epoch, *f))
 	}
-	_, t, err := w.State().Admit(rules.Offer{Caller: name, Data: audit.Marshal(f), Blobs: rules.NewBlobSet(blob)})
-	if t != nil {
-		if result := w.Commit(*t)[0]; !result.OK {
-			return rules.ConflictError(f, result.Conflict)
+	if _, err := state.Admit(name, audit.Marshal(f)); err != nil {
+		return err
+	}
+	for _, o := range w.Observers.Observers {
+		if probe, ok := f.(*audit.Probe); ok {
+			o.Probed(probe)
 		}
 	}
-	return err
+	w.Save(f, "")
+	return nil
 }
 
 // Open claims a tap's next lane, and ends its last.
@@ -196,9 +209,9 @@ func (w *World) HeadAt(id audit.LaneID, size uint64) audit.Head {
 	return head
 }
 
-// ProposeSeal cuts the lanes, and returns the transaction that would seal the open epoch. The ages are as for
+// ProposeSeal cuts the lanes, and proposes a seal of the open epoch. The ages are as for
 // [rules.State.BeginReport].
-func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
+func (w *World) ProposeSeal(age, before time.Duration) Proposal {
 	cut, report := rules.Cut{Edges: w.State().Edges()}, w.State().BeginReport(age, before)
 	for _, edge := range cut.Edges {
 		head := w.Head(edge.Previous.Lane)
@@ -208,38 +221,14 @@ func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
 		w.SignAs(report, name)
 		cut.Reports = append(cut.Reports, *report)
 	}
-	t, err := w.State().NextSeal(cut)
+	seal, err := w.State().NextSeal(cut)
 	must(w.T, err)
-	return t
-}
-
-// Cosign has each named replica cosign every seal.
-func (w *World) Cosign(replicas ...string) {
-	for _, name := range replicas {
-		must(w.T, w.TryCosign(name))
-	}
-}
-
-// TryCosign has a replica cosign seals until there are no more, or until it refuses one. It then saves any exhibit against that seal.
-func (w *World) TryCosign(name string) error {
-	for {
-		state := w.As(name)
-		seal, err := state.NextToCosign(name, w.Cosigned[name])
-		if err != nil && state.FalseSealExhibit(seal) != nil {
-			w.Save(state.FalseSealExhibit(seal), name)
-		}
-		if err != nil || seal == nil {
-			return err
-		}
-		w.Cosigned[name] = w.Cosigned[name].After(seal)
-		w.Commit(state.Cosign(seal))
-	}
+	return Proposal{w.State().NextSlot(audit.Chain, 0), audit.Marshal(seal)}
 }
 
 // Publish seals an epoch of the usual length, and has a majority cosign it.
 func (w *World) Publish() uint64 {
-	w.Commit(w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0))
-	w.Cosign("replica-0", "replica-1")
+	must(w.T, w.Decide(w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0)))
 	return w.State().LastSealed()
 }
 
@@ -252,11 +241,15 @@ func (w *World) OfficeDraw(epoch uint64) *audit.Draw {
 
 // Draw draws an epoch, or returns why the replicas refuse.
 func (w *World) Draw(epoch uint64) error {
-	d := w.OfficeDraw(epoch)
-	picked, err := w.State().AdmitDraw(d)
-	if err != nil {
+	d := &audit.Draw{Epoch: epoch}
+	if w.State().Seal(epoch) != nil {
+		d = w.OfficeDraw(epoch)
+	}
+	if err := w.State().AdmitDraw(d); err != nil {
 		return err
 	}
+	picked, err := d.Samples(w.Accord, w.State().Seal(epoch))
+	must(w.T, err)
 	w.Proofs[epoch] = nil
 	for _, sample := range picked {
 		s := w.Lanes[sample.Lane]
@@ -264,7 +257,7 @@ func (w *World) Draw(epoch uint64) error {
 		tree := s.Tree(w.State().Seal(epoch).Entry(sample.Lane).Head.Size)
 		w.Proofs[epoch] = append(w.Proofs[epoch], audit.Proof{Index: uint64(at), Record: s.Records[at], Path: tree.AppendPath(nil, at)})
 	}
-	w.Commit(w.State().RecordDraw(*d, picked, nil))
+	w.Save(d, "")
 	return nil
 }
 
@@ -282,25 +275,6 @@ func (w *World) DrawnEpoch() uint64 {
 // Reveal offers an opening as tap-0.
 func (w *World) Reveal(epoch uint64, index uint32, blob string) error {
 	return w.Offer(&audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "tap-0", []byte(blob))
-}
-
-// SignLapses has a majority of replicas sign the lapses of every epoch whose deadline has passed in ledger time, as
-// they do if a tap has been standing by all along.
-func (w *World) SignLapses() {
-	state := w.State()
-	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
-		for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
-			if state.Unrevealed(epoch) > 0 && state.Now() > state.Deadline(epoch) {
-				w.Commit(w.As(name).SignLapses(epoch, name, nil)...)
-			}
-		}
-	}
-}
-
-// EnforceDeadlines calls SignLapses, and then returns the coordinator's transactions for the deadlines.
-func (w *World) EnforceDeadlines() []kv.Txn {
-	w.SignLapses()
-	return w.State().EnforceDeadlines()
 }
 
 // RevealAll posts an opening for each of an epoch's challenges.
@@ -328,15 +302,14 @@ func (w *World) VoteAll(epoch uint64, reason audit.Reason, checkers ...int) {
 	}
 }
 
-// Archive freezes and archives an epoch, whose bundle must verify.
+// Archive archives an epoch. If it lacks votes, it first lets the grace pass.
 func (w *World) Archive(epoch uint64) {
-	w.Commit(rules.Freeze(epoch))
+	w.Commit(w.State().NoteVerdicts(new(rules.VoteCountCache)))
+	if state := w.State(); !state.MayArchive(epoch, state.CountVotes(epoch)) {
+		w.Skip(w.Accord.Policy.Grace.Duration)
+	}
 	w.Observe()
-	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
-	must(w.T, bundle.Verify(w.Accord))
-	w.Commit(w.State().Archive(epoch, sha256.Sum256(audit.Marshal(bundle)), rules.Chunks{{1}, {2}}))
-	w.bundles[epoch] = bundle
-	delete(w.Proofs, epoch)
+	must(w.T, w.Decide(w.ProposeArchive(epoch)))
 }
 
 // Probe submits a checker's probe of a lane.

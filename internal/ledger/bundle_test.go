@@ -1,19 +1,17 @@
-package evidence
+package ledger
 
 import (
 	"iter"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// In these tests replica-0 lies about its saved bundle (P9).
+// In these tests replica-0 lies about a bundle (P9).
 
 // revote has some checkers vote again on a challenge.
 func revote(c *nodetest.Cluster, ch *audit.Challenge, reason audit.Reason, checkers int) {
@@ -38,7 +36,7 @@ func signedBy(c *nodetest.Cluster, name string, b *audit.Bundle) iter.Seq[[]byte
 	return nodetest.Chunks(b)
 }
 
-func TestALiarCannotSpoilTheExportOfASavedBundle(t *testing.T) {
+func TestALiarCannotSpoilTheExportOfABundle(t *testing.T) {
 	for name, lie := range map[string]func(*audit.Bundle){
 		"later matches in place of the mismatch": func(b *audit.Bundle) { b.Challenges[0].Votes = nil },
 		"more challenges than were drawn":        func(b *audit.Bundle) { b.Challenges = append(b.Challenges, b.Challenges...) },
@@ -51,10 +49,10 @@ func TestALiarCannotSpoilTheExportOfASavedBundle(t *testing.T) {
 					early.Challenges[1+i].Votes = nil
 				}
 				lie(late)
-				c.ServeSaved("replica-0", signedBy(c, "replica-0", late))
-				c.ServeSaved("replica-1", signedBy(c, "replica-1", early))
-				c.ServeSaved("replica-2", nil)
-				b, err := ledger.New(c.Self("office-0")).Failure(t.Context(), 1)
+				c.ServeBundle("replica-0", signedBy(c, "replica-0", late))
+				c.ServeBundle("replica-1", signedBy(c, "replica-1", early))
+				c.ServeBundle("replica-2", nil)
+				b, err := New(c.Self("office-0")).Bundle(t.Context(), 1)
 				if err != nil || b.Count(c.Accord).Failures() != 1 {
 					t.Errorf("the export lacks the mismatch; the error is %v", err)
 				}
@@ -63,7 +61,7 @@ func TestALiarCannotSpoilTheExportOfASavedBundle(t *testing.T) {
 	}
 }
 
-func TestALiarsSavedBundleCannotFrameTheOperator(t *testing.T) {
+func TestALiarsBundleCannotFrameTheOperator(t *testing.T) {
 	for name, lie := range map[string]func(*nodetest.Cluster, *audit.Challenge){
 		"votes with another reason": func(_ *nodetest.Cluster, ch *audit.Challenge) {
 			ch.Votes[0].Reason, ch.Votes[1].Reason = audit.TextDiffers, audit.TextDiffers
@@ -88,12 +86,9 @@ func TestALiarsSavedBundleCannotFrameTheOperator(t *testing.T) {
 				c := nodetest.New(t, nil)
 				b := matchedEpoch(c)
 				lie(c, &b.Challenges[0])
-				c.ServeSaved("replica-0", signedBy(c, "replica-0", b))
-				c.ServeSaved("replica-1", nil)
-				c.ServeSaved("replica-2", nil)
-				reading := NewReader(c.Self("office-0"), "").Salvage(t.Context(), new(Reading))
-				if s := reading.Standing(c.Accord, time.Time{}, reading.Doubt(time.Now())); s.Overall != audit.ComplianceUnconfirmed {
-					t.Errorf("the standing is %s: %s", s.Overall, s.Because)
+				c.ServeBundle("replica-0", signedBy(c, "replica-0", b))
+				if b, err := New(c.Self("office-0")).Pinned("replica-0").Bundle(t.Context(), 1); err == nil && b.Count(c.Accord).Failures() > 0 {
+					t.Error("the bundle has a failed verdict")
 				}
 			})
 		})
@@ -103,8 +98,8 @@ func TestALiarsSavedBundleCannotFrameTheOperator(t *testing.T) {
 func TestAReaderStopsReadingAnEndlessBundle(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := nodetest.New(t, nil)
-		c.ServeSaved("replica-0", slices.Values(slices.Repeat([][]byte{make([]byte, 1<<20)}, 100)))
-		_, err := ledger.New(c.Self("office-0")).Pinned("replica-0").Failure(t.Context(), 1)
+		c.ServeBundle("replica-0", slices.Values(slices.Repeat([][]byte{make([]byte, 1<<20)}, 100)))
+		_, err := New(c.Self("office-0")).Pinned("replica-0").Bundle(t.Context(), 1)
 		if err == nil || !strings.Contains(err.Error(), "sent more than") {
 			t.Errorf("the error is %v", err)
 		}

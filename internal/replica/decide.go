@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/failpoint"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// This file takes a slot through the four steps of rules/slots.go: propose, endorse, break the tie, cosign. Every step may be
+// repeated, by any replica. A proposer that dies before Raft has its value leaves nothing. After that, another finishes the slot.
+
+// takeOver is how long the other replicas leave a decision to the one that made the last of its kind. That is no lease: rival
+// proposers only waste work.
+const takeOver = time.Second
+
+// turn returns how long this replica waits before it proposes what is due, if the named one made the last proposal.
+func (r *replica) turn(last string) time.Duration {
+	names := r.self.Accord().Names(audit.Replica)
+	switch {
+	case r.options.Hurry:
+		return -rules.TickEvery
+	case r.self.Name == cmp.Or(last, names[0]):
+		return 0
+	}
+	return takeOver + rules.TickEvery*time.Duration(slices.Index(names, r.self.Name))
+}
+
+// A wait times how long a slot has been due. The zero value is ready.
+type wait struct {
+	slot  audit.Slot
+	since time.Time
+}
+
+// isOver reports whether the slot has been the one passed to it for at least d.
+func (w *wait) isOver(slot audit.Slot, d time.Duration) bool {
+	if w.slot != slot {
+		*w = wait{slot, time.Now()}
+	}
+	return time.Since(w.since) >= d
+}
+
+// decide proposes a value, and returns nil once the slot has a certificate, which may be for another value. With no value, it
+// only finishes a slot that Raft has already.
+func (r *replica) decide(ctx context.Context, slot audit.Slot, value []byte) error {
+	deciding, stop := context.WithTimeout(ctx, roundLimit)
+	defer stop()
+	go func() {
+		r.await(deciding, r.local(), func(state rules.State) bool { return state.IsDecided(slot) })
+		stop()
+	}()
+	if err := r.certify(deciding, slot, value); err != nil {
+		if state, _ := r.fresh(ctx); state.View == nil || !state.IsDecided(slot) {
+			return fmt.Errorf("deciding %s: %v", slot, err)
+		}
+	}
+	return r.spread(ctx, r.local())
+}
+
+// certify saves a slot's certificate on this replica.
+func (r *replica) certify(ctx context.Context, slot audit.Slot, value []byte) error {
+	chosen, _ := r.chosen(slot)
+	if chosen == nil {
+		proposal := &audit.Certificate{Slot: slot, Value: value}
+		signatures, err := r.gather(ctx, proposal)
+		if err != nil {
+			return err
+		}
+		proposal.SetSignatures(signatures)
+		if chosen, err = r.breakTie(ctx, proposal); err != nil {
+			return err
+		}
+	}
+	chosen.Cosigned = true
+	signatures, err := r.gather(ctx, chosen)
+	if err == nil {
+		r.save(rules.Certify(chosen, signatures))
+	}
+	return err
+}
+
+// gather returns a majority's endorsements of f's value, or their cosignatures if f.Cosigned is set. It gets them twice, since
+// each says that its signer holds something.
+func (r *replica) gather(ctx context.Context, f *audit.Certificate) (signatures []audit.Signed, _ error) {
+	request, remote, own := &pb.Data{Data: audit.Marshal(f)}, pb.ReplicaClient.Endorse, r.endorse
+	if f.Cosigned {
+		request.Data, remote, own = audit.Marshal(&audit.Certificate{Slot: f.Slot}), pb.ReplicaClient.Cosign, r.cosign
+	}
+	var signed sync.Map // from a replica's name to its audit.Signed
+	asked := *f         // The caller changes f while slow calls are still running.
+	names, err := quorum.Twice(ctx, r.self.Accord().Names(audit.Replica), func(ctx context.Context, name string) (run uint64, err error) {
+		var reply *pb.Facts
+		if name == r.self.Name {
+			reply, err = r.answerProposer(ctx, name, request, own)
+		} else {
+			reply, err = remote(pb.NewReplicaClient(r.self.RPC.Dial(name)), ctx, request)
+		}
+		if err != nil || len(reply.Facts) != 1 {
+			return 0, cmp.Or(err, errors.New("no signature"))
+		}
+		signature, err := rules.SignatureIn(r.self.Accord(), &asked, name, reply.Facts[0])
+		if err == nil {
+			signed.Store(name, signature)
+		}
+		return reply.Run, err
+	})
+	for _, name := range names[:min(len(names), r.self.Accord().Majority())] {
+		signature, _ := signed.Load(name)
+		signatures = append(signatures, signature.(audit.Signed))
+	}
+	return signatures, err
+}
+
+// A signing is a replica's part in a slot. It returns the statement that the replica has signed.
+type signing func(ctx context.Context, proposer string, f *audit.Certificate) (audit.Fact, error)
+
+func (s service) Endorse(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
+	return s.answerPeer(ctx, req, s.endorse)
+}
+
+func (s service) Cosign(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
+	return s.answerPeer(ctx, req, s.cosign)
+}
+
+func (s service) answerPeer(ctx context.Context, req *pb.Data, sign signing) (*pb.Facts, error) {
+	reply, err := inQueue(ctx, &s.queue, rules.State{}, func(rules.State) (*pb.Facts, error) {
+		return s.answerProposer(ctx, rpc.Caller(ctx).Name, req, sign)
+	})
+	return reply, toStatus(err)
+}
+
+// answerProposer first copies the proposer's facts, on which the slot rests, and syncs them before anything signed leaves.
+func (r *replica) answerProposer(ctx context.Context, proposer string, req *pb.Data, sign signing) (*pb.Facts, error) {
+	f := new(audit.Certificate)
+	if err := cmp.Or(r.checkReady(), context.Cause(r.self.Current()), audit.Unmarshal(req.Data, f)); err != nil {
+		return nil, err
+	}
+	if proposer != r.self.Name {
+		if _, err := r.copyPeer(ctx, proposer, 0); err != nil {
+			return nil, fmt.Errorf("%v", err)
+		}
+	}
+	signed, err := sign(ctx, proposer, f)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Facts{Facts: [][]byte{audit.Marshal(signed)}, Run: r.runID}, r.store.Sync()
+}
+
+// endorse checks a proposal, and makes sure that this replica holds the data behind it.
+func (r *replica) endorse(ctx context.Context, proposer string, f *audit.Certificate) (audit.Fact, error) {
+	e := (&audit.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
+	// The second pass need not check all again. One entry for each proposer and matter is enough for that.
+	memo := fmt.Sprint(proposer, f.Slot.Matter)
+	if last, _ := r.endorsed.Load(memo); last != *e {
+		if err := r.checkProposal(ctx, f); err != nil {
+			if ctx.Err() == nil && !errors.Is(err, rules.ErrDecided) && !errors.Is(err, rules.ErrNotYet) {
+				r.refusals.Do(func() {
+					r.self.Log.Warn("refusing to endorse a proposal", "by", proposer, "slot", f.Slot, "reason", err)
+				})
+			}
+			return nil, err
+		}
+		r.endorsed.Store(memo, *e)
+	}
+	r.sign(e)
+	return e, nil
+}
+
+func (r *replica) checkProposal(ctx context.Context, f *audit.Certificate) error {
+	state := r.local()
+	data, err := state.CheckProposal(f.Slot, f.Value)
+	switch {
+	case err != nil:
+		return err
+	case data.Seal != nil:
+		return r.holdRecords(ctx, data.Seal, state.Seal(data.Seal.Epoch-1))
+	case data.Archive != nil:
+		return r.checkBundle(ctx, state, data.Archive)
+	}
+	return r.holdOpenings(ctx, f.Slot.Epoch, data.Openings)
+}
+
+// awaitBlobs returns nil once this replica has its own copy of each of some blobs. The proposer waited only for a majority to store
+// them, so they may still be on their way.
+func (r *replica) awaitBlobs(ctx context.Context, epoch uint64, hashes []audit.Hash) error {
+	for giveUp := time.Now().Add(time.Second); ; {
+		if !slices.ContainsFunc(hashes, func(hash audit.Hash) bool { return r.lanes.BlobSize(epoch, hash) == 0 }) {
+			return nil
+		}
+		if time.Now().After(giveUp) || !sleep.For(ctx, 10*time.Millisecond) {
+			return fmt.Errorf("%w: this replica lacks a blob that the proposal names", rules.ErrNotYet)
+		}
+	}
+}
+
+// cosign signs what Raft chose for a slot. Syncing the note of that is the commit point: afterwards this replica can only sign
+// the same value again.
+func (r *replica) cosign(ctx context.Context, _ string, f *audit.Certificate) (cosignature audit.Fact, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	if f.Slot.Matter == audit.Chain {
+		select {
+		case <-r.mayCosign: // After a start, the office first gets a chance to show that the disks are old copies (see loss.go).
+		case <-ctx.Done():
+			return nil, errors.New("waiting for the office's reminder")
+		}
+	}
+	chosen, err := r.awaitChosen(ctx, f.Slot)
+	if err := cmp.Or(r.lost(), err); err != nil {
+		return nil, err
+	}
+	r.change(func(state rules.State) (change kv.Txn) {
+		cosignature, change, err = state.Cosign(f.Slot, chosen)
+		return change
+	})
+	failpoint.At("cosign")
+	return cosignature, err
+}
+
+// finishSlots returns the task that gets certificates for the values that Raft has, if their proposers have not.
+func (r *replica) finishSlots() task {
+	var waits map[audit.Slot]time.Time
+	return func(ctx context.Context, state rules.State) (errs error) {
+		before := waits
+		waits = map[audit.Slot]time.Time{}
+		for _, slot := range state.OpenSlots() {
+			if chosen, _ := r.chosen(slot); chosen != nil {
+				waits[slot] = cmp.Or(before[slot], time.Now())
+				if time.Since(waits[slot]) > takeOver {
+					errs = errors.Join(errs, r.decide(ctx, slot, nil))
+				}
+			}
+		}
+		return errs
+	}
+}
+
+// Submit has the replicas decide on an amendment, or on a tap's reveals.
+func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
+	return answerQueued(ctx, s, s.fresh, func(rules.State) (*pb.Results, error) {
+		if len(req.Facts) == 0 || len(req.Facts) > quorum.MaxBatch || len(req.Blobs) > len(req.Facts) {
+			return nil, errBatch
+		}
+		caller := rpc.Caller(ctx)
+		if caller.Role == audit.Tap {
+			results, err := s.reveal(ctx, caller.Name, req)
+			return s.resultsReply(results), err
+		}
+		m := new(audit.Amendment)
+		if len(req.Facts) != 1 || audit.Unmarshal(req.Facts[0], m) != nil || m.Signer != caller.Name {
+			return nil, rejected(errors.New("the office may submit one amendment that it signed"))
+		}
+		result, err := s.amend(ctx, m)
+		return s.resultsReply([]error{result}), err
+	})
+}
+
+// amend proposes an amendment for each slot of the chain, until it gets one or can no longer.
+func (r *replica) amend(ctx context.Context, m *audit.Amendment) (result, _ error) {
+	for {
+		state := r.local()
+		if held := state.Amendments(); 0 < m.Number && m.Number <= uint64(len(held)) {
+			if !bytes.Equal(audit.Marshal(&held[m.Number-1]), audit.Marshal(m)) {
+				result = rules.ErrConflict
+			}
+			return result, r.spread(ctx, state)
+		}
+		if refusal := state.CheckAmendment(m); refusal != nil {
+			return refusal, nil
+		}
+		failpoint.At("admit")
+		if err := r.decide(ctx, state.NextSlot(audit.Chain, 0), audit.Marshal(m)); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"bytes"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/test/support/longtest"
+)
+
+// A liar can put anything into Raft. So one function reads it, and only what takes a slot to its certificate calls that.
+func TestOneFunctionReadsRaft(t *testing.T) {
+	allowed := map[string][]string{
+		"raft.Local":  {"chosen", "breakTie"},
+		"raft.Commit": {"breakTie"},
+		"chosen":      {"awaitChosen", "certify", "finishSlots"},
+		"awaitChosen": {"breakTie", "cosign"},
+	}
+	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.HandOver"}
+	files, err := filepath.Glob("*.go")
+	must(t, err)
+	for _, path := range slices.DeleteFunc(files, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		must(t, err)
+		var function string
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.FuncDecl:
+				function = node.Name.Name
+			case *ast.SelectorExpr:
+				name := node.Sel.Name
+				if of, ok := node.X.(*ast.SelectorExpr); ok && of.Sel.Name == "raft" {
+					name = "raft." + name
+				}
+				guarded := allowed[name] != nil || strings.HasPrefix(name, "raft.") && !slices.Contains(harmless, name)
+				if guarded && !slices.Contains(allowed[name], function) {
+					t.Errorf("%s: %s uses %s", path, function, name)
+				}
+			}
+		}
+	}
+}
+
+// TestPlantedFaultsAreCaught breaks one rule at a time, in a copy of the source, and requires that the rule's test fails.
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	longtest.Only(t)
+	const quorum = "../../core/quorum"
+	for _, p := range []struct{ name, file, right, wrong, folder, test string }{
+		{"no second pass", quorum + "/majority.go", "h.from <= moment.from && moment.from <= h.until", "true", quorum, "TestAWriteThatHasReturned"},
+		{"no catch-up", "lanes/join.go", "err := inc.Facts.Copy(ctx, names)", "err := inc.Facts.Copy(ctx, names[:0])", ".", "TestAReplicaCountsInNoMajority"},
+		{"cosigning twice", "rules/slots.go", "before != nil && before.Value != e.Value", "before != nil && false", ".", "TestAReplicaCosignsOneValue"},
+		{"cosigning unendorsed", "rules/slots.go", " || chosen.Verify(s.Accord) != nil", "", ".", "TestNothingIsCosigned"},
+		{"endorsing unchecked", "decide.go", "err := r.checkProposal(ctx, f)", "err := error(nil)", ".", "TestNothingIsCosigned"},
+		{"endorsing an opening unheld", "decide.go", "f.Slot.Epoch, data.Openings)", "f.Slot.Epoch, nil)", ".", "TestNothingIsCosigned"},
+		{"endorsing a bundle unheld", "archive.go", "r.awaitBlobs(ctx, lanes.Permanent, a.Chunks)", "error(nil)", ".", "TestNoBundleIsArchived"},
+		{"archiving within the grace", "rules/archive.go", "&& !s.graceIsOver(epoch, 0)", "&& false", ".", "TestNoEpochIsArchivedBefore"},
+		{"pruning a vote that the bundle lacks", "rules/archive.go", "!a.lacks(s.Accord, votes(epoch).parse(e))", "a != nil", ".", "TestThirdVotes"},
+		{"signing lapses without asking the others", "reveals.go", "if _, err := r.fresh(ctx); err != nil {", "if err := ctx.Err(); err != nil {", ".", "TestAReplicaSignsNoLapse"},
+		{"taking a hidden seal for a loss", "rules/loss.go", "co.LogRoot == accepted.LogRoot()", "co == nil", ".", "TestALiarCannotMakeTheReplicasPass"},
+		{"believing an archive without its certificate", "../ledger/majority.go", "	if len(p.Facts) != 1 ||", "if err != nil {\nreturn 1 << 20, nil\n}\nif len(p.Facts) != 1 ||", "../../test/age", "TestAReadingCostsItsPeriod"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(p.file)
+			must(t, err)
+			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+p.test, p.folder).CombinedOutput()
+			if !bytes.Contains(out, []byte("--- FAIL: "+p.test)) {
+				t.Errorf("not caught:\n%s", out)
+			}
+		})
+	}
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/failpoint"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// This file settles an epoch's challenges. It gets certificates for the taps' openings, and for misses once a deadline has passed.
+// rules/reveals.go explains the batches, and rules/deadline.go the deadlines.
+
+// writeGrace is how long a replica goes on with a tap's openings after the tap has hung up. They would otherwise take room,
+// and never be judged.
+const writeGrace = 5 * time.Second
+
+// reveal decides on a tap's reveals, which must be of one epoch, and returns a result for each.
+//
+// A majority holds each opening before a batch names it. The batch's certificate is the commit point. A crash before it
+// leaves only blobs, and the tap offers the openings again.
+func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission) ([]error, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
+	defer cancel()
+	defer context.AfterFunc(caller, func() { time.AfterFunc(writeGrace, cancel) })()
+	reveals, blobs := make([]audit.Reveal, len(req.Facts)), map[audit.Hash][]byte{}
+	for i, data := range req.Facts {
+		if audit.Unmarshal(data, &reveals[i]) != nil || reveals[i].Epoch != reveals[0].Epoch {
+			return nil, rejected(errors.New("a tap may submit reveals of one epoch"))
+		}
+	}
+	for _, blob := range req.Blobs {
+		blobs[sha256.Sum256(blob)] = blob
+	}
+	// Vaults may hand one opening to many taps, each of which encrypts it to a different blob. Taking an epoch's calls one at a time
+	// keeps this replica from storing more than one of those.
+	epoch := reveals[0].Epoch
+	turn := &r.revealing[epoch%uint64(len(r.revealing))]
+	turn.Lock()
+	defer turn.Unlock()
+	results := make([]error, len(reveals))
+	verifyEach(len(reveals), func(i int) { results[i] = reveals[i].Verify(r.self.Accord()) })
+	for stored := false; ; stored = true {
+		var batch audit.Batch
+		state, named := r.local(), map[audit.Hash][]byte{}
+		for i, reveal := range reveals {
+			results[i] = cmp.Or(results[i], state.AdmitReveal(tap, &reveal, blobs[reveal.Blob]))
+			if results[i] == nil && state.Reveal(epoch, reveal.Index) == nil {
+				batch = append(batch, reveal)
+			}
+		}
+		if len(batch) == 0 {
+			return results, r.spread(ctx, state)
+		}
+		slices.SortStableFunc(batch, func(x, y audit.Reveal) int { return cmp.Compare(x.Index, y.Index) })
+		batch = slices.CompactFunc(batch, func(x, y audit.Reveal) bool { return x.Index == y.Index })
+		for _, reveal := range batch {
+			named[reveal.Blob] = blobs[reveal.Blob]
+		}
+		if !stored {
+			if err := r.putOpenings(ctx, epoch, slices.Collect(maps.Values(named))); err != nil {
+				return nil, err
+			}
+		}
+		failpoint.At("admit")
+		if err := r.decide(ctx, state.NextSlot(audit.Reveals, epoch), batch.Marshal()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// putOpenings stores an epoch's openings on a majority. If there is no room, it notes that, so that the vaults are not called late.
+func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte) error {
+	err := r.lanes.Writable(ctx, epoch) // Otherwise a minority that has room would fill up with blobs that no reveal names.
+	if err == nil {
+		_, err = r.lanes.PutBlobs(ctx, epoch, blobs...)
+	}
+	if errors.Is(err, lanes.ErrFull) {
+		r.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(epoch) })
+	}
+	return err
+}
+
+// keepNotes is the task that brings this replica's notes of the time up to date, and decides whether overdue reveals must stop
+// service. It leaves that answer in r.stalled, so that a tap's append need only read that.
+func (r *replica) keepNotes(_ context.Context, state rules.State) error {
+	// As a disk fills, it refuses the openings of every epoch but the oldest, and then those too.
+	for epoch := state.LastArchived() + 1; epoch <= state.LastArchived()+2; epoch++ {
+		if errors.Is(r.lanes.HasRoom(epoch), lanes.ErrFull) {
+			r.change(func(state rules.State) kv.Txn { return state.NoteNoRoom(epoch) })
+			break
+		}
+	}
+	verdicts := state.NoteVerdicts(&r.counts) // Counting is slow, so it is done before the store is locked.
+	r.change(func(rules.State) kv.Txn { return verdicts }, rules.State.Date, r.stopwatch.SaveUnfetched)
+	state = r.local()
+	r.stopwatch.Follow(state)
+	r.stalled.Store(state.StalledEpoch())
+	return nil
+}
+
+// enforceDeadlines returns the task that signs this replica's lapses, and proposes the misses that a majority's lapses make.
+func (r *replica) enforceDeadlines() task {
+	var due wait
+	return func(ctx context.Context, state rules.State) error {
+		if len(r.stopwatch.Lapsed(state)) == 0 {
+			return nil
+		}
+		if _, err := r.fresh(ctx); err != nil { // This replica may have missed an opening.
+			return err
+		}
+		state = r.local()
+		r.stopwatch.Follow(state)
+		epochs := r.stopwatch.Lapsed(state)
+		for _, epoch := range epochs {
+			if err := r.saveOwn(state.SignLapses(epoch, r.self.Name)...); err != nil {
+				return err
+			}
+		}
+		if len(epochs) == 0 || !due.isOver(audit.Slot{Matter: audit.Reveals, Epoch: epochs[0]}, r.turn(lastSealer(state))) {
+			return r.spread(ctx, r.local())
+		}
+		for _, epoch := range epochs {
+			for {
+				state = r.local()
+				misses := state.Misses(epoch)
+				if len(misses) == 0 {
+					break
+				}
+				if err := r.decide(ctx, state.NextSlot(audit.Reveals, epoch), misses.Marshal()); err != nil {
+					return err
+				}
+			}
+			if state.Unrevealed(epoch) > 0 { // No epoch is missed before an earlier one.
+				break
+			}
+		}
+		return r.spread(ctx, state)
+	}
+}

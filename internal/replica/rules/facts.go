@@ -1,0 +1,205 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// This file says which facts go into a replica's store, and what each adds to the replica's own notes. The same rules apply
+// whoever brings a fact. A replica keeps the first under each key, or the later version where there are versions, and removes
+// nothing on another's word.
+
+// Genesis returns the change that marks a store as having lost nothing.
+func Genesis() kv.Txn { return put(wholeKey.entry("")) }
+
+// Damaged returns the change that takes that mark away.
+func Damaged() kv.Txn { return kv.Txn{DeletePrefix: []string{wholeKey.name}} }
+
+// IsWhole reports whether the store has that mark.
+func (s State) IsWhole() bool { return wholeKey.exists(s) }
+
+// keyFor returns the key under which a fact belongs, or "" if replicas keep no such fact.
+func (s State) keyFor(f audit.Fact) string {
+	switch f := f.(type) {
+	case *audit.LaneClaim:
+		if first := s.LaneClaim(f.Lane); first != nil && first.Nonce != f.Nonce {
+			return rivalClaims.at(f.Lane).name
+		}
+	case *audit.Vote:
+		return fmt.Sprintf("%s/%d", f.Key(), f.Reason)
+	case *audit.Probe:
+		if f.Outcome != audit.ProbeBypass && f.Outcome != audit.ProbeUnproven {
+			return ""
+		}
+	case *audit.Certificate:
+		if !f.Cosigned {
+			return ""
+		}
+	case *audit.Seal, *audit.Amendment, *audit.Reveal, *audit.Summary, *audit.Endorsement: // These count only within a certificate.
+		return ""
+	}
+	return f.Key()
+}
+
+// Lacks reports whether f would be news to this replica, provided that it verifies.
+func (s State) Lacks(f audit.Fact) bool {
+	key := s.keyFor(f)
+	has := key == "" || s.HasSaved(key)
+	switch f := f.(type) {
+	case *audit.Published:
+		return !has && f.Seal.Epoch > s.LastForgotten()
+	case *audit.Cosignature:
+		return !has && f.Epoch > s.LastSealed()
+	case *audit.Certificate:
+		return !has && (f.Slot.Matter == audit.Chain || !s.IsDecided(f.Slot)) // A later seal may have come first.
+	case *audit.Draw:
+		return !has && f.Epoch > s.LastArchived()
+	case *audit.Lapse:
+		return !has && f.Epoch > s.LastArchived()
+	case *audit.Vote:
+		return !has && (f.Epoch > s.LastArchived() || s.Archive(f.Epoch).lacks(s.Accord, f))
+	case *audit.Attestation:
+		return !has || f.Replaces(keyOf(f).get(s))
+	case *audit.Measurement, *audit.Incident:
+		more := audit.IncidentOf(f)
+		held := s.incident(more.Topic)
+		return held.With(more) != held
+	case *audit.Watch:
+		return !has || f.To > keyOf(f).get(s).To
+	case *audit.ProbeReport:
+		return !has || f.Version > keyOf(f).get(s).Version
+	}
+	return !has
+}
+
+// Wanted returns the fact that data encodes, if that is valid and this replica lacks it, and otherwise nil.
+//
+// A liar can pad its own facts. One that is larger than a page could make the pages that it is in too large to send, for ever.
+func (s State) Wanted(data []byte) audit.Fact {
+	if len(data) > audit.MaxPageBytes {
+		return nil
+	}
+	if f, err := audit.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
+		return f
+	}
+	return nil
+}
+
+// checkPlace returns an error unless the store has what a fact follows from. An honest replica lists its facts in the order in
+// which it saved them, so none of those is refused. A liar can thus store nothing about an epoch that is still ahead.
+//
+// Seals may come in any order, since the replica that lists them may have forgotten the earlier ones.
+func (s State) checkPlace(f audit.Fact) error {
+	ok := true
+	switch f := f.(type) {
+	case *audit.LaneClaim:
+		ok = f.Lane.Number <= s.LatestLane(f.Lane.Tap)+1
+	case *audit.Cosignature:
+		ok = f.Epoch == s.LastSealed()+1
+	case *audit.Certificate:
+		next := s.NextSlot(f.Slot.Matter, f.Slot.Epoch)
+		ok = f.Slot.Number == next.Number && (f.Slot.Matter == audit.Chain || f.Slot == next)
+	case *audit.Draw:
+		seal := s.Seal(f.Epoch)
+		ok = seal != nil && seal.Root() == f.Root
+	case *audit.Lapse:
+		ok = f.Index < s.ChallengeCount(f.Epoch)
+	case *audit.Vote:
+		r := s.Reveal(f.Epoch, f.Index)
+		ok = r != nil && r.Blob == f.Blob || f.Epoch <= s.LastArchived()
+	}
+	if !ok {
+		return fmt.Errorf("%w: this replica has nothing for %s to follow from", ErrNotYet, f.Key())
+	}
+	return nil
+}
+
+// Save returns the change that adds a verified fact, which is empty if the store has the fact or no place for it.
+func (s State) Save(f audit.Fact) (change kv.Txn) {
+	if !s.Lacks(f) || s.checkPlace(f) != nil {
+		return change
+	}
+	if more := audit.IncidentOf(f); more != nil {
+		f = s.incident(more.Topic).With(more)
+	}
+	switch f := f.(type) {
+	case *audit.LaneClaim:
+		change = put(s.mark(claimedAt.named(f.Lane.Tap)))
+	case *audit.Published:
+		change = s.notePublished(&f.Seal)
+	case *audit.Draw:
+		n := uint32(s.Seal(f.Epoch).SampleCount(s.Accord))
+		change = put(reviews.at(f.Epoch).entry(review{challenges: n, unrevealed: n}), s.mark(drawTimes.at(f.Epoch)))
+	case *audit.Certificate:
+		switch f.Slot.Matter {
+		case audit.Reveals:
+			change = s.noteReveals(f)
+		case audit.Archive:
+			change = s.noteArchive(f)
+		}
+	}
+	change.Put = append(change.Put, kv.Entry{Key: s.keyFor(f), Value: audit.Marshal(f)})
+	return change
+}
+
+// Prune returns the change that deletes what certificates have made needless. Deletions do not reach the disk at once, so it must
+// also be applied to a store that has just been read.
+func (s State) Prune() (change kv.Txn) {
+	for _, table := range []struct {
+		names   []string
+		through uint64
+	}{
+		{[]string{cosignatures.name}, s.LastSealed()},
+		{[]string{batches.name, reviews.name, indexedReveals.name}, s.LastArchived()},
+		{[]string{drawTimes.name, openingTimes.name, noRoomTimes.name, verdictTimes.name}, s.LastArchived()},
+		{[]string{publishedSeals.name, lengths.name}, s.LastForgotten()},
+	} {
+		for _, name := range table.names {
+			for epoch := range byEpoch(name, raw).epochs(s) {
+				if epoch > table.through {
+					break
+				}
+				change.DeletePrefix = append(change.DeletePrefix, name+padded(epoch))
+			}
+		}
+	}
+	for epoch := range drawnEpochs.epochs(s) {
+		if epoch <= s.LastArchived() && s.Draw(epoch) != nil {
+			change.DeletePrefix = append(change.DeletePrefix, s.bundledKeys(epoch)...)
+		}
+	}
+	for e := range s.View.Range(cosigned.name, "") {
+		if slot := cosigned.parse(e).Slot; s.IsDecided(slot) {
+			change.DeletePrefix = append(change.DeletePrefix, e.Key)
+		}
+	}
+	return change
+}
+
+// HasSaved reports whether the store has a key.
+func (s State) HasSaved(key string) bool {
+	_, ok := s.View.Get(key)
+	return ok
+}
+
+// SavedPage returns up to limit encoded facts that were saved after a revision, oldest first, and the revision from which
+// to ask for the next page.
+func (s State) SavedPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.page(after, limit, func(e kv.Entry) bool { return !strings.HasPrefix(e.Key, own) })
+}
+
+// NotesPage is like [State.SavedPage], for the inspectors' notes.
+func (s State) NotesPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.page(after, limit, func(e kv.Entry) bool { return notes.contains(e.Key) })
+}
+
+// Attestations returns every attestation, encoded, and the revision at which the last of them was saved.
+func (s State) Attestations() (all [][]byte, revision uint64) {
+	for e := range s.View.Range(attestations.name, "") {
+		all, revision = append(all, e.Value), max(revision, e.Revision)
+	}
+	return all, revision
+}

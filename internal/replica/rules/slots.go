@@ -1,0 +1,177 @@
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Most facts need no agreement. Those that can have valid rivals each get a slot (see [audit.Slot]), which is decided in four steps:
+//
+//  1. Any replica proposes a value.
+//  2. A majority endorses it, each after [State.CheckProposal], and after making sure that it holds the data behind the value.
+//  3. The proposer writes the endorsed value to Raft, which keeps the first for each slot. That only breaks the tie.
+//  4. Each replica cosigns the value that its own copy of Raft has, with [State.Cosign]. A majority's cosignatures are the
+//     certificate, which is a fact like any other.
+//
+// Nothing has any effect before its certificate. A lying replica can write anything to Raft, or show each replica something
+// else. It can thereby keep a slot from being decided, but it cannot get one decided twice, or with a value that is not valid.
+
+// ErrDecided refuses a proposal for a slot that has its certificate.
+var ErrDecided = errors.New("the slot is decided")
+
+// NextSlot returns the first undecided slot of a matter. Only reveals need the epoch. If it is not under review,
+// they have no next slot, and the result's Epoch is 0.
+func (s State) NextSlot(m audit.Matter, epoch uint64) audit.Slot {
+	switch m {
+	case audit.Chain:
+		return audit.Slot{Matter: m, Epoch: s.LastSealed() + 1, Number: s.AmendmentCount()}
+	case audit.Archive:
+		return audit.Slot{Matter: m, Epoch: s.LastArchived() + 1}
+	}
+	if r, drawn := reviews.at(epoch).lookup(s); drawn {
+		return audit.Slot{Matter: m, Epoch: epoch, Number: r.batches}
+	}
+	return audit.Slot{Matter: m}
+}
+
+// OpenSlots returns the slots that could be decided next.
+func (s State) OpenSlots() []audit.Slot {
+	slots := []audit.Slot{s.NextSlot(audit.Chain, 0), s.NextSlot(audit.Archive, 0)}
+	for epoch := range reviews.epochs(s) {
+		if s.Unrevealed(epoch) > 0 {
+			slots = append(slots, s.NextSlot(audit.Reveals, epoch))
+		}
+	}
+	return slots
+}
+
+// IsDecided reports whether this replica knows that a slot has a certificate, or can never get one.
+func (s State) IsDecided(slot audit.Slot) bool {
+	next := s.NextSlot(slot.Matter, slot.Epoch)
+	if slot.Matter == audit.Chain {
+		return slot.Epoch < next.Epoch || slot.Number < next.Number
+	}
+	return slot.Epoch <= s.LastArchived() || slot.Number < next.Number
+}
+
+// checkNext returns an error unless a slot is the next of its matter.
+func (s State) checkNext(slot audit.Slot) error {
+	if s.IsDecided(slot) {
+		return fmt.Errorf("%s: %w", slot, ErrDecided)
+	}
+	if slot != s.NextSlot(slot.Matter, slot.Epoch) {
+		return fmt.Errorf("%w: %s is not the next slot", ErrNotYet, slot)
+	}
+	return nil
+}
+
+// Data is what a replica must have on its own disk before it endorses a proposal.
+type Data struct {
+	Seal     *audit.Seal  // its records
+	Openings []audit.Hash // blobs of the slot's epoch
+	Archive  *Archive     // its bundle, which must also pass [State.CheckBundle]
+}
+
+// CheckProposal checks a value for a slot, and returns the data that it rests on.
+func (s State) CheckProposal(slot audit.Slot, value []byte) (d Data, err error) {
+	if err := s.checkNext(slot); err != nil {
+		return d, err
+	}
+	amendment := new(audit.Amendment)
+	switch {
+	case slot.Matter == audit.Reveals:
+		d.Openings, err = s.checkBatch(slot, value)
+	case slot.Matter == audit.Archive:
+		d.Archive, err = archiveCodec.decode(value)
+	case audit.Unmarshal(value, amendment) == nil:
+		err = s.CheckAmendment(amendment)
+	default:
+		d.Seal = new(audit.Seal)
+		if err = audit.Unmarshal(value, d.Seal); err == nil {
+			err = s.checkSeal(d.Seal)
+		}
+	}
+	return d, err
+}
+
+// CheckAmendment lets terms change only for epochs that have not begun, so that a model cannot be declared after it was used.
+// Seals and amendments share their slots, so no seal can come between this check and the decision.
+func (s State) CheckAmendment(m *audit.Amendment) error {
+	a := s.certifiedAccord()
+	if next := a.AmendmentCount() + 1; m.Number != next {
+		return fmt.Errorf("the next amendment is number %d", next)
+	}
+	if err := cmp.Or(m.Verify(a), audit.CheckChange(a, m.Terms)); err != nil {
+		return err
+	}
+	if earliest := audit.EarliestEpoch(s.LastSealed()); m.From < earliest {
+		return fmt.Errorf("these terms can start at epoch %d or later", earliest)
+	}
+	return nil
+}
+
+// Cosign returns this replica's cosignature of the proposal that Raft chose for a slot, and the change that must be synced before
+// anybody is shown that. It refuses unless a majority endorsed the proposal, and this replica has cosigned no other for the slot.
+func (s State) Cosign(slot audit.Slot, chosen *audit.Certificate) (cosignature audit.Fact, change kv.Txn, _ error) {
+	if err := s.checkNext(slot); err != nil {
+		return nil, change, err
+	}
+	if chosen.Slot != slot || chosen.Verify(s.Accord) != nil {
+		return nil, change, fmt.Errorf("%w: no majority endorsed what Raft has for %s", ErrLied, slot)
+	}
+	e := chosen.Endorsement()
+	if before := cosigned.named(slot.String()).get(s); before != nil && before.Value != e.Value {
+		return nil, change, fmt.Errorf("%w: Raft has had two values for %s", ErrLied, slot)
+	}
+	e.Cosigned = true
+	s.Sign(e)
+	cosignature, change = e, put(cosigned.named(slot.String()).entry(e))
+	if seal := sealIn(chosen); seal != nil {
+		cosignature = seal.Cosignature()
+		s.Sign(cosignature)
+		change.Put = append(change.Put, s.Save(cosignature).Put...) // See [State.Contradiction].
+	}
+	return cosignature, change, nil
+}
+
+// ErrLied means that a slot may never be decided.
+var ErrLied = errors.New(`a replica has lied; see "A lying replica" in docs/operate/replicas.md`)
+
+// sealIn returns the seal that a proposal holds, or nil.
+func sealIn(proposal *audit.Certificate) *audit.Seal {
+	if seal := new(audit.Seal); proposal.Slot.Matter == audit.Chain && audit.Unmarshal(proposal.Value, seal) == nil {
+		return seal
+	}
+	return nil
+}
+
+// SignatureIn returns the named replica's signature from its encoded endorsement or cosignature of f's value, whichever f needs.
+func SignatureIn(a *audit.Accord, f *audit.Certificate, replica string, data []byte) (audit.Signed, error) {
+	e := f.Endorsement()
+	want, signed := audit.Statement(e), &e.Signed
+	if seal := sealIn(f); seal != nil && f.Cosigned {
+		co := seal.Cosignature()
+		want, signed = co, &co.Signed
+	}
+	signed.Signer = replica
+	copy(signed.Signature[:], data[max(0, len(data)-len(signed.Signature)):]) // Every statement ends in its signature.
+	return *signed, want.Verify(a)
+}
+
+// Certify returns the fact that a majority's cosignatures make of f.
+func Certify(f *audit.Certificate, signatures []audit.Signed) audit.Fact {
+	f.SetSignatures(signatures)
+	seal := sealIn(f)
+	if seal == nil {
+		return f
+	}
+	p := &audit.Published{Seal: *seal}
+	for _, signed := range append(f.Others, f.Signed) {
+		p.Cosignatures = append(p.Cosignatures, audit.Cosignature{Epoch: seal.Epoch, LogRoot: seal.LogRoot(), Signed: signed})
+	}
+	return p
+}

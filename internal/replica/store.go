@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/saved"
+)
+
+// This file opens and changes the replica's store of facts. rules/facts.go says what goes in, and copy.go how facts spread.
+
+func newStore(d disk.Disk, a *audit.Accord) *saved.Store {
+	return saved.New(d, a.Domain(saved.FileName))
+}
+
+// CheckFacts verifies the checksums of the facts in the data folder of a replica that is not running, and returns how many entries there are.
+func CheckFacts(dir string, a *audit.Accord) (int, error) {
+	store := newStore(disk.Folder(dir), a)
+	err := store.Open()
+	return store.View().Len(), err
+}
+
+// openStore reads the store's file. A read that fails proves no loss, and may be failing on every replica, so it tries again
+// until ctx ends.
+func (r *replica) openStore(ctx context.Context) error {
+	if _, err := nodedisk.Of(r.self).Size("evidence"); err == nil {
+		return errors.New("the data folder is from an earlier version of Tapseal, whose ledger this one cannot read: export its evidence with that version, and start a new accord")
+	}
+	for {
+		err := r.store.Open()
+		if errors.Is(err, saved.ErrDamaged) {
+			r.self.Log.Warn("what is missing here will be copied from the other replicas", "problem", err)
+			r.change(func(rules.State) kv.Txn { return rules.Damaged() })
+		} else if err != nil && disk.Classify(err) != disk.Absent {
+			r.self.Log.Warn("cannot read the facts; if that lasts, and the other replicas are sound, empty the data folder", "reason", err)
+			if sleep.For(ctx, time.Second) {
+				continue
+			}
+			return ctx.Err()
+		}
+		r.change(rules.State.Prune)
+		if _, err := r.self.Adopt(r.local().Amendments()); err != nil {
+			return err
+		}
+		r.opened.Store(true)
+		return nil
+	}
+}
+
+// scrub is the task that finds damage to the store's file while memory can still repair it. It reads at most 10 MB a second.
+func (r *replica) scrub(ctx context.Context, state rules.State) error {
+	sleep.For(ctx, 5*time.Second+time.Duration(state.View.Bytes())*100)
+	return r.store.Scrub()
+}
+
+// local returns what this replica has saved, without asking the others. It may be out of date.
+func (r *replica) local() rules.State {
+	view := r.store.View() // before the accord, which is amended before the store is
+	now, running := r.clock.Running()
+	return rules.State{View: view, Accord: r.self.Accord(), Sign: r.sign, Wall: r.self.Machine.Now(), Time: now, TimeIsOld: !running}
+}
+
+// await returns the first state that satisfies done. If ctx ends first, it returns the last state that it saw, and false.
+func (r *replica) await(ctx context.Context, state rules.State, done func(rules.State) bool) (rules.State, bool) {
+	for !done(state) {
+		select {
+		case <-state.View.Changed():
+			state = r.local()
+		case <-ctx.Done():
+			return state, false
+		}
+	}
+	return state, true
+}
+
+// change applies rules to the store, in order, without syncing it. Nothing else changes the store meanwhile.
+func (r *replica) change(rules ...func(rules.State) kv.Txn) {
+	r.store.Update(func(draft *kv.View) {
+		state := r.local()
+		state.View = draft
+		for _, rule := range rules {
+			draft.Apply(rule(state))
+		}
+	})
+}
+
+// save adds verified facts to the store, in order, without syncing it. It skips nil.
+func (r *replica) save(facts ...audit.Fact) {
+	var changes []func(rules.State) kv.Txn
+	for _, f := range facts {
+		if f == nil || r.options.Forget != nil && r.options.Forget(f) || !r.adopt(f) {
+			continue
+		}
+		changes = append(changes, func(state rules.State) kv.Txn {
+			if state.Lacks(f) && state.OverQuota(f, r.self.Name) {
+				return kv.Txn{}
+			}
+			return state.Save(f)
+		})
+		switch f.(type) {
+		case *audit.Certificate, *audit.Published:
+			changes = append(changes, rules.State.Prune)
+		}
+	}
+	if len(changes) > 0 {
+		r.change(changes...)
+		r.epochAge(r.local()) // This notes when a new epoch began.
+	}
+}
+
+// adopt amends this node's accord if f is the certificate of an amendment. It reports false if that fails.
+func (r *replica) adopt(f audit.Fact) bool {
+	certificate, ok := f.(*audit.Certificate)
+	if !ok || !certificate.Decides(audit.Chain) {
+		return true
+	}
+	_, err := quorum.Adopt(r.self, [][]byte{certificate.Value})
+	if err != nil {
+		r.self.Log.Error("cannot adopt a certified amendment", "reason", err)
+	}
+	return err == nil
+}
+
+// saveOwn syncs facts that this replica has just signed, for the others to copy. They are there to copy even if the disk is full.
+func (r *replica) saveOwn(facts ...audit.Fact) error {
+	if err := context.Cause(r.self.Current()); err != nil || len(facts) == 0 { // An amendment may have retired the key.
+		return err
+	}
+	r.save(facts...)
+	_ = r.store.Sync() // The task copying logs the failure, and tries again.
+	return nil
+}
+
+// verifyEach calls verify for each index below n, on half of the processors. Only one such call runs at a time, and the caller
+// holds r.adding until it has saved the results. So a fact that comes from several sides at once is verified once.
+func verifyEach(n int, verify func(i int)) {
+	var verifying errgroup.Group
+	verifying.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
+	for i := range n {
+		verifying.Go(func() error { verify(i); return nil })
+	}
+	verifying.Wait()
+}
+
+// saveEncoded saves those of another replica's facts that are new and valid.
+func (r *replica) saveEncoded(encoded [][]byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	r.adding.Lock()
+	defer r.adding.Unlock()
+	state, valid := r.local(), make([]audit.Fact, len(encoded))
+	verifyEach(len(encoded), func(i int) { valid[i] = state.Wanted(encoded[i]) })
+	r.save(valid...)
+}
+
+// admit saves those of a caller's facts that the rules admit, and returns a result for each.
+func (r *replica) admit(caller string, encoded [][]byte) []error {
+	r.adding.Lock()
+	defer r.adding.Unlock()
+	facts, results := make([]audit.Fact, len(encoded)), make([]error, len(encoded))
+	// Votes come by the thousand. The other facts have limits, which each must meet after the ones before it.
+	for from, to := 0, 1; from < len(encoded); from, to = to, to+1 {
+		for to < len(encoded) && wire.KindOf(encoded[to]) == new(audit.Vote).Kind() {
+			to++
+		}
+		state := r.local()
+		verifyEach(to-from, func(i int) { facts[from+i], results[from+i] = state.Admit(caller, encoded[from+i]) })
+		r.save(facts[from:to]...)
+	}
+	state := r.local()
+	for i, f := range facts {
+		if probe, ok := f.(*audit.Probe); ok {
+			r.observer.Probed(probe)
+		}
+		results[i] = cmp.Or(results[i], state.CheckRivals(f))
+	}
+	return results
+}
+
+// Save catches up with a majority only before it refuses a fact as too early.
+func (s service) Save(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
+	results, err := inQueue(ctx, &s.queue, rules.State{}, func(rules.State) (*pb.Results, error) {
+		if len(req.Facts) > quorum.MaxBatch {
+			return nil, errBatch
+		}
+		if err := s.checkReady(); err != nil {
+			return nil, err
+		}
+		results := s.admit(rpc.Caller(ctx).Name, req.Facts)
+		if slices.ContainsFunc(results, func(err error) bool { return errors.Is(err, rules.ErrNotYet) }) {
+			if _, err := s.fresh(ctx); err != nil {
+				return nil, err
+			}
+			results = s.admit(rpc.Caller(ctx).Name, req.Facts)
+		}
+		return s.resultsReply(results), s.store.Sync()
+	})
+	return results, toStatus(err)
+}

@@ -1,0 +1,122 @@
+package rulestest
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// A Proposal is a value for a slot, which nobody has endorsed yet.
+type Proposal struct {
+	Slot  audit.Slot
+	Value []byte
+}
+
+// ProposeBatch proposes signed reveals as an epoch's next batch.
+func (w *World) ProposeBatch(epoch uint64, reveals ...audit.Reveal) Proposal {
+	return Proposal{w.State().NextSlot(audit.Reveals, epoch), audit.Batch(reveals).Marshal()}
+}
+
+// ProposeArchive proposes an epoch's evidence so far as its final bundle.
+func (w *World) ProposeArchive(epoch uint64) Proposal {
+	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
+	data := audit.Marshal(bundle)
+	w.Blobs[sha256.Sum256(data)] = data
+	return Proposal{audit.Slot{Matter: audit.Archive, Epoch: epoch}, w.State().ProposeArchive(bundle, data, []audit.Hash{sha256.Sum256(data)})}
+}
+
+// Check returns why a replica with the given state would not endorse a proposal, or nil.
+func (w *World) Check(state rules.State, p Proposal) error {
+	data, err := state.CheckProposal(p.Slot, p.Value)
+	if err == nil && data.Archive != nil {
+		return state.CheckBundle(data.Archive, w.Blobs[data.Archive.Chunks[0]])
+	}
+	return err
+}
+
+// Endorsed returns a proposal with the named replicas' endorsements, which they give unchecked.
+func (w *World) Endorsed(p Proposal, replicas ...string) *audit.Certificate {
+	f := &audit.Certificate{Slot: p.Slot, Value: p.Value}
+	var signatures []audit.Signed
+	for _, name := range replicas {
+		e := f.Endorsement()
+		w.SignAs(e, name)
+		signatures = append(signatures, e.Signed)
+	}
+	f.SetSignatures(signatures)
+	return f
+}
+
+// Majority returns the names of the first majority of the replicas.
+func (w *World) Majority() []string { return w.Accord.Names(audit.Replica)[:w.Accord.Majority()] }
+
+// Certified returns the certificate that a majority would make of a proposal, if Raft had chosen it.
+func (w *World) Certified(p Proposal) (audit.Fact, error) {
+	if err := w.Check(w.State(), p); err != nil {
+		return nil, err
+	}
+	chosen := w.Endorsed(p, w.Majority()...)
+	f := &audit.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
+	var signatures []audit.Signed
+	for _, name := range w.Majority() {
+		cosignature, _, err := w.As(name).Cosign(p.Slot, chosen)
+		must(w.T, err)
+		signature, err := rules.SignatureIn(w.Accord, f, name, audit.Marshal(cosignature))
+		must(w.T, err)
+		signatures = append(signatures, signature)
+	}
+	return rules.Certify(f, signatures), nil
+}
+
+// Decide takes a proposal through its slot, or returns why the replicas do not endorse it.
+func (w *World) Decide(p Proposal) error {
+	f, err := w.Certified(p)
+	if err == nil {
+		w.Save(f, "")
+	}
+	return err
+}
+
+// lapsed returns what a stopwatch finds lapsed, if a tap has been standing by all along.
+func (w *World) lapsed() []uint64 {
+	state, watch := w.State(), new(rules.Stopwatch)
+	var longest time.Duration
+	for epoch := state.LastSettled() + 1; epoch <= state.LastDrawn(); epoch++ {
+		if d := state.Draw(epoch); state.Unrevealed(epoch) > 0 && state.Now() >= state.Deadline(epoch) {
+			longest = max(longest, d.Due-d.At)
+		}
+	}
+	watch.Follow(state)
+	for now := time.Duration(0); longest > 0 && now <= longest+time.Second; now += 2 * audit.StandbyEvery {
+		watch.StandBy(now, "tap-0", audit.Standby{Offered: state.LastDrawn(), Nonce: audit.Hash{1}}, audit.Hash{1})
+	}
+	return watch.Lapsed(state)
+}
+
+// ProposeMisses has a majority sign the lapses that are due, and proposes each epoch's misses.
+func (w *World) ProposeMisses() (proposals []Proposal) {
+	for _, epoch := range w.lapsed() {
+		for _, name := range w.Majority() {
+			for _, lapse := range w.As(name).SignLapses(epoch, name) {
+				w.Save(lapse, "")
+			}
+		}
+		proposals = append(proposals, w.ProposeBatch(epoch, w.State().Misses(epoch)...))
+	}
+	return proposals
+}
+
+// EnforceDeadlines decides on the misses that are due.
+func (w *World) EnforceDeadlines() {
+	for _, p := range w.ProposeMisses() {
+		must(w.T, w.Decide(p))
+	}
+}
+
+// Forget gives up the seals of the epochs that have expired.
+func (w *World) Forget() {
+	w.Commit(rules.Forget(w.State().LastExpired()))
+	w.Commit(w.State().Prune())
+}
