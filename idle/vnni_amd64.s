@@ -58,6 +58,7 @@ TEXT ·tile(SB), NOSPLIT, $0-48
 	LEAQ (BX)(BX*2), R8 // three rows of weights
 	LEAQ (DI)(BX*4), R9 // the fifth row
 	LEAQ (DI)(BX*1), CX // the end of the first row
+	LEAQ (DI)(BX*8), R10 // the weights of the next eight columns
 	START(0, Z0, Z1)
 	START(1, Z2, Z3)
 	START(2, Z4, Z5)
@@ -80,6 +81,11 @@ loop:
 	MULTIPLY((R9)(BX*1), Z10, Z11)
 	MULTIPLY((R9)(BX*2), Z12, Z13)
 	MULTIPLY((R9)(R8*1), Z14, Z15)
+
+	// Fetch the next weights as fast as these are used. A prefetch beyond their end does no harm.
+	PREFETCHT0 (R10)
+	ADDQ       $32, R10
+
 	ADDQ $128, SI
 	ADDQ $4, DI
 	ADDQ $4, R9
