@@ -38,7 +38,7 @@ func Check(ctx context.Context, w Worker) error {
 			return fmt.Errorf("known answer %d of idle work: %w", i+1, err)
 		}
 		if hex.EncodeToString(got[:]) != k.Result {
-			return fmt.Errorf("%w: number %d differs; compare it with the definition in docs/compute.md", ErrWrongAnswer, i+1)
+			return fmt.Errorf("%w: number %d differs; compare it with the definition in docs/spec/idle.md", ErrWrongAnswer, i+1)
 		}
 	}
 	return nil

@@ -6,7 +6,7 @@ THIS PROGRAM HAS NEVER BEEN RUN, because no GPU was available. Start with "check
     python3 idlegpu.py measure    # the rate for several shapes, and beside a training job
     python3 idlegpu.py serve PORT # be a worker for --idle-worker
 
-docs/compute.md defines the function. One kernel makes the matrices, and one does a whole step.
+docs/spec/idle.md defines the function. One kernel makes the matrices, and one does a whole step.
 """
 
 import hashlib
