@@ -106,10 +106,11 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 }
 
 // clusterFlags returns the flags of "tapseal up" for the site's audit. The drill only measures, so it tolerates any shortfall.
+// The checkers probe as often as in an accord whose epochs last an hour.
 func (s *Site) clusterFlags() []string {
 	terms := accord.RealCompute(uint32(len(s.Cores)), s.Peak, 1)
 	flags := []string{
-		"--taps=1", "--gateways=2", "--vaults=3", "--deadline=1m", fmt.Sprint("--epoch=", s.Epoch), fmt.Sprint("--samples=", s.Samples),
+		"--taps=1", "--gateways=2", "--vaults=3", "--deadline=1m", "--policy=probe=1m", fmt.Sprint("--epoch=", s.Epoch), fmt.Sprint("--samples=", s.Samples),
 		"--models=" + s.profile(), "--replay-engine=" + model + "=" + s.replay.url,
 		"--node-flag=gateway=--idle-worker=" + s.worker.url, fmt.Sprint("--node-flag=gateway=--idle-parallel=", len(s.Cores)),
 	}

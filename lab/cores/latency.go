@@ -41,10 +41,21 @@ type side struct {
 // Latency measures the engines without idle work and with it, for so long each. It asks them directly, since the audit's
 // own delay would make the difference look smaller. The two take short turns, in which requests come at the same times.
 func (s *Site) Latency(ctx context.Context, busy float64, duration time.Duration) (without, with Latency, _ error) {
+	rate := s.rate(busy)
+	for round := range uint64(3) { // requests cost more when they overlap, so correct the rate
+		var trial side
+		for i := range uint64(3) {
+			err := s.takeTurn(ctx, &trial, false, rate, 1<<32+3*round+i)
+			if err != nil {
+				return without, with, err
+			}
+		}
+		rate = float64(len(trial.whole)) / trial.served.Seconds() * busy
+	}
 	var sides [2]side
 	for i := range uint64(max(1, duration/turn)) {
 		for _, which := range []uint64{i % 2, 1 - i%2} { // so that a steady drift cancels
-			err := s.takeTurn(ctx, &sides[which], which == 1, busy, i)
+			err := s.takeTurn(ctx, &sides[which], which == 1, rate, i)
 			if err != nil {
 				return without, with, err
 			}
@@ -53,7 +64,8 @@ func (s *Site) Latency(ctx context.Context, busy float64, duration time.Duration
 	return sides[0].latency(false, len(s.Cores)), sides[1].latency(true, len(s.Cores)), nil
 }
 
-func (s *Site) takeTurn(ctx context.Context, sum *side, idleWork bool, busy float64, number uint64) error {
+// takeTurn sends each engine requests at a rate, and adds to sum. The turn's number decides when they come.
+func (s *Site) takeTurn(ctx context.Context, sum *side, idleWork bool, rate float64, number uint64) error {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	var workers, clients errgroup.Group
@@ -67,7 +79,7 @@ func (s *Site) takeTurn(ctx context.Context, sum *side, idleWork bool, busy floa
 	for i, engine := range s.engines {
 		clients.Go(func() error {
 			before := llama.CPUTime(engine.Process)
-			timings, err := newClient(engine.url, false).pace(ctx, arrivals(number<<16|uint64(i), s.rate(busy), turn), func() bool { return false })
+			timings, err := newClient(engine.url, false).pace(ctx, arrivals(number<<16|uint64(i), rate, turn), func() bool { return false })
 			mu.Lock()
 			defer mu.Unlock()
 			sum.served += llama.CPUTime(engine.Process) - before
