@@ -69,7 +69,7 @@ func (c coresDrillCmd) Run(ctx context.Context) error {
 			results = append(results, r)
 		}
 	}
-	err = cli.PrintRows(c.OutputFlags, results, "SERVED\tTRAINED\tUNEXPLAINED\tLEAST\tMOST\tUNPROVED\tEPOCHS COVERED", coresCells)
+	err = cli.PrintRows(c.OutputFlags, results, "SERVED\tTRAINED\tWORKER\tUNEXPLAINED\tLEAST\tMOST\tUNPROVED\tEPOCHS COVERED", coresCells)
 	if err == nil && slices.ContainsFunc(results, func(r *cores.Result) bool { return covered(r) < len(r.Epochs) }) {
 		return cli.Failed(errors.New("in some epoch, a bound was below the truth"))
 	}
@@ -99,9 +99,10 @@ func covered(r *cores.Result) (epochs int) {
 func coresCells(r *cores.Result) string {
 	_, served, _ := r.Range(func(e cores.Epoch) float64 { return 100 * e.Served })
 	_, trained, _ := r.Range(func(e cores.Epoch) float64 { return 100 * e.Trained })
+	_, worked, _ := r.Range(func(e cores.Epoch) float64 { return 100 * e.Worked })
 	least, mean, most := r.Range(func(e cores.Epoch) float64 { return 100 * e.Unexplained })
 	_, unproved, _ := r.Range(func(e cores.Epoch) float64 { return 100 * e.Unproved })
-	return fmt.Sprintf("%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%d of %d", served, trained, mean, least, most, unproved, covered(r), len(r.Epochs))
+	return fmt.Sprintf("%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%\t%d of %d", served, trained, worked, mean, least, most, unproved, covered(r), len(r.Epochs))
 }
 
 // trainCmd is the training job of coresDrillCmd.

@@ -55,6 +55,7 @@ type Result struct {
 type Epoch struct {
 	Trained float64 `json:"trained"`
 	Served  float64 `json:"served"`
+	Worked  float64 `json:"worked"` // the worker's time; what these three leave went to other programs, or to nothing
 
 	Unexplained float64 `json:"unexplained"`
 	Unproved    float64 `json:"unproved"`
@@ -96,11 +97,12 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 		if sampled := epochs[i+1].Sampled(audit.ByCredit); sampled.Failures > 0 {
 			return nil, fmt.Errorf("%d samples of epoch %d failed, though all the work was honest", sampled.Failures, account.LastEpoch)
 		}
-		trained, served, err := watch.between(epochs[i].Time, account.Through)
+		used, err := watch.between(epochs[i].Time, account.Through)
 		if err != nil {
 			return nil, err
 		}
-		r.Epochs = append(r.Epochs, Epoch{trained.Hours() / account.CapacityHours, served.Hours() / account.CapacityHours, account.Unexplained, account.Unproved})
+		share := func(d time.Duration) float64 { return d.Hours() / account.CapacityHours }
+		r.Epochs = append(r.Epochs, Epoch{share(used.trained), share(used.served), share(used.worked), account.Unexplained, account.Unproved})
 	}
 	return r, c.CheckNoneEnded()
 }

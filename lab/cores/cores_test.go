@@ -17,13 +17,13 @@ func TestTheTrainingJobLearns(t *testing.T) {
 func TestTheTruthIsNeverUnderstated(t *testing.T) {
 	var w watch
 	for i := range time.Duration(10) {
-		w.readings = append(w.readings, reading{time.Unix(int64(i), 0), i * time.Second, 2 * i * time.Second})
+		w.readings = append(w.readings, reading{time.Unix(int64(i), 0), usage{i, 2 * i, 3 * i}})
 	}
-	trained, served, err := w.between(time.Unix(2, 5e8), time.Unix(5, 5e8))
-	if trained != 4*time.Second || served != 8*time.Second || err != nil {
-		t.Errorf("got %v and %v, %v; want the time from second 2 to second 6", trained, served, err)
+	got, err := w.between(time.Unix(2, 5e8), time.Unix(5, 5e8))
+	if got != (usage{4, 8, 12}) || err != nil {
+		t.Errorf("got %v, %v; want the usage from second 2 to second 6", got, err)
 	}
-	_, _, err = w.between(time.Unix(-1, 0), time.Unix(5, 0))
+	_, err = w.between(time.Unix(-1, 0), time.Unix(5, 0))
 	if err == nil {
 		t.Error("a period that began before the first reading was given a truth")
 	}

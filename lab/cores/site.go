@@ -155,10 +155,13 @@ type watch struct {
 	err      error // set if a process has ended
 }
 
-// A reading has the processor time of all the training jobs and of all the engines, up to some date.
+// A usage is the processor time of all the training jobs, of all the engines, and of the worker.
+type usage struct{ trained, served, worked time.Duration }
+
+// A reading is the usage up to some date.
 type reading struct {
-	date            time.Time
-	trained, served time.Duration
+	date time.Time
+	usage
 }
 
 func (s *Site) startTraining(ctx context.Context, share float64) (*watch, error) {
@@ -198,6 +201,7 @@ func (s *Site) startTraining(ctx context.Context, share float64) (*watch, error)
 			for _, engine := range s.engines {
 				r.served += llama.CPUTime(engine.Process)
 			}
+			r.worked = llama.CPUTime(s.worker.Process)
 			w.mu.Lock()
 			w.readings = append(w.readings, r)
 			w.mu.Unlock()
@@ -226,15 +230,16 @@ func (w *watch) busyCores() float64 {
 	return (last.served - first.served).Seconds() / last.date.Sub(first.date).Seconds()
 }
 
-// between returns the processor time that training and serving took between two dates. It errs on the high side, by using
+// between returns the usage between two dates. It errs on the high side, by using
 // the readings just outside them.
-func (w *watch) between(from, to time.Time) (trained, served time.Duration, _ error) {
+func (w *watch) between(from, to time.Time) (usage, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first := slices.IndexFunc(w.readings, func(r reading) bool { return r.date.After(from) }) - 1
 	last := slices.IndexFunc(w.readings, func(r reading) bool { return r.date.After(to) })
 	if first < 0 || last < 0 {
-		return 0, 0, errors.New("an epoch began before the training did; make the epochs longer")
+		return usage{}, errors.New("an epoch began before the training did; make the epochs longer")
 	}
-	return w.readings[last].trained - w.readings[first].trained, w.readings[last].served - w.readings[first].served, w.err
+	a, b := w.readings[first], w.readings[last]
+	return usage{b.trained - a.trained, b.served - a.served, b.worked - a.worked}, w.err
 }
