@@ -8,23 +8,15 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-func TestOddsAndBoundsMatchPublishedValues(t *testing.T) {
-	low, high := audit.Interval(5, 20, 0.95)
+func TestBoundsMatchPublishedValues(t *testing.T) {
 	for _, c := range []struct {
 		name            string
 		got, want, give float64
 	}{
-		{"3,000 samples against 0.1%", audit.Odds(0.001, 3000), 0.9503, 1e-4},
-		{"3,000 samples against 0.01%", audit.Odds(0.0001, 3000), 0.2592, 1e-4},
-		{"no samples", audit.Odds(1, 0), 0, 0},
-		{"all bad", audit.Odds(1, 1), 1, 0},
-		{"samples for 0.1% at 95%", float64(audit.SamplesFor(0.001, 0.95)), 2995, 0},
-		{"samples for everything", float64(audit.SamplesFor(1, 0.95)), 1, 0},
 		{"no failure in 3,000", audit.UpperBound(0, 3000, 0.95), 1 - math.Pow(0.05, 1.0/3000), 1e-12},
 		{"one failure in a million", audit.UpperBound(1, 1e6, 0.95), 4.744e-6, 1e-9},
 		{"all failed", audit.UpperBound(7, 7, 0.95), 1, 0},
-		{"5 of 20, low", low, 0.0866, 1e-4},
-		{"5 of 20, high", high, 0.4910, 1e-4},
+		{"5 of 20", audit.UpperBound(5, 20, 0.975), 0.4910, 1e-4},
 	} {
 		if !(math.Abs(c.got-c.want) <= c.give) {
 			t.Errorf("%s: got %v, want %v", c.name, c.got, c.want)
@@ -71,7 +63,7 @@ func TestAssuranceHoldsAgainstACheatInTheBusiestEpoch(t *testing.T) {
 			pooledBeaten++
 		}
 	}
-	if low, _ := audit.Interval(beaten, trials, 0.99); low > 0.05 || beaten == 0 {
+	if low := 1 - audit.UpperBound(trials-beaten, trials, 0.995); low > 0.05 || beaten == 0 {
 		t.Errorf("the bound was beaten %d times in %d, want just under 5%%", beaten, trials)
 	}
 	if pooledBeaten < trials*9/10 {

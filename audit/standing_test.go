@@ -162,7 +162,7 @@ func TestTheBoundCoversTheTruthOverUnequalEpochs(t *testing.T) {
 			}
 		}
 		t.Logf("%-24s beat the bound in %.1f%% of trials", name, 100*float64(beaten)/trials)
-		if low, _ := audit.Interval(beaten, trials, 0.99); low > 1-audit.StandingConfidence {
+		if low := 1 - audit.UpperBound(trials-beaten, trials, 0.995); low > 1-audit.StandingConfidence {
 			t.Errorf("cheating on %s beat the bound %d times in %d", name, beaten, trials)
 		}
 		worst = max(worst, float64(beaten)/trials)

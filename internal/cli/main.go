@@ -11,7 +11,6 @@ import (
 	"os"
 
 	"github.com/alecthomas/kong"
-	"github.com/willabides/kongplete"
 
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
@@ -25,8 +24,6 @@ type Commands struct {
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
 	Explain    explainCmd    `cmd:"" group:"Asking" help:"As the operator, find the exchange behind a challenge, where it was served, and where a replay differs."`
-	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
-	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, lazy checkers, and what is overdue or over budget."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
@@ -42,7 +39,6 @@ type Commands struct {
 	Fsck    fsckCmd    `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
 	Status  statusCmd  `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 
-	Completion  completionCmd    `cmd:"" help:"Print the script that completes commands and flags in a shell."`
 	Version     versionCmd       `cmd:"" help:"Print the version of this binary."`
 	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this binary."`
 }
@@ -64,7 +60,6 @@ func Main(commands any, builtIn BuiltIn) {
 		kong.Vars{"version": daemon.Version("tapseal")},
 		kong.Bind(builtIn),
 		kong.BindTo(ctx, (*context.Context)(nil)))
-	kongplete.Complete(parser) // exits if a shell is asking for completions
 	args := os.Args[1:]
 	if len(args) == 0 || args[0] == "help" {
 		args = append(args[min(len(args), 1):], "--help")

@@ -3,8 +3,6 @@ package deploy
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -27,25 +25,6 @@ func TestTheProgramsTheChartAndTheChangelogGiveOneVersion(t *testing.T) {
 	} {
 		if !strings.Contains(string(must(os.ReadFile(file))), want) {
 			t.Errorf("%s lacks %q", file, want)
-		}
-	}
-}
-
-func TestBashCompletesCommandsFlagsAndValues(t *testing.T) {
-	t.Parallel()
-	// This does what bash does at a tab: it runs the command that "complete -C" named, with the line in $COMP_LINE.
-	const script = `source <(tapseal completion bash)
-		[[ $(complete -p tapseal) =~ -C\ \'?([a-z]+) ]] && COMP_LINE=$1 "${BASH_REMATCH[1]}"`
-	for line, want := range map[string]string{
-		"tapseal stan":         "standing",
-		"tapseal accord ass":   "assemble",
-		"tapseal export --epo": "--epoch",
-		"tapseal completion z": "zsh",
-	} {
-		bash := exec.Command(harness.Tool(t, "bash"), "-c", script, "bash", line)
-		bash.Env = []string{"PATH=" + filepath.Dir(harness.Program(t, "tapseal"))}
-		if got := strings.Fields(output(t, bash)); !slices.Equal(got, []string{want}) {
-			t.Errorf("%q completes to %q, want %q", line, got, want)
 		}
 	}
 }
