@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/lab/allkeys"
 )
 
 // Anybody who can reach a node's port can send these bytes.
@@ -24,7 +25,7 @@ func FuzzReadAmendments(f *testing.F) {
 		terms.Nodes = append(terms.Nodes,
 			wire.Node{Name: "replica-" + n, Role: wire.Replica, Addr: "h:1" + n}, wire.Node{Name: "checker-" + n, Role: wire.Checker, Addr: "h:2" + n})
 	}
-	accord.GenerateAllKeys(&terms)
+	allkeys.Generate(&terms)
 	a, err := wire.NewAccord(terms)
 	if err != nil {
 		f.Fatal(err)

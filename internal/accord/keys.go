@@ -41,29 +41,3 @@ func NewOpeningKey() (secret, opening, draw audit.Key) {
 // OperatorName is the name under which the operator's own keys are stored, as if it were a node. The
 // operator signs amendments with them.
 const OperatorName = "operator"
-
-// GenerateAllKeys makes every party's keys at once. That is for demos and tests: in a real deployment,
-// no one person may know all the keys. It fills in t's public keys and nonce, and returns the secrets
-// by node name.
-func GenerateAllKeys(t *audit.Terms) map[string]Secrets {
-	var draw, opening audit.Key
-	draw, t.DrawKey = NewDrawKey()
-	opening, t.OpeningKey, t.CheckersDrawKey = NewOpeningKey()
-	operator := Secrets{Signing: NewSecret(), Retention: NewSecret()}
-	t.Nonce, t.Operator = audit.Hash(NewSecret()), operator.Public()
-
-	all := map[string]Secrets{OperatorName: operator}
-	for i, n := range t.Nodes {
-		s := Secrets{Signing: NewSecret()}
-		switch n.Role {
-		case audit.Office:
-			s.Draw = draw
-		case audit.Checker:
-			s.Opening = opening
-		case audit.Gateway, audit.Vault:
-			s.Retention = operator.Retention
-		}
-		t.Nodes[i].Key, all[n.Name] = s.Public(), s
-	}
-	return all
-}

@@ -103,12 +103,6 @@ func numbered(role string, first, end int) []string {
 	return names
 }
 
-// IsNodeName reports whether word names exactly one node, as "tap-0" does.
-func IsNodeName(word string) bool {
-	names, err := expand(word)
-	return err == nil && names[0] == word
-}
-
 // SplitName splits a node's name, such as "tap-3", into its role and its number.
 func SplitName(name string) (role string, number int) {
 	role, digits, _ := strings.Cut(name, "-")

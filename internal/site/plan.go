@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -22,9 +23,11 @@ type Plan struct {
 
 	// FirstPort is the first port that is used on each host. Each node takes two ports, in the order of
 	// the host's list: one for its service, and then one for its monitor, which serves its health and
-	// metrics. A tap takes a third, for the operator's nodes. If FirstPort is 0, the nodes get ports that are free on this machine, which suits only a
-	// cluster that will run here.
+	// metrics. A tap takes a third, for the operator's nodes.
 	FirstPort int
+
+	// FreePorts, if set, supplies the ports instead. That suits only a cluster that will run on this machine.
+	FreePorts func(n int) ([]int, error)
 }
 
 // An Assignment says on which host and ports one node runs.
@@ -77,8 +80,11 @@ func (p Plan) assign() ([]Assignment, error) {
 
 // ports returns n more ports for a host. The argument used is how many the host has already been given.
 func (p Plan) ports(used, n int) ([]int, error) {
+	if p.FreePorts != nil {
+		return p.FreePorts(n)
+	}
 	if p.FirstPort == 0 {
-		return FreePorts(n)
+		return nil, errors.New("the first port cannot be 0")
 	}
 	if last := p.FirstPort + used + n - 1; last > math.MaxUint16 {
 		return nil, fmt.Errorf("a host would need ports up to %d; start them lower", last)

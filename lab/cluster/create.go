@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/allkeys"
 )
 
 // Rehearse makes the accord, every party's keys and each replica's first state (its genesis), all at once.
@@ -22,11 +23,14 @@ func Rehearse(dir string, plan site.Plan) error {
 // create makes a cluster, and writes each host's files to the folder that is given for that host. It writes
 // a folder's nodes.json last, so a folder that was left half written is not taken for a cluster.
 func create(plan site.Plan, folder func(host string) site.Dir) error {
+	if plan.FirstPort == 0 {
+		plan.FreePorts = FreePorts
+	}
 	terms, assigned, err := plan.Resolve()
 	if err != nil {
 		return err
 	}
-	secrets := accord.GenerateAllKeys(&terms)
+	secrets := allkeys.Generate(&terms)
 	a, err := audit.NewAccord(terms)
 	if err != nil {
 		return err
@@ -101,7 +105,7 @@ func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]
 		if _, err := os.Stat(d.Key(n.Name)); original || err != nil {
 			continue
 		}
-		ports, err := site.FreePorts(1)
+		ports, err := FreePorts(1)
 		if err != nil {
 			return nil, err
 		}

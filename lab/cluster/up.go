@@ -39,7 +39,8 @@ type Options struct {
 // lists the nodes that run from this folder. The manifest, cluster.json, has this run's command lines and pids.
 func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 	for who := range opts.Flags {
-		if !slices.Contains(site.Roles, who) && !site.IsNodeName(who) {
+		role, number := site.SplitName(who)
+		if !slices.Contains(site.Roles, role) || who != role && who != fmt.Sprintf("%s-%d", role, max(number, 0)) {
 			return fmt.Errorf("flags are given to %q, which is neither a role nor a node such as tap-0", who)
 		}
 	}

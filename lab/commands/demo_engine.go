@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/engine/soak"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 // This file has what the demo does differently when it audits an outside inference server.
@@ -30,7 +31,7 @@ func (d *demo) sendToEngine(ctx context.Context) error {
 	clients.SetLimit(16)
 	for i := range demoEngineRequests {
 		clients.Go(func() error {
-			answered, err := soak.NewCase(m, seed, i).Send(ctx, http.DefaultClient, d.manifest.Links[i%len(d.manifest.Links)])
+			answered, err := load.SendCase(ctx, soak.NewCase(m, seed, i), http.DefaultClient, d.manifest.Links[i%len(d.manifest.Links)])
 			if answered {
 				answers.Add(1)
 			}

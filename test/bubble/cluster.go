@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/allkeys"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -113,7 +114,7 @@ func New(t testing.TB, flags ...string) *Cluster {
 	plan.FirstPort, c.flags, c.replayer = 7000, options.Flags, audit.Checkers*up.New.Replayers
 	terms, _, err := plan.Resolve()
 	c.check(err)
-	for _, secrets := range accord.GenerateAllKeys(&terms) {
+	for _, secrets := range allkeys.Generate(&terms) {
 		c.keys[secrets.Public()] = secrets
 	}
 	c.accord, err = audit.NewAccord(terms)

@@ -120,7 +120,7 @@ type installation struct {
 // newInstallation makes an accord in which each node has an address of its own, and so the chart's default ports.
 func newInstallation(t *testing.T) *installation {
 	in := &installation{t: t, cluster: harness.New(t), rehearsal: t.TempDir(), ips: map[string]string{}, running: map[string]*cluster.Process{}}
-	unique := must(site.FreePorts(1))[0] // so that no other run of this test has the same addresses
+	unique := must(cluster.FreePorts(1))[0] // so that no other run of this test has the same addresses
 	var hosts string
 	for i, name := range must(site.ParseHosts("all replica-0..2 checker-0..2 replayer-0..2 office-0 tap-0 gateway-0..1 vault-0..3"))[0].Nodes {
 		in.ips[name] = fmt.Sprintf("127.%d.%d.%d", unique>>8, unique&255, i+1)

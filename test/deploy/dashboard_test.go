@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -25,7 +25,7 @@ func startPrometheus(t *testing.T, program string, c *harness.Cluster) prometheu
 	for _, n := range c.Nodes() {
 		config += fmt.Sprintf("  - {targets: [%q], labels: {instance: %s}}\n", strings.TrimPrefix(n.Monitor, "http://"), n.Name)
 	}
-	dir, addr := filepath.Join(c.Dir, "prometheus"), fmt.Sprint("127.0.0.1:", must(site.FreePorts(1))[0])
+	dir, addr := filepath.Join(c.Dir, "prometheus"), fmt.Sprint("127.0.0.1:", must(cluster.FreePorts(1))[0])
 	server := []string{program, "--web.listen-address=" + addr, "--storage.tsdb.path=" + filepath.Join(dir, "data"),
 		"--config.file=" + write(filepath.Join(dir, "config.yml"), config)}
 	c.StartByHand("prometheus", server)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/internal/engine/soak"
+	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -109,9 +110,9 @@ func TestHonestAnswersOfEveryKindMatch(t *testing.T) {
 	for i := range requests {
 		clients.Go(func() error {
 			request := soak.NewCase(m, 1, i)
-			ok, err := request.Send(t.Context(), http.DefaultClient, c.Links[0])
+			ok, err := load.SendCase(t.Context(), request, http.DefaultClient, c.Links[0])
 			if err != nil {
-				t.Errorf("%s: %v\n%.500s", request.Kind, err, request.Body())
+				t.Errorf("%s: %v\n%.500s", request.Kind, err, request.Prompt)
 			} else if ok {
 				answered.Add(1)
 			}

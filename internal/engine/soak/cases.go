@@ -25,20 +25,6 @@ type Case struct {
 	MayNotFit bool
 }
 
-// Body returns the request as a chat completion, for sending to a tap.
-func (c *Case) Body() []byte {
-	body := fmt.Appendf(nil, `{"model":%s,"max_tokens":%d,"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"stream":%t,`,
-		quote(c.Model), c.MaxTokens, c.Temperature, c.TopP, c.FrequencyPenalty, c.PresencePenalty, c.Stream)
-	body = fmt.Appendf(body, `"top_k":%d,"min_p":%g,"repetition_penalty":%g,`, c.TopK, c.MinP, cmp.Or(c.RepetitionPenalty, 1))
-	if c.Seed != nil {
-		body = fmt.Appendf(body, `"seed":%d,`, int64(*c.Seed))
-	}
-	if c.IgnoreEOS {
-		body = append(body, `"ignore_eos":true,`...)
-	}
-	return append(body, c.Prompt[1:]...)
-}
-
 // NewCase returns the case with the given number. It depends only on its arguments, and cases with different
 // seeds or numbers have different prompts. It uses only the features that the model accepts.
 func NewCase(m *audit.Model, seed uint64, number int) *Case {

@@ -40,7 +40,7 @@ func TestEveryAnswerOfTheRecipeReplays(t *testing.T) {
 	serve := enginetest.Config{Slots: 16, Flags: []string{"--ubatch-size", "96", "--top-k", "3", "--min-p", "0.4", "--repeat-penalty", "1.5"}}
 	report := soak(t, serve, enginetest.Config{Slots: 1}, max(*requests, longtest.Pick(96, 480)))
 	for _, r := range report.Problems() {
-		t.Errorf("case %d, %s: %s\n%.600s", r.Number, r.Case.Kind, r.Detail, r.Case.Body())
+		t.Errorf("case %d, %s: %s\n%.600s", r.Number, r.Case.Kind, r.Detail, r.Case.Prompt)
 	}
 	for _, k := range kinds {
 		t.Log(k.name, report.Count(k.name))
@@ -71,12 +71,12 @@ func TestCasesAreDistinctAndUseOnlyAcceptedFeatures(t *testing.T) {
 		for i := range 500 {
 			c := NewCase(m, uint64(len(accepts)), i)
 			var members map[string]any
-			if err := json.Unmarshal(c.Body(), &members); err != nil || seen[string(c.Prompt)] {
-				t.Fatalf("case %d is repeated or malformed (%v): %s", i, err, c.Body())
+			if err := json.Unmarshal(c.Prompt, &members); err != nil || seen[string(c.Prompt)] {
+				t.Fatalf("case %d is repeated or malformed (%v): %s", i, err, c.Prompt)
 			}
 			seen[string(c.Prompt)] = true
 			if accepts == nil && (c.IgnoreEOS || c.TopP != 1 || !strings.HasPrefix(string(c.Prompt), `{"messages"`)) {
-				t.Fatalf("case %d uses a feature: %s", i, c.Body())
+				t.Fatalf("case %d uses a feature: %s", i, c.Prompt)
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/lab/allkeys"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -71,7 +72,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	for _, edit := range edits {
 		edit(&terms)
 	}
-	c := &Cluster{Secrets: accord.GenerateAllKeys(&terms), t: t, dir: t.TempDir(), machines: new(sync.Map)}
+	c := &Cluster{Secrets: allkeys.Generate(&terms), t: t, dir: t.TempDir(), machines: new(sync.Map)}
 	var err error
 	if c.Accord, err = audit.NewAccord(terms); err != nil {
 		t.Fatal(err)
