@@ -1,0 +1,1 @@
+# What could go, and what had to stay
