@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"regexp"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +25,7 @@ func TestIdleServeGivesTheKnownAnswersAndYieldsOnEveryThread(t *testing.T) {
 	}
 	server := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	server.Env = append(os.Environ(), asServer+"=1")
+	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	out, _ := server.StdoutPipe()
 	err := server.Start()
 	if err != nil {
@@ -33,6 +36,10 @@ func TestIdleServeGivesTheKnownAnswersAndYieldsOnEveryThread(t *testing.T) {
 	err = idle.Check(t.Context(), idle.Remote{URL: regexp.MustCompile(`http://\S+`).FindString(line), Client: http.DefaultClient})
 	if err != nil {
 		t.Fatal(line, err)
+	}
+	group, _ := os.ReadFile(fmt.Sprintf("/proc/%d/autogroup", server.Process.Pid))
+	if len(group) > 0 && !strings.HasSuffix(string(group), "nice 19\n") {
+		t.Errorf("the server's session is scheduled as %s", group)
 	}
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", server.Process.Pid))
 	if err != nil {
