@@ -26,13 +26,13 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t audit.Terms) err
 	// A vault that is down, or still catching up, already counts as holding nothing. The loss of any other must leave room
 	// for one fault more, if the erasure code has that much.
 	needed := 0
-	if answers[displaced[0]].caughtUp {
+	if answers[displaced[0]].GetCaughtUp() {
 		needed = min(2, shard.ShapeFor(len(rings.Vaults())).Parity)
 	}
 	if dataMargin(rings, answers) >= needed {
 		return nil
 	}
-	behind := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool { return answers[name].caughtUp })
+	behind := slices.DeleteFunc(slices.Clone(rings.Vaults()), func(name string) bool { return answers[name].GetCaughtUp() })
 	return fmt.Errorf(`the stored data cannot spare %s while other vaults are down or catching up (%s): start them, and wait until "tapseal status" says that stored-data is ok`,
 		displaced[0], strings.Join(behind, ", "))
 }

@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
-
-	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 // This file judges how safe the operator's stored requests and answers are. They are erasure-coded: each
@@ -22,54 +20,13 @@ import (
 // storedData is the name of the [Line] that reports on the data in all the vaults together.
 const storedData = "stored-data"
 
-// A vaultAnswer is one vault's report on the stored data. It is the zero value for a vault that does
-// not answer.
-type vaultAnswer struct {
-	caughtUp bool // the vault holds every shard that it should
-	lost     bool // the vault knows of data that was once safely stored, and cannot be rebuilt
-	margin   int  // how many more vaults its worst stripe can lose; valid only if caughtUp
-}
-
 // surveyData asks every vault about the stored data.
 func surveyData(ctx context.Context, self *node.Self) Line { return judgeData(askVaults(ctx, self)) }
 
-// askVaults returns the accord's vaults, and the report of each.
-func askVaults(ctx context.Context, self *node.Self) (*shard.Rings, map[string]vaultAnswer) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// askVaults returns the accord's vaults, and the status of each that answers.
+func askVaults(ctx context.Context, self *node.Self) (*shard.Rings, map[string]*vaultpb.StatusReply) {
 	rings := shard.RingsOf(self.Accord())
-	answers := map[string]vaultAnswer{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, name := range rings.Vaults() {
-		asking.Go(func() {
-			a := askVault(ctx, grpc_health_v1.NewHealthClient(self.RPC.Dial(name)), shard.ShapeFor(len(rings.Vaults())).Parity)
-			mu.Lock()
-			defer mu.Unlock()
-			answers[name] = a
-		})
-	}
-	asking.Wait()
-	return rings, answers
-}
-
-// askVault collects one vault's report. Each question is sent as the service name of a gRPC health check, and
-// SERVING means yes. Since a vault answers only yes or no, askVault finds the margin by asking about each
-// value in turn. It starts from parity, the number of spare shards in a stripe, and goes downwards.
-func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int) (a vaultAnswer) {
-	var failed bool
-	ask := func(question string) bool {
-		reply, err := vault.Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: question})
-		failed = failed || err != nil
-		return reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING
-	}
-	a.lost = !ask(repair.AskIntact) && !failed
-	a.margin = parity
-	for a.margin >= 0 && !failed && !ask(repair.AskBears(a.margin)) {
-		a.margin--
-	}
-	a.caughtUp = ask(repair.AskCaughtUp) && !failed
-	return a
+	return rings, retention.Statuses(ctx, self, rings.Vaults(), timeout)
 }
 
 // dataMargin returns the margin of the worst stripe: how many more vaults can be lost before some data is
@@ -79,25 +36,25 @@ func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int
 // report. It covers all their stripes, but a vault notices a moment late that a peer is down. The second is
 // computed here, from which vaults have just answered that they are caught up. It is up to date, but covers
 // only stripes that are placed according to the accord's current list of vaults, and not an earlier list.
-func dataMargin(rings *shard.Rings, answers map[string]vaultAnswer) int {
+func dataMargin(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) int {
 	shape := shard.ShapeFor(len(rings.Vaults()))
 	margin := shape.Parity
 	for first, name := range rings.Vaults() {
 		homes := rings.Homes(shard.Placement{Ring: rings.Current(), First: uint32(first)}, shape)
-		margin = min(margin, shape.Margin(homes, func(name string) bool { return answers[name].caughtUp }))
-		if answers[name].caughtUp {
-			margin = min(margin, answers[name].margin)
+		margin = min(margin, shape.Margin(homes, func(name string) bool { return answers[name].GetCaughtUp() }))
+		if answers[name].GetCaughtUp() {
+			margin = min(margin, int(answers[name].Margin))
 		}
 	}
 	return margin
 }
 
 // judgeData reports the margin of the worst stripe, and any data that is lost.
-func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
+func judgeData(rings *shard.Rings, answers map[string]*vaultpb.StatusReply) Line {
 	shape, margin := shard.ShapeFor(len(rings.Vaults())), dataMargin(rings, answers)
 	var lost []string
 	for _, name := range rings.Vaults() {
-		if answers[name].lost {
+		if answers[name].GetLost() {
 			lost = append(lost, name)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 // A survey needs only the accord, which lists the nodes, and a node's key. A key reaches only its own side of the taps:
 // the operator's keys see its gateways and vaults, and any other key sees the rest. What no key at hand can reach is
-// reported as not checked. Nodes are asked only questions of yes or no, and all the wording comes from this package.
+// reported as not checked. Nodes answer with no text, so all the wording comes from this package.
 package health
 
 import (

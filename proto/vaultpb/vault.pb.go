@@ -7,11 +7,12 @@
 package vaultpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -20,6 +21,114 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type StatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusRequest) Reset() {
+	*x = StatusRequest{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusRequest) ProtoMessage() {}
+
+func (x *StatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
+func (*StatusRequest) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{0}
+}
+
+type StatusReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The vault holds every shard that it should.
+	CaughtUp bool `protobuf:"varint,1,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// How many more vaults its worst stripe can lose, or -1 if that may be unreadable.
+	Margin int32 `protobuf:"zigzag32,2,opt,name=margin,proto3" json:"margin,omitempty"`
+	// It knows of confirmed data that cannot be rebuilt.
+	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// It is handing in openings at present.
+	Revealing     bool `protobuf:"varint,4,opt,name=revealing,proto3" json:"revealing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusReply) Reset() {
+	*x = StatusReply{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusReply) ProtoMessage() {}
+
+func (x *StatusReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
+func (*StatusReply) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StatusReply) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *StatusReply) GetMargin() int32 {
+	if x != nil {
+		return x.Margin
+	}
+	return 0
+}
+
+func (x *StatusReply) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *StatusReply) GetRevealing() bool {
+	if x != nil {
+		return x.Revealing
+	}
+	return false
+}
 
 type DrawnRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -31,7 +140,7 @@ type DrawnRequest struct {
 
 func (x *DrawnRequest) Reset() {
 	*x = DrawnRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +152,7 @@ func (x *DrawnRequest) String() string {
 func (*DrawnRequest) ProtoMessage() {}
 
 func (x *DrawnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[0]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +165,7 @@ func (x *DrawnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawnRequest.ProtoReflect.Descriptor instead.
 func (*DrawnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{0}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DrawnRequest) GetEpoch() uint64 {
@@ -83,7 +192,7 @@ type DrawnReply struct {
 
 func (x *DrawnReply) Reset() {
 	*x = DrawnReply{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +204,7 @@ func (x *DrawnReply) String() string {
 func (*DrawnReply) ProtoMessage() {}
 
 func (x *DrawnReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[1]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +217,7 @@ func (x *DrawnReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawnReply.ProtoReflect.Descriptor instead.
 func (*DrawnReply) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{1}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DrawnReply) GetFile() []byte {
@@ -127,7 +236,7 @@ type Shards struct {
 
 func (x *Shards) Reset() {
 	*x = Shards{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +248,7 @@ func (x *Shards) String() string {
 func (*Shards) ProtoMessage() {}
 
 func (x *Shards) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[2]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +261,7 @@ func (x *Shards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shards.ProtoReflect.Descriptor instead.
 func (*Shards) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{2}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shards) GetShards() [][]byte {
@@ -178,7 +287,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +299,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[3]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +312,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ack) GetSynced() uint64 {
@@ -245,7 +354,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +366,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[4]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +379,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{4}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetStream() []byte {
@@ -301,7 +410,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +422,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +435,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cursor) GetRunId() uint64 {
@@ -361,7 +470,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +482,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +495,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryRequest) GetFrom() *Cursor {
@@ -415,7 +524,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +536,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +549,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Watermark) GetTap() string {
@@ -487,7 +596,7 @@ type InventoryPage struct {
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +608,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +621,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InventoryPage) GetEntries() []*IndexEntry {
@@ -584,7 +693,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +705,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +718,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -645,7 +754,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +766,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[10]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +779,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{10}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Section) GetStream() []byte {
@@ -718,7 +827,7 @@ type IndexEntry struct {
 
 func (x *IndexEntry) Reset() {
 	*x = IndexEntry{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +839,7 @@ func (x *IndexEntry) String() string {
 func (*IndexEntry) ProtoMessage() {}
 
 func (x *IndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[11]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +852,7 @@ func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
 func (*IndexEntry) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{11}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexEntry) GetStream() []byte {
@@ -848,7 +957,13 @@ var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/vaultpb/vault.proto\x12\x05vault\":\n" +
+	"\x19proto/vaultpb/vault.proto\x12\x05vault\"\x0f\n" +
+	"\rStatusRequest\"t\n" +
+	"\vStatusReply\x12\x1b\n" +
+	"\tcaught_up\x18\x01 \x01(\bR\bcaughtUp\x12\x16\n" +
+	"\x06margin\x18\x02 \x01(\x11R\x06margin\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1c\n" +
+	"\trevealing\x18\x04 \x01(\bR\trevealing\":\n" +
 	"\fDrawnRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\" \n" +
@@ -912,13 +1027,14 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\bpromised\x18\v \x01(\x04R\bpromised\x12\x16\n" +
 	"\x06newest\x18\f \x01(\rR\x06newest\x12\x12\n" +
 	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
-	"\x05first\x18\x0e \x01(\rR\x05first2\xc9\x01\n" +
+	"\x05first\x18\x0e \x01(\rR\x05first2\xfd\x01\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
 	"\x04Read\x12\x12.vault.ReadRequest\x1a\r.vault.Shards0\x01\x12:\n" +
 	"\tInventory\x12\x17.vault.InventoryRequest\x1a\x14.vault.InventoryPage\x12/\n" +
-	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReplyB*Z(github.com/tapseal/tapseal/proto/vaultpbb\x06proto3"
+	"\x05Drawn\x12\x13.vault.DrawnRequest\x1a\x11.vault.DrawnReply\x122\n" +
+	"\x06Status\x12\x14.vault.StatusRequest\x1a\x12.vault.StatusReplyB*Z(github.com/tapseal/tapseal/proto/vaultpbb\x06proto3"
 
 var (
 	file_proto_vaultpb_vault_proto_rawDescOnce sync.Once
@@ -932,38 +1048,42 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
-	(*DrawnRequest)(nil),     // 0: vault.DrawnRequest
-	(*DrawnReply)(nil),       // 1: vault.DrawnReply
-	(*Shards)(nil),           // 2: vault.Shards
-	(*Ack)(nil),              // 3: vault.Ack
-	(*ReadRequest)(nil),      // 4: vault.ReadRequest
-	(*Cursor)(nil),           // 5: vault.Cursor
-	(*InventoryRequest)(nil), // 6: vault.InventoryRequest
-	(*Watermark)(nil),        // 7: vault.Watermark
-	(*InventoryPage)(nil),    // 8: vault.InventoryPage
-	(*IndexHead)(nil),        // 9: vault.IndexHead
-	(*Section)(nil),          // 10: vault.Section
-	(*IndexEntry)(nil),       // 11: vault.IndexEntry
+	(*StatusRequest)(nil),    // 0: vault.StatusRequest
+	(*StatusReply)(nil),      // 1: vault.StatusReply
+	(*DrawnRequest)(nil),     // 2: vault.DrawnRequest
+	(*DrawnReply)(nil),       // 3: vault.DrawnReply
+	(*Shards)(nil),           // 4: vault.Shards
+	(*Ack)(nil),              // 5: vault.Ack
+	(*ReadRequest)(nil),      // 6: vault.ReadRequest
+	(*Cursor)(nil),           // 7: vault.Cursor
+	(*InventoryRequest)(nil), // 8: vault.InventoryRequest
+	(*Watermark)(nil),        // 9: vault.Watermark
+	(*InventoryPage)(nil),    // 10: vault.InventoryPage
+	(*IndexHead)(nil),        // 11: vault.IndexHead
+	(*Section)(nil),          // 12: vault.Section
+	(*IndexEntry)(nil),       // 13: vault.IndexEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
-	5,  // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	7,  // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
-	11, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
-	5,  // 3: vault.InventoryPage.next:type_name -> vault.Cursor
-	7,  // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
-	11, // 5: vault.Section.entries:type_name -> vault.IndexEntry
-	2,  // 6: vault.Vault.Write:input_type -> vault.Shards
-	4,  // 7: vault.Vault.Read:input_type -> vault.ReadRequest
-	6,  // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	0,  // 9: vault.Vault.Drawn:input_type -> vault.DrawnRequest
-	3,  // 10: vault.Vault.Write:output_type -> vault.Ack
-	2,  // 11: vault.Vault.Read:output_type -> vault.Shards
-	8,  // 12: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	1,  // 13: vault.Vault.Drawn:output_type -> vault.DrawnReply
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	7,  // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
+	9,  // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	13, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
+	7,  // 3: vault.InventoryPage.next:type_name -> vault.Cursor
+	9,  // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	13, // 5: vault.Section.entries:type_name -> vault.IndexEntry
+	4,  // 6: vault.Vault.Write:input_type -> vault.Shards
+	6,  // 7: vault.Vault.Read:input_type -> vault.ReadRequest
+	8,  // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	2,  // 9: vault.Vault.Drawn:input_type -> vault.DrawnRequest
+	0,  // 10: vault.Vault.Status:input_type -> vault.StatusRequest
+	5,  // 11: vault.Vault.Write:output_type -> vault.Ack
+	4,  // 12: vault.Vault.Read:output_type -> vault.Shards
+	10, // 13: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	3,  // 14: vault.Vault.Drawn:output_type -> vault.DrawnReply
+	1,  // 15: vault.Vault.Status:output_type -> vault.StatusReply
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -980,7 +1100,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

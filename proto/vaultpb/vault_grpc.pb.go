@@ -8,6 +8,7 @@ package vaultpb
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -23,6 +24,7 @@ const (
 	Vault_Read_FullMethodName      = "/vault.Vault/Read"
 	Vault_Inventory_FullMethodName = "/vault.Vault/Inventory"
 	Vault_Drawn_FullMethodName     = "/vault.Vault/Drawn"
+	Vault_Status_FullMethodName    = "/vault.Vault/Status"
 )
 
 // VaultClient is the client API for Vault service.
@@ -42,6 +44,8 @@ type VaultClient interface {
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.CallOption) (*DrawnReply, error)
+	// Status says how the vault and the stored data are doing.
+	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
 }
 
 type vaultClient struct {
@@ -104,6 +108,16 @@ func (c *vaultClient) Drawn(ctx context.Context, in *DrawnRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *vaultClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StatusReply)
+	err := c.cc.Invoke(ctx, Vault_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VaultServer is the server API for Vault service.
 // All implementations must embed UnimplementedVaultServer
 // for forward compatibility.
@@ -121,6 +135,8 @@ type VaultServer interface {
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)
 	// Drawn returns the exchange that a challenge drew, if this vault revealed it and still keeps it.
 	Drawn(context.Context, *DrawnRequest) (*DrawnReply, error)
+	// Status says how the vault and the stored data are doing.
+	Status(context.Context, *StatusRequest) (*StatusReply, error)
 	mustEmbedUnimplementedVaultServer()
 }
 
@@ -142,6 +158,9 @@ func (UnimplementedVaultServer) Inventory(context.Context, *InventoryRequest) (*
 }
 func (UnimplementedVaultServer) Drawn(context.Context, *DrawnRequest) (*DrawnReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drawn not implemented")
+}
+func (UnimplementedVaultServer) Status(context.Context, *StatusRequest) (*StatusReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
 func (UnimplementedVaultServer) mustEmbedUnimplementedVaultServer() {}
 func (UnimplementedVaultServer) testEmbeddedByValue()               {}
@@ -218,6 +237,24 @@ func _Vault_Drawn_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Vault_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VaultServer).Status(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Vault_Status_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VaultServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Vault_ServiceDesc is the grpc.ServiceDesc for Vault service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -232,6 +269,10 @@ var Vault_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drawn",
 			Handler:    _Vault_Drawn_Handler,
+		},
+		{
+			MethodName: "Status",
+			Handler:    _Vault_Status_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

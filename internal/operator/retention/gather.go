@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -100,12 +101,18 @@ type answer struct {
 func (s Search) keepAsking(ctx context.Context, self *node.Self, vault string, answers chan<- answer) {
 	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
 	for first := true; ctx.Err() == nil; first = false {
-		shards, err := readVault(ctx, vaultpb.NewVaultClient(self.RPC.Dial(vault)), request)
+		encoded, err := ReadShards(ctx, self, vault, request)
+		shards := make([]shard.Shard, 0, len(encoded))
+		for _, b := range encoded {
+			if s, _, damaged := shard.Parse(b); damaged == nil && len(s.Data) > 0 {
+				shards = append(shards, s)
+			}
+		}
 		select {
 		case answers <- answer{vault, shards, first}:
 		case <-ctx.Done():
 		}
-		gaveShards := err == io.EOF && len(shards) > 0
+		gaveShards := err == nil && len(shards) > 0
 		if gaveShards || !sleep.For(ctx, retryDelay) {
 			return
 		}
@@ -127,22 +134,6 @@ func (s Stripes) add(stream shard.Stream, shards []shard.Shard) (added bool) {
 	return added
 }
 
-// readVault returns the intact shards that one vault sends. The error is io.EOF if the vault sent all that it has.
-func readVault(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard, err error) {
-	call, err := vault.Read(ctx, request)
-	for err == nil {
-		var m *vaultpb.Shards
-		m, err = call.Recv()
-		shards = slices.Grow(shards, len(m.GetShards()))
-		for _, b := range m.GetShards() {
-			if s, _, damaged := shard.Parse(b); damaged == nil && len(s.Data) > 0 {
-				shards = append(shards, s)
-			}
-		}
-	}
-	return shards, err
-}
-
 // readable reports whether a block, and every earlier block of its segment, has enough shards to be decoded.
 func (s Stripes) readable(block uint64) bool {
 	if !shard.Enough(s[block]) {
@@ -154,4 +145,38 @@ func (s Stripes) readable(block uint64) bool {
 		}
 	}
 	return true
+}
+
+// ReadShards returns the shards that one vault sends. If there is an error, the vault may have more.
+func ReadShards(ctx context.Context, self *node.Self, vault string, request *vaultpb.ReadRequest) (shards [][]byte, err error) {
+	call, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Read(ctx, request)
+	for err == nil {
+		var m *vaultpb.Shards
+		m, err = call.Recv()
+		shards = append(shards, m.GetShards()...)
+	}
+	if err == io.EOF {
+		return shards, nil
+	}
+	return shards, err
+}
+
+// Statuses asks some vaults for their status, all at once. It leaves out those that do not answer in time.
+func Statuses(ctx context.Context, self *node.Self, vaults []string, timeout time.Duration) map[string]*vaultpb.StatusReply {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	statuses := map[string]*vaultpb.StatusReply{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, name := range vaults {
+		asking.Go(func() {
+			if status, err := vaultpb.NewVaultClient(self.RPC.Dial(name)).Status(ctx, new(vaultpb.StatusRequest)); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				statuses[name] = status
+			}
+		})
+	}
+	asking.Wait()
+	return statuses
 }

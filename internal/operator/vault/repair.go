@@ -2,7 +2,6 @@ package vault
 
 import (
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -203,7 +203,7 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		for ; asked < min(n, len(sources)); asked++ {
 			source := sources[asked]
 			go func() {
-				shards, err := readShards(ctx, vaultpb.NewVaultClient(r.self.RPC.Dial(source)), request)
+				shards, err := retention.ReadShards(ctx, r.self, source, request)
 				answers <- answer{source, shards, err}
 			}()
 		}
@@ -222,20 +222,6 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 			askUpTo(len(sources))
 		}
 	}
-}
-
-// readShards returns the shards that one vault sends. If there is an error, the vault may have more.
-func readShards(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards [][]byte, err error) {
-	call, err := vault.Read(ctx, request)
-	for err == nil {
-		var m *vaultpb.Shards
-		m, err = call.Recv()
-		shards = append(shards, m.GetShards()...)
-	}
-	if err == io.EOF {
-		return shards, nil
-	}
-	return shards, err
 }
 
 // conditions returns the current facts on which the findings of repair depend.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
@@ -26,9 +25,6 @@ const openers = 2
 
 // pollEvery is how often a vault asks a tap which challenges still need an opening.
 const pollEvery = 250 * time.Millisecond
-
-// askRevealing is the question by which a vault asks another whether it is handing in openings at present.
-const askRevealing = "revealing"
 
 // A revealer answers draws. It needs nothing on disk. Its work is always the challenges that have no reveal in the
 // ledger, so after a crash this vault, or another, simply starts on those again.
@@ -167,9 +163,10 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
-			var unreachable int
-			quiet, unreachable = r.quietVaults(ctx, schedule.step()/2)
-			cutOff.Store(unreachable > 1) // A confirmed write is sure to survive the loss of only one.
+			others := slices.DeleteFunc(r.self.Accord().Names(audit.Vault), func(name string) bool { return name == r.self.Name })
+			statuses := retention.Statuses(ctx, r.self, others, schedule.step()/2)
+			quiet = func(vault string) bool { return !statuses[vault].GetRevealing() }
+			cutOff.Store(len(others)-len(statuses) > 1) // A confirmed write is sure to survive the loss of only one.
 		}
 		elapsed := time.Since(drawnAt)
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
@@ -207,29 +204,4 @@ func (r *revealer) stayActive(until time.Time) {
 func (r *revealer) active() bool {
 	until := r.activeUntil.Load()
 	return until != nil && time.Now().Before(*until)
-}
-
-// quietVaults asks the other vaults whether they are active. One that does not say so in time is quiet. It also returns
-// how many did not answer at all.
-func (r *revealer) quietVaults(ctx context.Context, timeout time.Duration) (quiet func(vault string) bool, unreachable int) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var active sync.Map
-	var failed atomic.Int32
-	var asking sync.WaitGroup
-	for _, name := range r.self.Accord().Names(audit.Vault) {
-		asking.Go(func() {
-			reply, err := grpc_health_v1.NewHealthClient(r.self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: askRevealing})
-			if err != nil && name != r.self.Name {
-				failed.Add(1)
-			} else if reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
-				active.Store(name, true)
-			}
-		})
-	}
-	asking.Wait()
-	return func(vault string) bool {
-		_, isActive := active.Load(vault)
-		return !isActive
-	}, int(failed.Load())
 }

@@ -23,6 +23,7 @@ var access = rpc.Access{
 	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
 	vaultpb.Vault_Drawn_FullMethodName:     {audit.Vault},
+	vaultpb.Vault_Status_FullMethodName:    {audit.Vault, audit.Gateway},
 }
 
 // readMessage is the size in bytes at which the answer to a Read continues in another message.
@@ -142,4 +143,10 @@ func (s server) Drawn(_ context.Context, request *vaultpb.DrawnRequest) (*vaultp
 		return nil, errUnreadable
 	}
 	return &vaultpb.DrawnReply{File: file}, nil
+}
+
+// Status answers "tapseal status", and the other vaults during a draw.
+func (s server) Status(context.Context, *vaultpb.StatusRequest) (*vaultpb.StatusReply, error) {
+	r := s.report()
+	return &vaultpb.StatusReply{CaughtUp: r.Behind == nil, Margin: int32(r.Margin), Lost: r.Lost > 0, Revealing: s.revealing != nil && s.revealing()}, nil
 }

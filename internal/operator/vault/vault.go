@@ -66,7 +66,7 @@ type Vault struct {
 	repairState atomic.Pointer[repair.State] // what repair last found
 
 	drawn     *drawn.Store
-	revealing func() bool // answers askRevealing; nil if no revealer runs beside the vault
+	revealing func() bool // whether it is handing in openings; nil if no revealer runs beside the vault
 
 	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
 	space   atomic.Int32  // a spaceState
@@ -165,12 +165,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 		Note: func() string {
 			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults", v.report().Margin)
 		},
-		Answer: func(question string) bool {
-			if question == askRevealing {
-				return v.revealing != nil && v.revealing()
-			}
-			return retention.AnswerAsVault(v.self.Secrets, question) || v.report().Answer(question)
-		},
+		Answer: func(question string) bool { return retention.AnswerAsVault(v.self.Secrets, question) },
 	})
 	srv := v.self.RPC.Server(access)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})

@@ -25,17 +25,6 @@ var (
 	errAmendment  = errors.New("catching up: other nodes know of a change of vaults that it has not heard of")
 )
 
-// These are the questions that any node of the accord may ask a vault. The answers are only yes or no, so that they
-// cannot carry users' text to the office.
-const (
-	AskCaughtUp = "caught-up" // Does the vault hold every shard that it should?
-	AskIntact   = "intact"    // Does the vault know of no lost data?
-)
-
-// AskBears returns the question whether every stripe that a vault has a shard of can survive the loss of that many
-// more vaults.
-func AskBears(losses int) string { return fmt.Sprint("bears-", losses) }
-
 // A layout identifies the stripes that lie on the same vaults.
 type layout struct {
 	placement shard.Placement
@@ -106,14 +95,4 @@ func (r Report) Ready() error {
 		return errors.New("the stored data cannot bear the loss of another vault, since others are down or catching up")
 	}
 	return nil
-}
-
-// Answer answers AskCaughtUp, AskIntact or a question from AskBears. To any other question the answer is no.
-func (r Report) Answer(question string) bool {
-	for losses := range r.Margin + 1 {
-		if question == AskBears(losses) {
-			return true
-		}
-	}
-	return question == AskCaughtUp && r.Behind == nil || question == AskIntact && r.Lost == 0
 }
