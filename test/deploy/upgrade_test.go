@@ -23,7 +23,7 @@ func laterRelease(t *testing.T) string {
 		path := must(filepath.Abs(filepath.Join("../../internal", file)))
 		texts[path] = longtest.Changed(t, path, passage, replacement)
 	}
-	change("daemon/format.go", "const dataFormat = ", "const dataFormat = 1 + ")
+	change("process/format.go", "const dataFormat = ", "const dataFormat = 1 + ")
 	change("operator/vault/store/index.go", `const indexMagic = "`, `const indexMagic = "later `)
 	texts[must(filepath.Abs("../../core/rpc/later.go"))] = `package rpc
 		import "os"
