@@ -37,7 +37,7 @@ so a fresh cluster, a restart of everything and a dead vault cause no deadlock. 
 
 The **margin** of a placement is the number of its homes that are caught up, less six. It is a lower bound, since a vault that lacks one shard counts as holding none.
 An exact figure would need a count for every stripe, which is about 60 million an hour at the reference load, and it would differ only while repair is running.
-A vault is **ready** if it is caught up and the margin is at least 1. `status` asks each vault only questions with a yes or no answer, because the office's key may call nothing that could return text.
+A vault is **ready** if it is caught up and the margin is at least 1. `status` asks each vault only questions with a yes or no answer, because the office's key may call nothing that could return text. (The office can no longer reach a vault, so that is now [one call](smaller.md).)
 
 ## When data is lost
 
