@@ -23,7 +23,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -350,41 +349,6 @@ func (c *Client) ReadEpoch(ctx context.Context, open epochStream, epoch uint64) 
 		return all, nil
 	}
 	return nil, err
-}
-
-// AccordWith returns self's accord. If that has fewer than the given number of amendments, it first fetches
-// them from r.
-func (c *Client) AccordWith(ctx context.Context, r replicapb.ReplicaClient, amendments uint64) (*wire.Accord, error) {
-	if a := c.Self.Accord(); a.AmendmentCount() >= amendments {
-		return a, nil
-	}
-	reply, err := r.Amendments(ctx, &replicapb.Empty{})
-	if err != nil {
-		return nil, err
-	}
-	return Adopt(c.Self, reply.Facts)
-}
-
-// Adopt is [node.Self.Adopt] for amendments as the ledger stores them.
-func Adopt(self *node.Self, facts [][]byte) (*wire.Accord, error) {
-	amendments := make([]wire.Amendment, len(facts))
-	for i, data := range facts {
-		if err := wire.Unmarshal(data, &amendments[i]); err != nil {
-			return nil, err
-		}
-	}
-	return self.Adopt(amendments)
-}
-
-// Amendments brings self's accord up to date, and returns all its amendments.
-func (c *Client) Amendments(ctx context.Context) ([]wire.Amendment, error) {
-	return Call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]wire.Amendment, error) {
-		a, err := c.AccordWith(ctx, r, math.MaxUint64)
-		if err != nil {
-			return nil, err
-		}
-		return a.Amendments(), nil
-	})
 }
 
 // ErrHistoryLost is joined to [ErrUnavailable] when a replica reports that a majority of the replicas'

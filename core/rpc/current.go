@@ -16,6 +16,7 @@ import (
 // A framed stream begins with each end stating its version of the accord. From then on, an end that has amendments which
 // the other lacks sends them ahead of its next packet, and the other adopts them before it reads on. So every message is
 // handled under an accord that is at least as new as its sender's was. If the amendments do not apply, the stream ends.
+// A tap is the exception, since it waits for a second replica's word (see gossip.go).
 // An amendment therefore interrupts nothing, and at other times costs each packet one comparison of pointers.
 //
 // Amendments flow from replicas to taps, from taps to gateways, and both ways between gateways and vaults. They never
@@ -98,7 +99,7 @@ func (s *Stream) adopt(body []byte) error {
 	}
 	a, err := readAmendments(bytes.NewReader(body[4:]), e.config.Accord(), binary.BigEndian.Uint32(body))
 	if err == nil {
-		_, err = e.config.Adopt(a.Amendments())
+		err = e.Hear(s.peer, a)
 	}
 	return err
 }

@@ -28,8 +28,8 @@ import (
 // ledger refuses an amendment that is submitted too late, and a different one may then take its place in
 // the sequence. Hence three rules:
 //
-//   - A node adopts amendments only from a peer that is a replica once they are applied. Replicas hold
-//     only adopted amendments, and every node already relies on a single replica's word for them.
+//   - A node adopts amendments only from peers that are replicas once they are applied, and only when as many have sent them
+//     as two majorities share. Honest replicas hold only adopted amendments, so one liar can pass on no other.
 //   - What any other peer sends is only a hint of where the replicas now are.
 //   - A node asks for amendments only while it cannot reach the ledger, unless it is a checker. When it is
 //     the one that is dialled, it takes them only while it is not ready.
@@ -45,9 +45,9 @@ const (
 	maxAmendment   = 1 << 20 // bytes: the most that the ledger takes in one transaction
 )
 
-// LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If none
-// answers, the replicas may all have moved. It then asks a few other nodes for their amendments, and tries
-// the replicas' addresses that those give. It reports whether a replica answered.
+// LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If too few
+// answer, the replicas may all have moved. It then asks a few other nodes for their amendments, and tries
+// the replicas' addresses that those give. It reports whether enough replicas answered.
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known, role := e.config.Accord(), e.node().Role
@@ -62,10 +62,10 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 		return n.Addr == "" || n.Role == Upstream(role) || !MayTalk(role, n.Role) || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return anyOf(others[:min(hints, len(others))], func(n wire.Node) bool {
+	return count(others[:min(hints, len(others))], func(n wire.Node) bool {
 		hint, _, err := e.gossipWith(ctx, n.Addr, true)
 		return err == nil && len(hint.Amendments()) > len(known.Amendments()) && e.gossipWithReplicas(ctx, hint, true)
-	})
+	}) > 0
 }
 
 // errWithheld means that a peer has amendments which this node lacks, and hung up without sending them.
@@ -74,10 +74,10 @@ var errWithheld = errors.New("the peer withholds its amendments")
 // KeyReplaced reports whether a replica withholds amendments from this node, as it does once one of them has replaced the
 // node's key. That is only the replica's word, so use it to explain a failure, and for nothing else.
 func (e *Endpoint) KeyReplaced(ctx context.Context) bool {
-	return anyOf(e.upstreamIn(e.config.Accord()), func(n wire.Node) bool {
+	return count(e.upstreamIn(e.config.Accord()), func(n wire.Node) bool {
 		_, _, err := e.gossipWith(ctx, n.Addr, true)
 		return errors.Is(err, errWithheld)
-	})
+	}) > 0
 }
 
 // upstreamIn returns the replicas of the accord a, other than this node.
@@ -95,28 +95,28 @@ func (e *Endpoint) OfferAmendments(ctx context.Context) {
 	}
 }
 
-// gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether any
-// answered. If learn is false, it only offers amendments, and takes none.
+// gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether enough
+// answered to vouch for an amendment. If learn is false, it only offers amendments, and takes none.
 func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *wire.Accord, learn bool) bool {
-	return anyOf(e.upstreamIn(a), func(n wire.Node) bool {
+	return count(e.upstreamIn(a), func(n wire.Node) bool {
 		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
 		return err == nil && fromReplica
-	})
+	}) >= e.witnesses(Upstream(e.node().Role))
 }
 
-// anyOf calls try for all the nodes at once, waits for every call, and reports whether any succeeded.
-func anyOf(nodes []wire.Node, try func(wire.Node) bool) bool {
-	var succeeded atomic.Bool
+// count calls try for all the nodes at once, waits for every call, and returns how many succeeded.
+func count(nodes []wire.Node, try func(wire.Node) bool) int {
+	var succeeded atomic.Int32
 	var calls sync.WaitGroup
 	for _, n := range nodes {
 		calls.Go(func() {
 			if try(n) {
-				succeeded.Store(true)
+				succeeded.Add(1)
 			}
 		})
 	}
 	calls.Wait()
-	return succeeded.Load()
+	return int(succeeded.Load())
 }
 
 // gossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
@@ -177,7 +177,7 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 
 // gossip runs either end of the comparison of amendments, and closes conn. It reads the peer's extra
 // amendments only if learn is set. It returns a copy of this node's accord with those applied, and whether
-// the peer is a replica in that copy. If this node takes that peer's word, it has also adopted the amendments.
+// the peer is a replica in that copy. If this node takes that peer's word, it may also have adopted the amendments.
 // Otherwise its own accord is unchanged, and the copy is only a hint.
 func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
@@ -208,8 +208,33 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err != nil || !e.takesWordOf(peer) {
 		return a, false, nil
 	}
-	_, err = e.config.Adopt(a.Amendments())
-	return a, peer.Role == Upstream(e.node().Role), err
+	return a, peer.Role == Upstream(e.node().Role), e.Hear(peer, a)
+}
+
+// witnesses returns how many nodes of a role must hold an amendment for this one to adopt it.
+func (e *Endpoint) witnesses(role wire.Role) int {
+	if role == wire.Replica {
+		return e.config.Accord().Overlap()
+	}
+	return 1
+}
+
+// Hear takes the word of a peer that it holds the accord a, and adopts as much of that as enough peers hold.
+func (e *Endpoint) Hear(peer wire.Node, a *wire.Accord) error {
+	e.heard.Store(peer.Name, a)
+	for ; a.AmendmentCount() > e.config.Accord().AmendmentCount(); a = a.At(a.Amendments()[a.AmendmentCount()-1].From - 1) {
+		holders := 0
+		for _, held := range e.heard.Range {
+			if held.(*wire.Accord).Includes(a.Version()) {
+				holders++
+			}
+		}
+		if holders >= e.witnesses(peer.Role) {
+			_, err := e.config.Adopt(a.Amendments())
+			return err
+		}
+	}
+	return nil
 }
 
 // writeAmendments sends each amendment as a 4-byte length and its canonical encoding.

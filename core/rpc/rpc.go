@@ -70,6 +70,7 @@ type Endpoint struct {
 	throttled atomic.Int64 // how often a caller has been held to its quota
 	versions  versionChecks
 	ahead     sync.Map // from a peer's name to the last accordVersion that it stated and that was not the older of the two; see Behind
+	heard     sync.Map // from a peer's name to the last *wire.Accord that it was found to hold; see Hear
 
 	vaultThrottled atomic.Bool // see VaultThrottled
 

@@ -46,14 +46,7 @@ func (c *Cluster) ForceAmend(changes ...Change) (from uint64, err error) {
 
 func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 	a := c.Accord()
-	terms := a.Terms
-	terms.Nodes, terms.Models = slices.Clone(terms.Nodes), slices.Clone(terms.Models)
-	for i := range terms.Nodes {
-		terms.Nodes[i].Gateways = slices.Clone(terms.Nodes[i].Gateways)
-	}
-	for _, change := range changes {
-		change(&terms)
-	}
+	terms := changed(a, changes)
 	if err := audit.CheckChange(a, terms); err != nil {
 		return 0, err
 	}
@@ -83,6 +76,33 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 		}
 	}
 	return from, nil
+}
+
+func changed(a *audit.Accord, changes []Change) audit.Terms {
+	terms := a.Terms
+	terms.Nodes, terms.Models = slices.Clone(terms.Nodes), slices.Clone(terms.Models)
+	for i := range terms.Nodes {
+		terms.Nodes[i].Gateways = slices.Clone(terms.Nodes[i].Gateways)
+	}
+	for _, change := range changes {
+		change(&terms)
+	}
+	return terms
+}
+
+// Misinform gives a running replica an amendment that both parties have signed, but that the ledger never took. The replica then
+// passes it on in every way that it would a true one.
+func (c *Cluster) Misinform(replica string, from uint64, changes ...Change) error {
+	a := c.Accord()
+	m := &audit.Amendment{Number: a.AmendmentCount() + 1, From: from, Terms: changed(a, changes)}
+	m.Agree(a, c.Secrets(accord.OperatorName).SigningKey())
+	c.As("office-0").Sign(m)
+	c.mu.Lock()
+	c.misinformed = replica
+	c.mu.Unlock()
+	c.Note("%s holds a refused amendment, from epoch %d", replica, from)
+	_, err := c.Self(replica).Adopt(append(a.Amendments(), *m))
+	return err
 }
 
 // submit makes one attempt to have the ledger take the next amendment of a.

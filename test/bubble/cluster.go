@@ -40,15 +40,16 @@ type Cluster struct {
 	// HTTP reaches the links and the console, from the machine named "client".
 	HTTP *http.Client
 
-	t        testing.TB
-	net      *sim.Network
-	dir      string
-	flags    map[string][]string // of "tapseal node", by role or by name
-	client   *sim.Process        // the users' machine
-	desk     *sim.Process        // where the parties' tools run; no fault touches it
-	log      sharedLog
-	running  sync.WaitGroup // every process, the dead too
-	replayer int            // how many replayers there are
+	t           testing.TB
+	net         *sim.Network
+	dir         string
+	flags       map[string][]string // of "tapseal node", by role or by name
+	client      *sim.Process        // the users' machine
+	misinformed string              // the replica that holds an amendment which the ledger never took
+	desk        *sim.Process        // where the parties' tools run; no fault touches it
+	log         sharedLog
+	running     sync.WaitGroup // every process, the dead too
+	replayer    int            // how many replayers there are
 
 	mu       sync.Mutex
 	accord   *audit.Accord                // the latest that is known; see Accord
@@ -153,7 +154,7 @@ func (c *Cluster) Accord() *audit.Accord {
 // latest is Accord, for a caller that holds mu.
 func (c *Cluster) latest() *audit.Accord {
 	for _, name := range c.accord.Names(audit.Replica) {
-		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil {
+		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil && name != c.misinformed {
 			if a := h.run.self.Accord(); len(a.Amendments()) > len(c.accord.Amendments()) {
 				c.accord = a
 			}
