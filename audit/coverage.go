@@ -444,7 +444,7 @@ func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concea
 		case !c.Includes(f.Epoch, f.Time):
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
-		case n.Role != Tap && f.Cause != FalseSeal: // not about a link, or about one that an amendment retired, which is expected to be silent
+		case n.Role != Tap: // not about a link, or about one that an amendment retired, which is expected to be silent
 		case f.Cause != TapSilent || !explained[lane] || concealedLater[lane]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)
 		}
@@ -455,7 +455,6 @@ func (c *CoverageClaim) coverageFindings(a *Accord, findings []*Finding) (concea
 	}{
 		{BypassUnproven, "Two checkers got answers without a receipt from %s, but over plain HTTP, so it is not proved who is to blame."},
 		{ReceiptUnproven, "A receipt from %s is not in the record, but it is not proved who is to blame."},
-		{FalseSeal, "The audit has stopped, because %s signed a false seal."},
 		{TapSilent, "Nothing yet shows whether traffic went around %s during a gap."},
 		{GapsOverBudget, "The evidence puts %s over the budget for gaps."},
 		{RestartsOverBudget, "The evidence puts %s over the budget for restarts."},

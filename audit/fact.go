@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// MaxPageBytes ends a page of a replica's facts early, so that it fits in one message. A single exhibit can hold two whole seals.
+// MaxPageBytes ends a page of a replica's facts early, so that it fits in one message. A single fact can hold a whole seal.
 const MaxPageBytes = 4 * MaxSeal
 
 // factConstructors has a function for each kind of fact, which returns an empty one to decode into.

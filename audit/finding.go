@@ -63,11 +63,6 @@ const (
 	// ReceiptUnproven is like ReceiptMissing, but so few replicas vouch for the lane's end that one of
 	// them could have lost the record by lying. It cannot happen with four or six replicas.
 	ReceiptUnproven
-	// FalseSeal means that a replica signed a seal of Epoch that contradicts its own reports, or the
-	// seal before it. Seals has the seal, after its predecessor if that is needed.
-	FalseSeal
-	// Miscounted means that a replica signed a Summary of Epoch whose counts the Votes disprove.
-	Miscounted
 	// AbortsOverBudget means that the operator cut short too many answers in Epoch, or too much output. Count is their
 	// number, and Unanswered[ByOperator] their size.
 	AbortsOverBudget
@@ -116,8 +111,6 @@ var causes = [...]struct {
 	{"bypass-unproven", "unexplained-gap", fromExhibit},
 	{"history-lost", "outage", fromMeasurements},
 	{"receipt-unproven", "unexplained-gap", fromExhibit},
-	{"false-seal", "lying-replica", fromExhibit},
-	{"miscounted", "lying-replica", fromExhibit},
 	{"aborts-over-budget", "budget", fromEpoch},
 	{"skipped-replay", "lazy", fromEpoch},
 	{"signalling-over-budget", "budget", fromEpoch},
@@ -212,7 +205,7 @@ func (f *Finding) Marshal() []byte { return canon.Encode(f.Code) }
 // Unmarshal decodes a finding, which it does not verify.
 func (f *Finding) Unmarshal(data []byte) error { return canon.Decode(data, f.Code) }
 
-// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "lying-replica", "overdue" or "budget".
+// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
 
 // Detail describes the finding in one sentence. Call it only on a finding that has been verified,
@@ -238,11 +231,6 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", e.NonInclusion.Index(), f.Lane)
 	case ReceiptUnproven:
 		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap or one replica has lied", f.Lane, e.NonInclusion.Index())
-	case FalseSeal:
-		return fmt.Sprintf("signed a seal of epoch %d that contradicts the replicas' reports or the seal before it; no honest replica cosigns it, so the audit has stopped", f.Epoch)
-	case Miscounted:
-		v := e.Summary.Verdicts()
-		return fmt.Sprintf("signed that epoch %d had %d matches, %d mismatches and %d missed reveals, which the checkers' votes disprove", f.Epoch, v.Match, v.Mismatch, v.Missed)
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:

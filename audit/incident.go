@@ -154,9 +154,6 @@ type Exhibit struct {
 	Probes       []Probe
 	NonInclusion *NonInclusionProof
 	Fork         *Fork
-	Seals        []Seal
-	Summary      *Summary
-	Votes        []Vote
 	Signed
 }
 
@@ -172,11 +169,6 @@ func (e *Exhibit) Body(c *canon.Coder) {
 		canon.Optional(c, &e.NonInclusion, (*NonInclusionProof).code)
 	case LaneForked:
 		canon.Optional(c, &e.Fork, (*Fork).Code)
-	case FalseSeal:
-		canon.List(c, &e.Seals, wire.CodeSigned)
-	case Miscounted:
-		canon.Optional(c, &e.Summary, wire.CodeSigned)
-		canon.List(c, &e.Votes, wire.CodeSigned)
 	}
 }
 
@@ -211,10 +203,6 @@ func (e *Exhibit) checkProof(a *Accord) error {
 			return errors.New("a fork needs two heads of its lane")
 		}
 		return e.Fork.Verify(a)
-	case FalseSeal:
-		return checkFalseSeal(a, e.Subject, e.Number, e.Seals)
-	case Miscounted:
-		return checkMiscount(a, e.Subject, e.Number, e.Summary, e.Votes)
 	}
 	return errors.New("no exhibit can prove that")
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -103,22 +102,11 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 		if !wanted(f) {
 			return p, fmt.Errorf("%s is not among what was asked for", f.Key())
 		}
-		err = c.Verify(a, data, f.Verify)
-		if err != nil && !onceVerified(a, f) {
+		if err := c.Verify(a, data, f.Verify); err != nil {
 			return p, err
 		}
-		// An exhibit is kept even so. It counts only once an honest replica has verified and measured it.
-		if _, isExhibit := f.(*audit.Exhibit); err == nil || isExhibit {
-			p.Facts = append(p.Facts, f)
-		}
+		p.Facts = append(p.Facts, f)
 	}
 	p.Cursor, p.Last, p.Time = reply.Cursor, IsLastPage(reply.Facts), time.Duration(reply.Time)
 	return p, nil
-}
-
-// onceVerified reports whether a fact verifies under an earlier version of the accord. A liar can sign a fact about an epoch
-// that is still ahead, and its key can be replaced before that epoch. The fact then verifies no longer, but honest
-// replicas have saved it and go on listing it.
-func onceVerified(a *audit.Accord, f audit.Fact) bool {
-	return slices.ContainsFunc(a.Amendments(), func(m audit.Amendment) bool { return f.Verify(a.At(m.From-1)) == nil })
 }

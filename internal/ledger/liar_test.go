@@ -22,7 +22,7 @@ func TestASealsReplyCannotBePadded(t *testing.T) {
 		c := nodetest.New(t, nil)
 		facts := published(c, time.Second, "replica-0", "replica-1")
 		repeated := slices.Concat(facts, slices.Repeat(facts[1:], 10))
-		bulky := append(slices.Clone(facts), audit.Marshal(&audit.Exhibit{Topic: audit.Topic{Cause: audit.Miscounted}, Votes: slices.Repeat([]audit.Vote{{Reason: audit.Replayed}}, 20_000)}))
+		bulky := append(slices.Clone(facts), audit.Marshal(&audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed}, Probes: make([]audit.Probe, 20_000)}))
 		client := serve(t, c, &fake{facts: repeated}, &fake{facts: bulky}, &fake{facts: facts})
 		for name, want := range map[string]bool{"replica-0": false, "replica-1": false, "replica-2": true} {
 			if _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {

@@ -149,10 +149,9 @@ func (r *replica) copyPeer(ctx context.Context, name string, take uint64) (run u
 		if err != nil {
 			return 0, err
 		}
-		if _, err := r.peers.AccordWith(ctx, peer, reply.Amendments); err != nil { // They may have changed the signers' keys.
+		if err := r.savePage(ctx, name, reply.Facts); err != nil {
 			return 0, err
 		}
-		r.saveEncoded(reply.Facts)
 		r.cursors.Store(name, reply.Cursor)
 		if ledger.IsLastPage(reply.Facts) {
 			return reply.Run, nil

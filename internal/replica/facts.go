@@ -23,7 +23,6 @@ func (r *replica) measure(_ context.Context, state rules.State) error {
 		facts = append(facts, m)
 	}
 	if r.options.Invent != nil {
-		r.self.Log.Warn("signing false measurements")
 		facts = append(facts, r.options.Invent(state)...)
 	}
 	return r.saveOwn(facts...)

@@ -60,23 +60,6 @@ func TestAMisnumberedAmendmentHidesNoConcealment(t *testing.T) {
 	})
 }
 
-// The liar exhibits a false seal of its own. Honest replicas date each exhibit, and nobody can verify a date in epoch 0.
-func TestNoExhibitGetsAReplicaToSignWhatDoesNotVerify(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newClusterOfFour(t)
-		c.tap("tap-0").serve(1)
-		seal := audit.Seal{}
-		c.Sign(&seal, liarName)
-		exhibit := &audit.Exhibit{Topic: audit.Topic{Cause: audit.FalseSeal, Subject: liarName}, Seals: []audit.Seal{seal}}
-		c.Sign(exhibit, liarName)
-		must(t, c.replicas[liarName].saveOwn(exhibit))
-		c.pass(3 * time.Second)
-		c.stops[liarName]()
-		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
-		c.wantFindings(audit.Bypassed)
-	})
-}
 
 // neverDone makes a replica answer each call for its saved evidence with the facts that next returns.
 func neverDone(next func() []audit.Fact) func(*grpc.ServiceDesc) *grpc.ServiceDesc {

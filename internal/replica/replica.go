@@ -75,9 +75,9 @@ type replica struct {
 	started time.Time // the zero of the stopwatch's clock
 
 	opened             atomic.Bool // the store's file has been read
-	adding             sleep.Mutex // held while facts from outside are verified and saved
-	peers              *quorum.Client
-	cursors            sync.Map // from another replica's name to the cursor of its last reply
+	adding             sleep.Mutex // held while votes from outside are verified and saved
+	pageTurns          sync.Map    // from another replica's name to the *sleep.Mutex of its pages; see savePage
+	cursors            sync.Map    // from another replica's name to the cursor of its last reply
 	copying, spreading sharedCall
 	spreadState        atomic.Pointer[rules.State]   // the last that a majority is known to have saved
 	shown              atomic.Pointer[quorum.Status] // likewise, of the status alone
@@ -161,7 +161,7 @@ func (r *replica) handOver(ctx context.Context) {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{
-		self: self, store: newStore(nodedisk.Of(self), self.Accord()), raft: raftkv.New(self), peers: quorum.New(self),
+		self: self, store: newStore(nodedisk.Of(self), self.Accord()), raft: raftkv.New(self),
 		runID: rand.Uint64() | 1<<63, started: time.Now(), refusals: rate.Sometimes{Interval: time.Second},
 	}
 	r.observer.Name, r.observer.Stopwatch = self.Name, &r.stopwatch

@@ -147,8 +147,7 @@ func (r *replica) saveOwn(facts ...audit.Fact) error {
 	return nil
 }
 
-// verifyEach calls verify for each index below n, on half of the processors. Only one such call runs at a time, and the caller
-// holds r.adding until it has saved the results. So a fact that comes from several sides at once is verified once.
+// verifyEach calls verify for each index below n, on half of the processors.
 func verifyEach(n int, verify func(i int)) {
 	var verifying errgroup.Group
 	verifying.SetLimit((runtime.GOMAXPROCS(0) + 1) / 2)
@@ -158,16 +157,41 @@ func verifyEach(n int, verify func(i int)) {
 	verifying.Wait()
 }
 
-// saveEncoded saves those of another replica's facts that are new and valid.
-func (r *replica) saveEncoded(encoded [][]byte) {
+// savePage saves those of a page of another replica's facts that are new and valid.
+//
+// A liar's pages may be costly to verify, and must not hold up the others'. So each replica's pages wait only for each other, and for
+// r.adding, which is held just for the votes. Those come by the thousand and from several sides at once, and are thus verified once.
+func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) error {
+	if len(encoded) > quorum.MaxBatch {
+		return errors.New("the page has too many facts")
+	}
 	if len(encoded) == 0 {
-		return
+		return nil
+	}
+	turn, _ := r.pageTurns.LoadOrStore(from, new(sleep.Mutex))
+	turn.(*sleep.Mutex).Lock()
+	defer turn.(*sleep.Mutex).Unlock()
+	valid := make([]audit.Fact, len(encoded))
+	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(audit.Vote).Kind() }
+	for i, data := range encoded {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if !isVote(i) {
+			valid[i] = r.local().Wanted(data)
+			r.adopt(valid[i]) // An amendment may change the keys of the facts that follow it.
+		}
 	}
 	r.adding.Lock()
 	defer r.adding.Unlock()
-	state, valid := r.local(), make([]audit.Fact, len(encoded))
-	verifyEach(len(encoded), func(i int) { valid[i] = state.Wanted(encoded[i]) })
+	state := r.local()
+	verifyEach(len(encoded), func(i int) {
+		if isVote(i) {
+			valid[i] = state.Wanted(encoded[i])
+		}
+	})
 	r.save(valid...)
+	return nil
 }
 
 // admit saves those of a caller's facts that the rules admit, and returns a result for each.

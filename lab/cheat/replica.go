@@ -1,9 +1,12 @@
 package cheat
 
 import (
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica"
@@ -39,8 +42,17 @@ func (s Set) Replica() replica.Options {
 // forget picks the votes of Silenced.
 func forget(f audit.Fact) bool {
 	v, isVote := f.(*audit.Vote)
-	return isVote && v.Signer == Silenced
+	if isVote && v.Signer == Silenced {
+		confess("forgetting a vote")
+		return true
+	}
+	return false
 }
+
+var confessions = rate.Sometimes{Interval: time.Second}
+
+// confess logs a lie, so that a test can see that there was one.
+func confess(what string) { confessions.Do(func() { slog.Warn("telling a lie", "by", what) }) }
 
 // slander signs a false measurement of each kind, for the last published epoch or for the victim's lane. It also dates each true
 // bypass in the present.
@@ -68,6 +80,7 @@ func slander(state rules.State) (lies []audit.Fact) {
 		state.Sign(m)
 		lies = append(lies, m)
 	}
+	confess("signing false measurements")
 	return lies
 }
 
@@ -89,6 +102,9 @@ func (l *lyingReplica) lie(statement audit.Statement) {
 	case *audit.Summary:
 		if l.cheats[MiscountingReplica] > 0 {
 			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit} {
+				if v.Mismatch > 0 {
+					confess("counting mismatches as matches")
+				}
 				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
 			}
 		}
@@ -119,6 +135,7 @@ func (l *lyingReplica) cutShort(seal *audit.Seal) {
 		older.Lane = id
 		if (framing || l.cheats[HidingReplica] > 0) && id.Tap == Victim && e.Added().Bytes > 0 && older.Size == e.FromSize {
 			e.Head, e.Closed = older, e.Closed || framing
+			confess("sealing a lane short")
 		}
 		l.heads[id] = e.Head
 	}

@@ -72,7 +72,7 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		return d.signal(ctx)
 	}
 	if d.Kind == cheat.ErasingReplica || d.Kind == cheat.SlanderingReplica {
-		return nil, fmt.Errorf("%s changes no answer and leaves no finding, so there is nothing to count: run it with \"tapseal up --cheat\"", d.Kind)
+		return nil, fmt.Errorf("%s changes no answer and is never refused, so there is nothing to count: run it with \"tapseal up --cheat\"", d.Kind)
 	}
 	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)
 	if err != nil {
@@ -88,7 +88,7 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		return d.bypass(ctx, c.Nodes, ledger.New(office))
 	}
 	if d.Kind.ByReplica() {
-		return d.lyingReplica(ctx, c.Links[1], ledger.New(office))
+		return d.lyingReplica(ctx, c, ledger.New(office))
 	}
 	if d.Kind == cheat.Leak {
 		return d.leak(ctx, c)

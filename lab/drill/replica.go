@@ -1,42 +1,56 @@
 package drill
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"regexp"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
-// lyingReplica keeps a link busy until a finding names the replica that lies about it. A lie leaves signed evidence,
-// so no chance is involved. To fit a [Result], the run counts as one epoch with one challenge, which must be caught.
-// It is an error if the liar gets anybody else accused.
-func (d Drill) lyingReplica(ctx context.Context, link string, client *ledger.Client) (*Result, error) {
+// lyingReplica keeps a link busy until an honest replica has refused a proposal by the one that lies about it, and the audit
+// has then gone on to report a mismatch. No chance is involved. To fit a [Result], the run counts as one epoch with one
+// challenge, which must be caught. It is an error if the liar gets anybody accused of concealment.
+func (d Drill) lyingReplica(ctx context.Context, c *bench.Cluster, client *ledger.Client) (*Result, error) {
 	var traffic sync.WaitGroup
 	defer traffic.Wait()
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	d.Share = 1
-	traffic.Go(func() { d.send(sending, link, func(string) {}) })
+	traffic.Go(func() { d.send(sending, c.Links[1], func(string) {}) })
 
-	r := &Result{Kind: d.Kind, Share: 1, Epochs: 1, Predicted: 1, Challenges: 1, PredictedFailed: 1, Reasons: map[string]int{}}
-	for began := time.Now(); r.Caught == 0 && time.Since(began) < auditTimeout; time.Sleep(200 * time.Millisecond) {
-		findings, err := client.Findings(ctx)
-		if err != nil {
+	honest, refusedIn := client.Pinned("replica-1"), uint64(0)
+	for began := time.Now(); time.Since(began) < auditTimeout && sleep.For(ctx, 200*time.Millisecond); {
+		epochs, err := honest.Epochs(ctx, 1, 0)
+		findings, err2 := honest.Findings(ctx)
+		log, err3 := os.ReadFile(cluster.LogFile(c.Dir, "replica-1"))
+		if err := errors.Join(err, err2, err3); err != nil {
 			return nil, err
 		}
-		for _, f := range findings {
-			switch {
-			case f.Kind() == "lying-replica" && f.Subject == "replica-0":
-				r.Caught, r.Failed, r.Reasons[f.Cause.String()] = 1, 1, 1
-			case f.Kind() == "lying-replica" || f.Kind() == "concealment":
-				return nil, fmt.Errorf("%s is accused falsely: %s", f.Subject, f.Detail())
-			}
+		if i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Kind() == "concealment" }); i >= 0 {
+			return nil, fmt.Errorf("%s is accused falsely: %s", findings[i].Subject, findings[i].Detail())
+		}
+		if refusedIn == 0 && refusal.Match(log) {
+			refusedIn = uint64(len(epochs)) + 1
+		}
+		if refusedIn > 0 && slices.ContainsFunc(epochs, func(e audit.Summary) bool { return e.Epoch >= refusedIn && e.Verdicts().Mismatch > 0 }) {
+			return &Result{
+				Kind: d.Kind, Share: 1, Epochs: 1, Predicted: 1, Challenges: 1, PredictedFailed: 1,
+				Caught: 1, Failed: 1, Reasons: map[string]int{"proposal-refused": 1},
+			}, nil
 		}
 	}
-	if r.Caught == 0 {
-		return nil, fmt.Errorf("no finding named the liar within %v", auditTimeout)
-	}
-	return r, nil
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("within %v, the liar was not refused, or the audit did not go on", auditTimeout))
 }
+
+var refusal = regexp.MustCompile(`refusing to endorse a proposal.*replica-0`)

@@ -82,7 +82,7 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 	}
 	defer r.checker.Close()
 	defer r.report(seed)
-	r.checker.Expect(r.name, r.cheat)
+	r.checker.ExpectCheat(r.cheat)
 
 	stops := []func(){
 		r.startLoad(fork(rng)),

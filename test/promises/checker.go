@@ -51,10 +51,8 @@ func (c *Checker) ReplicaAway(name string) (back func()) { return c.r.absences.b
 // CheatingLink is the link whose gateways serve another model, in a run with a cheat.
 const CheatingLink = cheatingLink
 
-// Expect says which replica lies, and whether the operator cheats on [CheatingLink]. Call it before anything else.
-func (c *Checker) Expect(lyingReplica string, cheat bool) {
-	c.r.Cheat, c.r.history.cheat, c.r.history.lyingReplica = cheat, cheat, lyingReplica
-}
+// ExpectCheat says whether the operator cheats on [CheatingLink]. Call it before anything else.
+func (c *Checker) ExpectCheat(cheat bool) { c.r.Cheat, c.r.history.cheat = cheat, cheat }
 
 // Request draws a request for a model, and returns a function that sends it to a link, checks what comes back, and
 // reports whether that was a whole answer. Any tap may answer. Only nano is taken to be always declared.

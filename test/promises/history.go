@@ -33,9 +33,8 @@ type history struct {
 	findings map[findingName]seenFinding
 	kept     []*exchange // some whole exchanges, to be asked about later
 
-	lyingReplica string     // once it has started to lie
-	unsealed     []delivery // those that are in no audited epoch
-	cutAfter     time.Time  // the last audited epoch was cut later than this
+	unsealed []delivery // those that are in no audited epoch
+	cutAfter time.Time  // the last audited epoch was cut later than this
 }
 
 type epoch struct {
@@ -460,9 +459,8 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
 			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
-		namesTheLiar := h.lyingReplica != "" && f.Subject == h.lyingReplica
-		if f.Kind == "lying-replica" && !namesTheLiar || f.Cause == "receipt-unproven" || f.Cause == "history-lost" {
-			h.violate("P9", "a finding that calls an honest replica a liar, or that only a lost majority can cause: %+v", f)
+		if f.Cause == "receipt-unproven" || f.Cause == "history-lost" {
+			h.violate("P9", "a finding that only a lost majority can cause: %+v", f)
 		}
 		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.checkerLies && f.Subject == lyingChecker) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)

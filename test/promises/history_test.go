@@ -77,17 +77,8 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"a false mismatch": {"P7", func(h *history) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
 		}},
-		"a false concealment":     {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment", Cause: "bypassed"}}) }},
-		"a false bypass":          {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
-		"a replica called a liar": {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lying-replica", Cause: "false-seal"}}) }},
-		"the liar is named": {"", func(h *history) {
-			h.suspect("replica-0")
-			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-0"}})
-		}},
-		"another than the liar is named": {"P9", func(h *history) {
-			h.suspect("replica-0")
-			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-1"}})
-		}},
+		"a false concealment":    {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment", Cause: "bypassed"}}) }},
+		"a false bypass":         {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
 		"a receipt in doubt":     {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
 		"a checker called lazy":  {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
 		"an honest dissent":      {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},

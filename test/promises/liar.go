@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,7 @@ import (
 )
 
 // This file has the runs in which one replica lies (P9). It is honest for the first round, so that there are roots, votes
-// and findings to lose, and starts to lie in the middle of the second storm. All the usual checks go on. If the lie halts
-// the audit, as it may, the run ends with another storm and with the checks of what a halt must leave intact.
+// and findings to lose, and starts to lie in the middle of the second storm. All the usual checks go on, and so must the audit.
 
 const (
 	lyingReplica = "replica-0"
@@ -29,56 +29,31 @@ const (
 	lastChance   = 8 // the last round that is played only because it has not been seen to lie
 )
 
-// A lie is one of the product's cheats for a replica.
-type lie struct {
-	cheat string
-	cause string // of the finding that must name the liar, if the lie leaves signed evidence
-	logs  string // otherwise, what the liar logs each time that it lies
-	halts bool   // the audit may stop, once there is that finding
-}
-
-var lies = []lie{
-	{cheat: "hiding-replica", cause: "false-seal", halts: true},
-	{cheat: "framing-replica", cause: "false-seal", halts: true},
-	{cheat: "miscounting-replica", cause: "miscounted"},
-	{cheat: "erasing-replica", logs: "tampering with the ledger"},
-	{cheat: "slandering-replica", logs: "signing false measurements"},
-}
-
 // Liars lists the ways in which a replica can be made to lie.
-func Liars() (cheats []string) {
-	for _, l := range lies {
-		cheats = append(cheats, l.cheat)
-	}
-	return cheats
+func Liars() []string {
+	return []string{"hiding-replica", "framing-replica", "miscounting-replica", "erasing-replica", "slandering-replica"}
 }
 
-// A liar is the state of a run's lying replica. Its lie is the zero value if the run has none.
+// A liar is the state of a run's lying replica.
 type liar struct {
-	lie
 	lying  atomic.Bool
-	halted atomic.Bool    // a wait has ended because the audit has stopped
 	before map[string]int // the totals when it started to lie
 }
 
-// lieOf returns the lie that c asks for, or an error if P9 promises nothing about such a run.
-func lieOf(c Config) (lie, error) {
+// checkLiar returns an error if c asks for a liar in a run about which P9 promises nothing.
+func checkLiar(c Config) error {
 	switch {
 	case c.Liar == "":
-		return lie{}, nil
+	case !slices.Contains(Liars(), c.Liar):
+		return fmt.Errorf("%q is not a liar: give one of %v", c.Liar, Liars())
 	case c.Replicas%2 == 1:
-		return lie{}, errors.New("a liar is only tolerated among four or six replicas: give --replicas 4")
+		return errors.New("a liar is only tolerated among four or six replicas: give --replicas 4")
 	case c.Amend || len(c.Scenarios) > 0:
-		return lie{}, errors.New("amendments and scenarios wait for progress, which a liar may halt: leave out --amend and --scenarios")
+		return errors.New("amendments and scenarios take other replicas out of service: leave out --amend and --scenarios")
 	case c.Liar == "miscounting-replica" && !c.Cheat:
-		return lie{}, errors.New("this liar needs mismatches to lie about: give --cheat")
+		return errors.New("this liar needs mismatches to lie about: give --cheat")
 	}
-	for _, l := range lies {
-		if l.cheat == c.Liar {
-			return l, nil
-		}
-	}
-	return lie{}, fmt.Errorf("%q is not a liar: give one of %v", c.Liar, Liars())
+	return nil
 }
 
 // whileLying names the totals that say how much a run checked after the replica had started to lie.
@@ -95,12 +70,11 @@ func (r *run) startLying(ctx context.Context) {
 	}
 	defer r.locks.unlock(f.locked...)
 	f.kill(f.locked, syscall.SIGKILL, func(n *rig.Node) {
-		n.Argv = append(n.Argv, "--cheat="+r.liar.cheat+"=1")
+		n.Argv = append(n.Argv, "--cheat="+r.Liar+"=1")
 		for _, what := range whileLying {
 			r.liar.before[what] = r.total(what)
 		}
 		r.liar.lying.Store(true)
-		r.history.suspect(n.Name)
 	})
 }
 
@@ -116,52 +90,16 @@ func (r *run) stormOf(ctx context.Context, round int) func() {
 	}
 }
 
-// liesSeen returns how many lies the findings show, or the liar's own log.
+// liesSeen returns how many lies the liar has logged.
 func (r *run) liesSeen() int {
-	if r.liar.cause != "" {
-		return r.total("findings: " + r.liar.cause)
-	}
 	log, err := os.ReadFile(r.rig.Role("replica")[0].Log)
 	must(err)
-	return strings.Count(string(log), r.liar.logs)
+	return strings.Count(string(log), "telling a lie")
 }
 
 // awaitsLie reports whether a round should be played although the run's time is up.
 func (r *run) awaitsLie(round int) bool {
 	return r.Liar != "" && round <= lastChance && r.liesSeen() == 0
-}
-
-// haltsNow reports whether a wait should end because the liar has stopped the audit. That is so only once:
-// what is waited for afterwards must happen in a halted cluster too.
-func (r *run) haltsNow() bool {
-	return r.liar.halts && r.liesSeen() > 0 && r.liar.halted.CompareAndSwap(false, true)
-}
-
-// checkHalt checks a cluster whose audit the liar has stopped. It is given another storm first, because a replica
-// that restarts must not cosign what it refused before, nor forget what it holds.
-func (r *run) checkHalt(ctx context.Context) {
-	r.count("halts by the liar", 1)
-	r.note("the liar has halted the audit, after epoch %d", r.history.published(time.Now()))
-	stopLoad := r.startLoad(ctx)
-	r.stormOf(ctx, lastChance+1)()
-	stopLoad()
-	for _, n := range r.rig.Role("replica") {
-		r.await(ctx, "every replica answers", func() error { return unless(r.askEpochs(ctx, n.Name, 1), "%s does not", n) })
-	}
-	r.await(ctx, "the standing shows the halt", func() error {
-		s, ok := r.askStanding(ctx)
-		return unless(ok && s.Standing != "compliant", "it is %+v", s)
-	})
-	r.await(ctx, "the office answers", func() error {
-		_, ok := r.page(ctx, "/checkpoint")
-		return unless(ok, "it has no checkpoint")
-	})
-	r.checkLaneEnds(ctx)
-	r.checkOldEvidence(ctx)
-	r.checkFindings(ctx)
-	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {
-	}
-	r.checkAllIsKept(ctx)
 }
 
 const newReaders = "readings by a new reader"
@@ -238,7 +176,7 @@ func (r *run) checkAllIsKept(ctx context.Context) {
 	r.count("findings that a new office had to know", known)
 
 	if ctx.Err() == nil && r.liesSeen() == 0 {
-		r.violate("cheats", "the liar was never seen to lie: either the run shows nothing, or a finding against it is missing")
+		r.violate("cheats", "the liar was never seen to lie, so the run shows nothing")
 	}
 }
 
@@ -250,18 +188,6 @@ func (r *run) countWhileLying() {
 			r.count("after the first lie: "+what, r.total(what)-r.liar.before[what])
 		}
 	}
-}
-
-// namesLiar reports whether a file of "tapseal findings --evidence" is the finding against the run's liar.
-// The verifier cannot check that evidence. But the soak knows who lied, and checks that no other replica is named.
-func (r *run) namesLiar(file string) bool {
-	return r.liar.lying.Load() && r.liar.cause != "" && strings.Contains(file, r.liar.cause) && strings.Contains(file, lyingReplica)
-}
-
-// suspect says that findings may name this replica a liar from now on.
-func (h *history) suspect(replica string) {
-	defer h.lock()()
-	h.lyingReplica = replica
 }
 
 func (h *history) knownFindings() int {

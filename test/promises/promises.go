@@ -132,7 +132,7 @@ func Run(c Config) (violations int, _ error) {
 		r.await(ctx, "every watcher has had an answer", r.unheard)
 	}
 	stopLoad()
-	if alive && !r.liar.halted.Load() && r.calm(ctx, false) {
+	if alive && r.calm(ctx, false) {
 		r.checkEnding(ctx)
 		if slices.Contains(c.Scenarios, lostMajority) {
 			each(r.rig.Role("replica", "vault"), (*rig.Node).Start) // which the last check stopped
@@ -142,9 +142,6 @@ func Run(c Config) (violations int, _ error) {
 			}
 			stopLoad()
 		}
-	}
-	if r.liar.halted.Load() {
-		r.checkHalt(ctx)
 	}
 	stop()
 	watching.Wait()
@@ -179,7 +176,7 @@ func (r *run) disturb(ctx context.Context, faults func()) bool {
 }
 
 func start(c Config, stop func()) (*run, error) {
-	lie, err := lieOf(c)
+	err := checkLiar(c)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +214,7 @@ func start(c Config, stop func()) (*run, error) {
 			stop()
 		}
 	}
-	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}, liar: liar{lie: lie, before: map[string]int{}}}
+	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}, liar: liar{before: map[string]int{}}}
 	if r.recorder, err = newRecorder(c.Dir, c.Out, violated); err != nil {
 		return nil, err
 	}
@@ -278,16 +275,13 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	return ok
 }
 
-// await reports a lack of progress unless done returns nil within the run's timeout, or a liar has halted the audit.
+// await reports a lack of progress unless done returns nil within the run's timeout.
 func (r *run) await(ctx context.Context, what string, done func() error) bool {
 	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
 		r.restartCrashed()
 		err := done()
 		if err == nil {
 			return true
-		}
-		if r.haltsNow() {
-			return false
 		}
 		if time.Since(began) > r.Timeout {
 			r.violate("progress", "%v after the last fault, it is not so that %s: %v", r.Timeout, what, err)

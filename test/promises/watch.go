@@ -245,7 +245,7 @@ func (r *run) checkFindings(ctx context.Context) {
 		data, _ := os.ReadFile(filepath.Join(folder, file.Name()))
 		was := r.evidence[file.Name()]
 		r.evidence[file.Name()] = sha256.Sum256(data)
-		if was != r.evidence[file.Name()] && !r.namesLiar(file.Name()) {
+		if was != r.evidence[file.Name()] {
 			r.count("findings whose evidence was checked", 1)
 			r.checkText(file.Name(), data)
 			if err := r.accord.Finding(data); err != nil {

@@ -213,10 +213,7 @@ func (o *Observer) measure(s State, m audit.Measurement, over bool) {
 		}
 	}
 	s.Sign(&m)
-	// A liar chooses the topics of its own exhibits. One measurement that does not verify would spoil every listing of this replica's.
-	if m.Verify(s.Accord) == nil {
-		o.taken = append(o.taken, &m)
-	}
+	o.taken = append(o.taken, &m)
 }
 
 // dateExhibits notes when this replica first held each exhibit.
@@ -232,11 +229,7 @@ func (o *Observer) dateExhibits(s State) {
 		if e == nil || s.reusesProbes(e) || slices.ContainsFunc(o.taken, func(m *audit.Measurement) bool { return m.Topic == e.Topic }) {
 			continue
 		}
-		m := audit.Measurement{Topic: e.Topic}
-		if e.Cause == audit.FalseSeal || e.Cause == audit.Miscounted {
-			m.Epoch = e.Number
-		}
-		o.measure(s, m, final)
+		o.measure(s, audit.Measurement{Topic: e.Topic}, final)
 	}
 	o.dated = s.View.Revision()
 }

@@ -31,7 +31,7 @@ var flags struct {
 	Cleartext   bool          `help:"The links and the console serve HTTP, and not HTTPS."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
 	Cheat       bool          `help:"One link serves another model, and one checker lies unless a replica does."`
-	Liar        string        `placeholder:"CHEAT" help:"From the second storm on, replica-0 lies: ${liars}. If that halts the audit, the run goes on with a new cluster and the next seed."`
+	Liar        string        `placeholder:"CHEAT" help:"From the second storm on, replica-0 lies: ${liars}."`
 	Up          []string      `sep:"none" placeholder:"FLAG" help:"Give tapseal up another flag, as in --up=--release-tick=100ms. Repeat it for more."`
 	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
 	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
@@ -51,7 +51,6 @@ var flags struct {
 	Binary      string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
 	Stock       bool          `help:"The --binary is an ordinary build. Leave out the faults that need failpoints, a false clock or failing system calls."`
 	Bug         string        `type:"existingfile" help:"A patch to build with."`
-	OneCluster  bool          `hidden:"" help:"This process runs one of a liar's clusters."`
 }
 
 func main() {
@@ -70,9 +69,6 @@ func main() {
 func soak() (violations int, err error) {
 	if flags.Stock && (flags.Binary == "" || flags.Faults != nil || flags.Relays) {
 		return 0, errors.New("--stock needs --binary, and cannot be used with --faults or --relays")
-	}
-	if flags.Liar != "" && !flags.OneCluster {
-		return soakClusters()
 	}
 	if flags.Binary == "" {
 		// Build before entering the rig, from which no module can be downloaded.

@@ -12,8 +12,8 @@ const (
 	tapReturned, tapSilent = 0, 1
 	bypassed, dissented    = 2, 5
 	restarts, input        = 11, 12
-	aborts, skippedReplay  = 19, 20
-	signalling, tapRetired = 21, 22
+	aborts, skippedReplay  = 17, 18
+	signalling, tapRetired = 19, 20
 )
 
 // measuredCauses are those that rest on measurements alone.
