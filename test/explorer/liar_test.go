@@ -94,12 +94,43 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 			r.judge(ctx, false)
 		}),
 		r.repeat(fork(rng), time.Second, r.complain),
+		r.amendMeanwhile(seed),
 	}
 	r.lie(rng)
 	for _, stop := range stops {
 		stop()
 	}
 	r.checkWhatIsLeft()
+}
+
+// amendMeanwhile has the parties amend the accord in a third of the runs. In another third they sign an amendment that only the
+// liar gets, and that it passes on as if the ledger had taken it. The result waits for either, and checks who took which.
+func (r *liarRun) amendMeanwhile(seed uint64) (wait func()) {
+	rng, before := rand.New(rand.NewPCG(seed, 2)), r.Accord()
+	var amending sync.WaitGroup
+	amending.Go(func() {
+		if !sleep.For(r.healthy, 5*time.Second+time.Duration(rng.Int64N(int64(*storm)))) {
+			return
+		}
+		var err error
+		switch seed % 3 {
+		case 1:
+			_, err = r.TryAmend(r.SetPolicy("samples=7")) // The liar may keep it from being taken.
+		case 2:
+			err = r.Misinform(r.name, 1+rng.Uint64N(2*r.lastPublished(time.Now())+1), r.SetPolicy("samples=1", "deadline=1s"))
+		}
+		if err != nil {
+			r.note("no amendment: %v", err)
+		}
+	})
+	return func() {
+		amending.Wait()
+		for _, name := range r.Names() {
+			if self := r.Self(name); seed%3 == 2 && name != r.name && self != nil && self.Accord().Version() != before.Version() {
+				r.violate("MISLED: %s has taken an amendment that the ledger lacks", name)
+			}
+		}
+	}
 }
 
 // startWithLiar starts the cluster, and picks the liar. Most often that is Raft's leader, which has the most to lie about.
@@ -201,6 +232,7 @@ func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
 // sawBundle holds a verified bundle, which may lack anything, to the roots, votes and verdicts that were seen before.
 func (r *liarRun) sawBundle(from string, b *audit.Bundle) {
 	epoch := b.Published.Seal.Epoch
+	r.tellAmendments()
 	r.sawEpoch(from, audit.SummaryOf(&b.Published))
 	r.tellBundle(time.Time{}, b)
 	if !slices.Contains(r.honest, from) {

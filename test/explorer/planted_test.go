@@ -20,6 +20,7 @@ func TestTheLiarExploitsPlantedBugs(t *testing.T) {
 		{"let a replica vote", "audit/verdict.go", "a.CheckSigned(v, v.Epoch, Checker)", "a.CheckSigned(v, v.Epoch, Checker, Replica)", "VIOLATION (P3|P4|P9|evidence)"},
 		{"export the emptiest bundle", "internal/ledger/majority.go", "slices.Compare(fullness(y), fullness(x))", "slices.Compare(fullness(x), fullness(y))", "lacks the saved vote"},
 		{"second any replica's measurement", "audit/incident.go", "&Incident{Measurement: *m}", "&Incident{*m, []Measurement{{Topic: m.Topic, Epoch: m.Epoch}}}", "is blamed"},
+		{"believe one replica's amendment", "core/rpc/gossip.go", "holders >= e.witnesses(peer.Role)", "holders >= 1", "has taken an amendment"},
 		{"believe one replica's refusal", "core/quorum/client.go", "refusal != nil && len(c.Replicas) > 1", "false", "ended by itself"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
