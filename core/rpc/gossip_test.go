@@ -33,7 +33,7 @@ func (h *history) replace(name string, move bool) {
 	m := &wire.Amendment{Number: last + 1, From: last + 2, Terms: h.latest.Terms}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
 	n := &m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == name })]
-	h.Secrets[name] = nodetest.New(h.t, nil).Secrets[name]
+	h.Secrets[name] = accord.Secrets{Signing: accord.NewSecret()}
 	n.Key = h.Secrets[name].Public()
 	if move {
 		host, port, _ := net.SplitHostPort(n.Addr)
