@@ -34,7 +34,7 @@ func TestOneHugeFactDoesNotBlockTheCopyingOfTheOthers(t *testing.T) {
 			return audit.Marshal(w)
 		}
 		c.stops[liarName]()
-		c.replicas["replica-1"].saveEncoded([][]byte{padded(0, 512<<10), padded(1, rpc.MaxMessage-256<<10)})
+		must(t, c.replicas["replica-1"].savePage(c.ctx, liarName, [][]byte{padded(0, 512<<10), padded(1, rpc.MaxMessage-256<<10)}))
 		c.reportBypass()
 		c.finding(audit.Bypassed, "tap-0")
 		c.wantFindings(audit.Bypassed)
