@@ -132,7 +132,7 @@ func TestAPaddedCopyOfASealIsNotSavedInItsPlace(t *testing.T) {
 		victim := c.replicas["replica-1"]
 		genuine := victim.local().Published(epoch)
 		victim.change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{p.Key()}} })
-		victim.saveEncoded([][]byte{audit.Marshal(p), audit.Marshal(genuine)})
+		must(t, victim.savePage(c.ctx, liarName, [][]byte{audit.Marshal(p), audit.Marshal(genuine)}))
 		_, err = c.office.Pinned("replica-1").Seal(c.ctx, epoch)
 		must(t, err)
 	})
