@@ -223,8 +223,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 			fmt.Println("Nothing was signed. To agree, run this again with --sign.")
 			return nil
 		}
-		results, err := ledger.New(self).Submit(ctx, m)
-		if err := errors.Join(append(results, err)...); err != nil {
+		if err := ledger.New(self).Amend(ctx, m); err != nil {
 			return err
 		}
 	}

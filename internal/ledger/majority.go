@@ -23,6 +23,28 @@ func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
 	return cmp.Or(err, cmp.Or(results...))
 }
 
+// Amend submits an amendment, and returns nil only if the ledger has taken it. The replica that says so could be lying, so Amend
+// then asks a majority. If the amendment replaces the caller's key, they show that they have it by no longer answering.
+func (c *Client) Amend(ctx context.Context, m *audit.Amendment) error {
+	amended, err := c.Self.Accord().Merge([]audit.Amendment{*m})
+	if err != nil {
+		return err
+	}
+	own, _ := amended.Node(c.Self.Name)
+	keyReplaced := own.Key != c.Self.Secrets.Public()
+	if err := c.Save(ctx, m); err != nil {
+		return err
+	}
+	err = c.CatchUp(ctx)
+	switch {
+	case c.Self.Accord().Includes(amended.Version()) || err != nil && keyReplaced:
+		return nil
+	case err != nil:
+		return fmt.Errorf("the amendment may be in the ledger, but that cannot be confirmed; run this again: %w", err)
+	}
+	return errors.New("a replica said that it had taken the amendment, but the others lack it: that replica is lying")
+}
+
 // CatchUp is like [quorum.Client.Amendments], but asks a majority of the replicas, so that one cannot hide an amendment.
 func (c *Client) CatchUp(ctx context.Context) error {
 	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]audit.Amendment, error) { return replica.Amendments(ctx) })

@@ -1,12 +1,17 @@
 package amendments
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -54,4 +59,34 @@ func TestALiarPassesOnNoAmendmentThatTheLedgerLacks(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The office's command must not report success on a liar's word, or the parties would hand out an accord that the ledger lacks.
+func TestALiarCannotPretendToHaveTakenAnAmendment(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const liar = "replica-0"
+		c := bubble.New(t, "--replicas=4", "--taps=1", "--vaults=3")
+		c.SetHooks(liar, rpc.Hooks{Service: func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+			lying := *service
+			lying.Methods = slices.Clone(service.Methods)
+			if i := slices.IndexFunc(lying.Methods, func(m grpc.MethodDesc) bool { return m.MethodName == "Submit" }); i >= 0 {
+				lying.Methods[i].Handler = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+					return &replicapb.Results{Results: []*replicapb.Result{{Code: replicapb.Result_STORED}}}, nil
+				}
+			}
+			return &lying
+		}})
+		c.Restart(c.Names("replica")...)
+		c.WaitReady("replica")
+		m := &audit.Amendment{Number: 1, From: 100, Terms: c.Accord().Terms}
+		m.Agree(c.Accord(), c.Secrets("operator").SigningKey())
+		c.As("office-0").Sign(m)
+		for i, name := range c.Names("replica")[:2] {
+			client := c.Ledger()
+			client.Preferred.Store(uint32(i))
+			if err := client.Amend(t.Context(), m); (err == nil) == (name == liar) {
+				t.Errorf("through %s: %v", name, err)
+			}
+		}
+	})
 }

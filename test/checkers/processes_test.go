@@ -67,6 +67,21 @@ func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
 	}
 }
 
+// The same must hold while the machine serves about as much as it can. Vaults spread their openings over 18 s of that.
+func TestThreeThousandVerdictsTakeUnderThirtySecondsUnderLoad(t *testing.T) {
+	if runtime.NumCPU() < 32 {
+		t.Skip("needs 32 cores")
+	}
+	c := startReal(t, "--samples=3000", "--epoch=60s", "--deadline=120s", "--taps=8")
+	stopLoad := c.StartLoad("--rate=20000")
+	delays := c.verdictDelays(2)
+	counts := stopLoad().Counts()
+	t.Logf("from root to last verdict: %v; requests: %+v", delays, counts)
+	if sum := c.waitVotes(2, 0, 1, 2); sum.match < 2*3000 || sum.match != sum.challenges || delays[1] > 30*time.Second {
+		t.Errorf("%+v, and the slowest epoch took %v", sum, delays[1])
+	}
+}
+
 // addReplayer starts a further replayer for a checker, limited to one thread.
 func (c *realCluster) addReplayer(checker, number int) {
 	argv := c.Node(fmt.Sprint("replayer-", checker)).Argv
@@ -111,6 +126,12 @@ func TestALongBacklogDrainsInBoundedMemory(t *testing.T) {
 	if memory := c.peakMemory("checker-1"); memory > 400 {
 		t.Errorf("the checker took %d MiB", memory)
 	}
+}
+
+func TestAHundredThousandChallengesDrain(t *testing.T) {
+	c := startReal(t, "--samples=3000", "--epoch=3s", "--deadline=1m")
+	c.drainBacklog(c, 100_000, func() func() *load.Result { return c.StartLoad("--rate=50") })
+	t.Logf("replica-0 took %d MiB, and checker-1 %d", c.peakMemory("replica-0"), c.peakMemory("checker-1"))
 }
 
 // wantMemory fails the test if any process that handles openings has taken more than so many MiB.
