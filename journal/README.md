@@ -182,3 +182,5 @@ Entries are left as they were written. The older ones use these words, and paths
 - [vLLM, and a real model](vllm.md): batches of one on processors, a middleware against joined tokens, and a verdict for answers that the engine rejects.
 | [python](python.md) | How does a Python user refuse an answer with no receipt? | One argument: an HTTP client that checks each event once, with a running hash |
 | [accounts](accounts.md) | How does an operator do keys, limits and billing? | Five more refusals, nine headers, signed keys, and a meter outside that reads receipts |
+- [Ledger time with no coordinator](ledger-time.md): two rules, and no signatures.
+- [What a liar can add](what-a-liar-can-add.md): quotas, figures that only grow, amendments on two replicas' word, and why three and five replicas stay.

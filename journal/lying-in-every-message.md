@@ -38,4 +38,4 @@ That term also stops Raft for good, and a reading needed Raft's quorum. So in ab
 `TestTheLiarExploitsPlantedBugs` takes away one defence at a time, and requires that the ordinary seeds break the matching clause. We also planted "believe one replica that a receipt is missing", and no run caught it in ten minutes:
 the liar must be asked first, and must set one field to one value, which we put at one complaint in a thousand. Nor was a reader that believes the first replica to answer caught, in the few runs that we had time for. A liar that knows no protocol is weak wherever the lie must be exact. So the aimed liars of the simulations stay.
 
-Gossip of amendments is not covered, since it is not a protobuf and these runs have no amendments.
+Amendments and their gossip [were added later](what-a-liar-can-add.md#an-amendment-that-the-ledger-never-took).

@@ -92,8 +92,13 @@ func (w *world) tell(from int, count uint64) {
 	if w.now < w.replicas[from].fitAt {
 		return
 	}
+	sender := w.replicas[from]
 	for to := range w.replicas {
-		w.later(func() { w.replicas[to].hear(fmt.Sprint(from), count) })
+		w.later(func() {
+			if !sender.down { // so that its last words may reach only some
+				w.replicas[to].hear(fmt.Sprint(from), count)
+			}
+		})
 	}
 }
 
