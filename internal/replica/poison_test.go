@@ -60,7 +60,6 @@ func TestAMisnumberedAmendmentHidesNoConcealment(t *testing.T) {
 	})
 }
 
-
 // neverDone makes a replica answer each call for its saved evidence with the facts that next returns.
 func neverDone(next func() []audit.Fact) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
 	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
