@@ -53,7 +53,7 @@ groups:
       - alert: TapsealDiskDamaged
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0
-          or increase(tapseal_raft_repairs_total[1h]) > 0
+          or increase(tapseal_replica_repairs_total[1h]) > 0
           or increase(tapseal_vault_damaged_files_total[1h]) > 0
         labels: {severity: ticket}
         annotations:

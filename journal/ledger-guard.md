@@ -83,7 +83,7 @@ bold cases do stop taps.
 
 The plan was to embed the etcd server. Its source gave three worries: it ends the process when a write fails, it decides
 transactions from database pages that have no checksum, and it has no hook for dialling peers, so it could not use our pinned TLS.
-We built both, and ran the same trials on three members: `TAPSEAL_LONG=1 go -C experiments test -v ./etcdserver`. The server had a guard,
+We built both, and ran the same trials on three members: `TAPSEAL_LONG=1 go -C experiments test -v ./etcdserver` (with both, at commit 5d7cca84). The server had a guard,
 and a checksum in every value that covers its key.
 
 | | etcd's server | etcd's Raft library, with our store |

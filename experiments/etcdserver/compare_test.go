@@ -3,7 +3,6 @@ package etcdserver
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -16,13 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/test/support/longtest"
-	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
+// The other design, a general store on etcd's Raft library, is in commit 5d7cca84.
+//
 // TestCompare runs each trial in a process of its own, since some end it. Run it as root (the
 // full disk is a tmpfs) with TAPSEAL_LONG=1 go test -v ./etcdserver.
 func TestCompare(t *testing.T) {
@@ -33,7 +30,7 @@ func TestCompare(t *testing.T) {
 		name            string
 		count, parallel int
 	}{{"rate", 3, 1}, {"rejoin", 3, 1}, {"full", 3, 3}, {"flip", 300, 10}} {
-		for _, design := range []string{"server", "library"} {
+		for _, design := range []string{"server"} {
 			var mu sync.Mutex
 			var trials sync.WaitGroup
 			outcomes, slots := map[string]int{}, make(chan bool, trial.parallel)
@@ -108,64 +105,6 @@ func servers(t *testing.T, prepare func(dir string)) *trio {
 	return c
 }
 
-type library struct{ *raftkv.Store }
-
-func (l library) Leads() bool { return l.IsLeader() }
-
-func (l library) Create(ctx context.Context, keys []string, value string) (created int, err error) {
-	var txns []raftkv.Txn
-	for _, key := range keys {
-		txns = append(txns, raftkv.Txn{Create: []raftkv.Entry{{Key: key, Value: []byte(value)}}})
-	}
-	results, err := l.Commit(ctx, txns...)
-	for _, r := range results {
-		if r.OK {
-			created++
-		}
-	}
-	return created, err
-}
-
-func (l library) Read(ctx context.Context, prefix string) (map[string]string, error) {
-	v, err := l.Store.Read(ctx)
-	if err != nil {
-		return nil, err
-	}
-	all := map[string]string{}
-	for e := range v.Range(prefix, "") {
-		all[e.Key] = fmt.Sprintf("%s@%d", e.Value, e.Revision)
-	}
-	return all, nil
-}
-
-func libraries(t *testing.T, prepare func(dir string)) *trio {
-	c, nodes := &trio{file: "ledger"}, nodetest.New(t, nodetest.Counts{audit.Replica: 3})
-	var stops [3]func()
-	start := func(i int) {
-		self := nodes.Self(fmt.Sprint("replica-", i))
-		self.Log, self.Dir = slog.New(slog.DiscardHandler), c.dirs[i]
-		m, srv := raftkv.New(self), self.RPC.Server(raftkv.Access)
-		m.Register(srv)
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		running.Go(func() { must(self.RPC.Serve(ctx, srv)) })
-		running.Go(func() { must(m.Run(ctx)) })
-		c.stores[i], stops[i] = library{m}, func() { cancel(); running.Wait() }
-	}
-	for i := range 3 {
-		c.dirs[i] = t.TempDir()
-		prepare(c.dirs[i])
-		must(raftkv.Create(disk.Folder(c.dirs[i]), nodes.Accord.ID()))
-		start(i)
-	}
-	c.rejoin = func(i int) {
-		stops[i]()
-		must(os.RemoveAll(c.dirs[i]))
-		start(i)
-	}
-	return c
-}
-
 // retry repeats f until it succeeds.
 func retry(limit time.Duration, f func(context.Context) error) {
 	for ; ; time.Sleep(5 * time.Millisecond) {
@@ -192,7 +131,7 @@ func TestTrial(t *testing.T) {
 	args := os.Args[len(os.Args)-3:]
 	design, trial := args[0], args[1]
 	seed, _ := strconv.ParseUint(args[2], 10, 64)
-	c := map[string]func(*testing.T, func(string)) *trio{"server": servers, "library": libraries}[design](t, func(dir string) {
+	c := map[string]func(*testing.T, func(string)) *trio{"server": servers}[design](t, func(dir string) {
 		if trial == "full" {
 			must(exec.Command("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", dir).Run())
 		}

@@ -322,12 +322,19 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 // submit writes the queued votes to the ledger in batches, until ctx ends. A majority's saving a
 // vote is the commit point. After a crash before it, the challenge is judged again, with the same
 // result.
+//
+// A vote that is rejected is sent again. The replicas refuse it for as long as they lack the certificate of its reveal, which a
+// liar may have shown only to the checkers.
 func (c *checker) submit(ctx context.Context) {
+	var rejected []audit.Fact
+	var again <-chan time.Time
 	for {
 		var batch []audit.Fact
 		select {
 		case vote := <-c.votes:
 			batch = append(batch, vote)
+		case <-again:
+			batch, rejected, again = rejected, nil, nil
 		case <-ctx.Done():
 			return
 		}
@@ -342,6 +349,12 @@ func (c *checker) submit(ctx context.Context) {
 			} else if !errors.Is(err, ledger.ErrFrozen) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
+			if errors.Is(err, ledger.ErrRejected) {
+				rejected = append(rejected, batch[i])
+			}
+		}
+		if rejected != nil && again == nil {
+			again = time.After(time.Second)
 		}
 		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
 			sleep.For(ctx, voteEvery)

@@ -19,6 +19,43 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
+// A laggingReplica rejects every vote until it has the reveal's certificate.
+type laggingReplica struct {
+	pb.UnimplementedReplicaServer
+	certified time.Time
+	saved     *atomic.Int64
+}
+
+func (r laggingReplica) Save(context.Context, *pb.Submission) (*pb.Results, error) {
+	if time.Now().Before(r.certified) {
+		return &pb.Results{Results: []*pb.Result{{Code: pb.Result_REJECTED}}, Run: 1}, nil
+	}
+	r.saved.Add(1)
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}, Run: 1}, nil
+}
+
+// The liar shows a batch's certificate to the checker, and to no replica (P9).
+func TestAVoteThatComesBeforeItsCertificateIsSentAgain(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		replica := laggingReplica{certified: time.Now().Add(5 * time.Second), saved: new(atomic.Int64)}
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for _, name := range nodes.Accord.Names(audit.Replica) {
+			self := nodes.Self(name)
+			srv := self.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: {audit.Checker}})
+			pb.RegisterReplicaServer(srv, replica)
+			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
+		}
+		self := nodes.Self("checker-0")
+		c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *audit.Vote, 10)}
+		c.registerMetrics()
+		c.cast(t.Context(), audit.Reveal{Epoch: 1}, decision{reason: audit.DeadlinePassed})
+		running.Go(func() { c.submit(t.Context()) })
+		nodetest.Eventually(t, "the vote is saved", func() bool { return replica.saved.Load() >= 6 })
+	})
+}
+
 // A temptingReplica says that epoch 1 waits for its draw, and counts the halves that it gets.
 type temptingReplica struct {
 	pb.UnimplementedReplicaServer

@@ -13,7 +13,6 @@ import (
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // fsckCmd checks a stopped node's files. A vault has one part to check: its shards, which are erasure-coded
@@ -69,13 +68,12 @@ func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
 	}
 	r, inLanes := lanes.Check(c.Data, a)
 	entries, inFacts := replica.CheckFacts(c.Data, a)
-	_, inRaft := raftkv.Check(c.Data)
-	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inFacts, fs.ErrNotExist) && errors.Is(inRaft, fs.ErrNotExist) {
+	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inFacts, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
 	}
 	return []fsckRow{
 		{"lanes", fmt.Sprintf("%d lanes, %d records, %d bytes of blobs", r.Lanes, r.Records, r.BlobBytes), texts(append(r.Problems, inLanes)...)},
-		{"ledger", fmt.Sprintf("%d entries", entries), texts(inFacts, inRaft)},
+		{"ledger", fmt.Sprintf("%d entries", entries), texts(inFacts)},
 	}, nil
 }
 

@@ -26,7 +26,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			{lanes + "logstore", "read.go", proof, falseProof},
 			{lanes + "tile", "read.go", proof, falseProof},
 			{lanes + "blob", "read.go", proof, falseProof},
-			{"../replica/raftkv", "read.go", proof, falseProof},
 			{vault, vault + "/store.go", rescan, "if " + isErrno + " { err = nil }\n" + rescan},
 		} {
 			t.Run(filepath.Base(p.store)+": "+errno, func(t *testing.T) {

@@ -64,11 +64,15 @@ func (r *replica) archive() task {
 
 // checkBundle checks the bundle of a proposed archive, of which this replica must have its own copy.
 func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.Archive) error {
-	if len(a.Chunks) > maxChunks {
-		return errors.New("the bundle is too large")
-	}
 	if err := r.awaitBlobs(ctx, lanes.Permanent, a.Chunks); err != nil {
 		return err
+	}
+	room := (4+int(state.AmendmentCount()))*audit.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
+	for _, hash := range a.Chunks {
+		room -= r.lanes.BlobSize(lanes.Permanent, hash)
+	}
+	if room < 0 {
+		return errors.New("the bundle is too large")
 	}
 	data, err := r.archived(ctx, a)
 	if err != nil {
@@ -77,8 +81,8 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 	return state.CheckBundle(a, data)
 }
 
-// maxChunks bounds the memory that a proposal can take. It is enough for a million challenges.
-const maxChunks = 512
+// challengeBytes is more than one challenge takes in a bundle. It bounds the memory that a proposal can take.
+const challengeBytes = 8 << 10
 
 // archived returns the encoded bundle of an archive.
 func (r *replica) archived(ctx context.Context, a *rules.Archive) (data []byte, _ error) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -218,8 +219,13 @@ func (r *replica) keepCopying(ctx context.Context, _ rules.State) error {
 // A companion lets the lanes bring the facts up to date whenever they catch up themselves: see [lanes.Companion].
 type companion struct{ *replica }
 
-func (c companion) IsWhole() bool      { return c.local().IsWhole() }
-func (c companion) Digest() audit.Hash { return c.store.Digest() }
+func (c companion) IsWhole() bool { return c.local().IsWhole() }
+
+// Digest covers Raft's file too, so that one proof of a clean stop serves for the whole disk.
+func (c companion) Digest() audit.Hash {
+	facts, raft := c.store.Digest(), c.raft.Digest()
+	return sha256.Sum256(append(facts[:], raft[:]...))
+}
 
 func (c companion) Copy(ctx context.Context, sources []string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // The next attempt goes on from where this one got to.
@@ -233,6 +239,7 @@ func (c companion) Copy(ctx context.Context, sources []string) error {
 }
 
 func (c companion) MarkWhole() error {
+	c.raft.Distrust()
 	if !c.IsWhole() {
 		c.change(func(rules.State) kv.Txn { return rules.Genesis() })
 	}

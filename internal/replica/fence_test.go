@@ -116,6 +116,7 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		c.stops[liarName]()
 		self := c.Self(liarName)
 		store, srv := raftkv.New(self), self.RPC.Server(access, raftkv.Access, lanes.Access, ledgertime.Access)
+		must(t, store.Open())
 		store.Register(srv)
 		clock := ledgertime.New(self, func() error { return nil })
 		clock.Register(srv)
@@ -124,7 +125,7 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		ctx, stop := context.WithCancel(c.ctx)
 		var running sync.WaitGroup
 		running.Go(func() { self.RPC.Serve(ctx, srv) })
-		running.Go(func() { store.Run(ctx) })
+		running.Go(func() { store.Run(ctx, func() error { return nil }) })
 		running.Go(func() { clock.Run(ctx) })
 		defer func() { stop(); running.Wait() }()
 		c.eventually("the liar takes part in Raft", func() bool { return store.Err() == nil })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -72,8 +73,10 @@ func (c *cluster) eraseAll() {
 // tamper has the liar replace what Raft has for a slot.
 func (c *cluster) tamper(slot audit.Slot, value []byte) {
 	c.eventually("the liar has written", func() bool {
-		_, err := c.replicas[liarName].raft.Commit(c.ctx, kv.Txn{Put: []kv.Entry{{Key: slot.String(), Value: value}}})
-		return err == nil
+		raft := c.replicas[liarName].raft
+		err := raft.Create(c.ctx, slot.String(), value, func(key string, _ []byte) bool { return key == slot.String() })
+		held, _, _ := raft.Get(slot.String())
+		return err == nil && bytes.Equal(held, value)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -45,10 +44,8 @@ func checkNotRolledBack(state rules.State) error {
 
 // lost returns an error that wraps [ledger.ErrHistoryLost] and says what to do, if this replica knows of a loss.
 func (r *replica) lost() error {
-	for _, err := range []error{r.raft.Err(), r.lanes.Err()} {
-		if errors.Is(err, raftkv.ErrDisksLost) || errors.Is(err, lanes.ErrDisksLost) {
-			return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
-		}
+	if errors.Is(r.lanes.Err(), lanes.ErrDisksLost) {
+		return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
 	}
 	return checkNotRolledBack(r.local())
 }

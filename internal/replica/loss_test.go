@@ -108,8 +108,19 @@ func TestAReplicaCountsInNoMajorityUntilItHasCopiedTheFacts(t *testing.T) {
 func TestADataFolderWithTheOldLedgerIsRefused(t *testing.T) {
 	self := nodetest.New(t, nil).Self("replica-0")
 	must(t, Create(self))
-	must(t, os.WriteFile(filepath.Join(self.Dir, "evidence"), nil, 0o600))
+	must(t, os.WriteFile(filepath.Join(self.Dir, "ledger"), nil, 0o600))
 	if err := Run(t.Context(), self); err == nil || !strings.Contains(err.Error(), "earlier version") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestADataFolderOfAnotherAccordIsRefusedAndLeftAlone(t *testing.T) {
+	theirs, self := nodetest.New(t, nil).Self("replica-0"), nodetest.New(t, nil).Self("replica-0")
+	must(t, Create(theirs))
+	self.Dir = theirs.Dir
+	if err := Run(t.Context(), self); err == nil || !strings.Contains(err.Error(), "another accord") {
+		t.Errorf("got %v", err)
+	}
+	_, err := CheckFacts(theirs.Dir, theirs.Accord())
+	must(t, err)
 }

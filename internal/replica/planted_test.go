@@ -17,12 +17,12 @@ import (
 // A liar can put anything into Raft. So one function reads it, and only what takes a slot to its certificate calls that.
 func TestOneFunctionReadsRaft(t *testing.T) {
 	allowed := map[string][]string{
-		"raft.Local":  {"chosen", "breakTie"},
-		"raft.Commit": {"breakTie"},
+		"raft.Get":    {"chosen"},
+		"raft.Create": {"breakTie"},
 		"chosen":      {"awaitChosen", "certify", "finishSlots"},
 		"awaitChosen": {"breakTie", "cosign"},
 	}
-	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.HandOver"}
+	harmless := []string{"raft.Run", "raft.Register", "raft.Err", "raft.Open", "raft.Close", "raft.Digest", "raft.Distrust"}
 	files, err := filepath.Glob("*.go")
 	must(t, err)
 	for _, path := range slices.DeleteFunc(files, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {

@@ -21,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -49,10 +51,10 @@ import (
 // replica, when the cluster is made. [Run] never creates state, so replicas that have all lost their disks cannot
 // start the accord's history again.
 func Create(self *node.Self) error {
-	if err := raftkv.Create(nodedisk.Of(self), self.Accord().ID()); err != nil {
-		return err
-	}
 	store := newStore(nodedisk.Of(self), self.Accord())
+	if err := store.Open(); disk.Classify(err) != disk.Absent {
+		return cmp.Or(err, fmt.Errorf("%s already holds a ledger: %w", self.Dir, fs.ErrExist))
+	}
 	store.Update(func(draft *kv.View) { draft.Apply(rules.Genesis()) })
 	if err := store.Sync(); err != nil {
 		return err
@@ -74,13 +76,15 @@ type replica struct {
 	runID   uint64    // random, and never 0 in its high half
 	started time.Time // the zero of the stopwatch's clock
 
-	opened             atomic.Bool // the store's file has been read
+	opened             atomic.Bool // the files of store and raft have been read
 	adding             sleep.Mutex // held while votes from outside are verified and saved
 	pageTurns          sync.Map    // from another replica's name to the *sleep.Mutex of its pages; see savePage
 	cursors            sync.Map    // from another replica's name to the cursor of its last reply
 	copying, spreading sharedCall
 	spreadState        atomic.Pointer[rules.State]   // the last that a majority is known to have saved
 	shown              atomic.Pointer[quorum.Status] // likewise, of the status alone
+
+	repairs atomic.Int64 // of the file of facts
 
 	endorsed  sync.Map // see endorse
 	refusals  rate.Sometimes
@@ -141,18 +145,14 @@ func (o Options) Run(ctx context.Context, self *node.Self) error {
 func (r *replica) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
-	var stores errgroup.Group
-	stores.Go(func() error { return r.raft.HandOver(ctx) })
-	stores.Go(func() error {
-		if !r.opened.Load() {
-			return lanes.ErrCatchingUp
-		}
-		if err := r.store.Close(); err != nil {
-			return err
-		}
-		return r.lanes.HandOver(ctx)
-	})
-	if err := stores.Wait(); err != nil {
+	err := lanes.ErrCatchingUp
+	if r.opened.Load() {
+		err = cmp.Or(r.raft.Close(), r.store.Close())
+	}
+	if err == nil {
+		err = r.lanes.HandOver(ctx)
+	}
+	if err != nil {
 		r.self.Log.Warn("the stop was not witnessed, so the next start must catch up from the other replicas", "reason", err)
 	} else {
 		r.self.Log.Info("the stop was witnessed")
@@ -182,7 +182,7 @@ func newReplica(self *node.Self) *replica {
 	r.spreadState.Store(new(r.local()))
 	r.registerMetrics()
 	self.SetReady(func() error {
-		return cmp.Or(r.lost(), errors.Join(r.raft.Err(), r.lanes.Err(), r.lanes.Full(), r.checkServing(r.local())))
+		return cmp.Or(r.lost(), errors.Join(cmp.Or(r.lanes.Err(), r.raft.Err()), r.lanes.Full(), r.checkServing(r.local())))
 	})
 	return r
 }
@@ -197,7 +197,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.self.RPC.Serve(ctx, srv) })
-	g.Go(func() error { return r.raft.Run(ctx) })
+	g.Go(func() error { r.raft.Run(ctx, r.lanes.Err); return nil })
 	g.Go(func() error { return r.lanes.Run(ctx) })
 	for _, run := range []func(context.Context){r.clock.Run, r.runTasks, r.awaitReminder, r.logLoss, r.holdSpare} {
 		g.Go(func() error { run(ctx); return nil })

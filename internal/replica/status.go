@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -34,6 +35,7 @@ func (r *replica) registerMetrics() {
 	stage := func(name string, last func(rules.State) uint64) {
 		gauge(name+"_epoch", "The last epoch that is "+name+".", func(state rules.State) float64 { return float64(last(state)) })
 	}
+	r.self.Counter("replica_repairs_total", "Times that the file of facts was found damaged.", monitor.Of(r.repairs.Load))
 	stage("published", rules.State.LastSealed)
 	stage("drawn", rules.State.LastDrawn)
 	stage("settled", rules.State.LastSettled)

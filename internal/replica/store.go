@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"time"
@@ -36,15 +37,21 @@ func CheckFacts(dir string, a *audit.Accord) (int, error) {
 	return store.View().Len(), err
 }
 
-// openStore reads the store's file. A read that fails proves no loss, and may be failing on every replica, so it tries again
+// openStore reads the files of facts and of Raft. A read that fails proves no loss, and may be failing on every replica, so it tries again
 // until ctx ends.
 func (r *replica) openStore(ctx context.Context) error {
-	if _, err := nodedisk.Of(r.self).Size("evidence"); err == nil {
+	if _, err := nodedisk.Of(r.self).Size("ledger"); err == nil {
 		return errors.New("the data folder is from an earlier version of Tapseal, whose ledger this one cannot read: export its evidence with that version, and start a new accord")
 	}
 	for {
-		err := r.store.Open()
-		if errors.Is(err, saved.ErrDamaged) {
+		err := r.raft.Open()
+		if err == nil {
+			err = r.store.Open()
+		}
+		if errors.Is(err, saved.ErrForeign) {
+			return fmt.Errorf("%s: %w: check the data folder, or empty it", r.self.Dir, err)
+		} else if errors.Is(err, saved.ErrDamaged) {
+			r.repairs.Add(1)
 			r.self.Log.Warn("what is missing here will be copied from the other replicas", "problem", err)
 			r.change(func(rules.State) kv.Txn { return rules.Damaged() })
 		} else if err != nil && disk.Classify(err) != disk.Absent {
@@ -66,7 +73,11 @@ func (r *replica) openStore(ctx context.Context) error {
 // scrub is the task that finds damage to the store's file while memory can still repair it. It reads at most 10 MB a second.
 func (r *replica) scrub(ctx context.Context, state rules.State) error {
 	sleep.For(ctx, 5*time.Second+time.Duration(state.View.Bytes())*100)
-	return r.store.Scrub()
+	damaged, err := r.store.Scrub()
+	if damaged {
+		r.repairs.Add(1)
+	}
+	return err
 }
 
 // local returns what this replica has saved, without asking the others. It may be out of date.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // This file is all that the replica does with Raft, which keeps the first proposal for each slot. A lying replica can write anything
@@ -15,16 +14,15 @@ import (
 // chosen returns the proposal that this replica's copy of Raft has for a slot, unverified, or nil. The channel is closed once that
 // may have changed.
 func (r *replica) chosen(slot audit.Slot) (*audit.Certificate, <-chan struct{}) {
-	view := r.raft.Local()
-	e, ok := view.Get(slot.String())
+	value, ok, changed := r.raft.Get(slot.String())
 	if !ok {
-		return nil, view.Changed()
+		return nil, changed
 	}
 	proposal := new(audit.Certificate)
-	if audit.Unmarshal(e.Value, proposal) != nil || proposal.Slot != slot {
+	if audit.Unmarshal(value, proposal) != nil || proposal.Slot != slot {
 		proposal = &audit.Certificate{Slot: slot} // Nobody will cosign it.
 	}
-	return proposal, view.Changed()
+	return proposal, changed
 }
 
 // awaitChosen is like chosen, but waits for a proposal.
@@ -42,16 +40,14 @@ func (r *replica) awaitChosen(ctx context.Context, slot audit.Slot) (*audit.Cert
 	}
 }
 
-// breakTie writes a proposal unless its slot has one, and returns the slot's.
+// breakTie writes a proposal unless its slot has one, and returns the slot's. It removes the proposals whose slots a majority knows
+// to be decided.
 func (r *replica) breakTie(ctx context.Context, proposal *audit.Certificate) (*audit.Certificate, error) {
-	txn := kv.Txn{Create: []kv.Entry{{Key: proposal.Slot.String(), Value: audit.Marshal(proposal)}}}
-	for e := range r.raft.Local().Range("", "") {
+	err := r.raft.Create(ctx, proposal.Key(), audit.Marshal(proposal), func(key string, value []byte) bool {
 		var f audit.Certificate
-		if audit.Unmarshal(e.Value, &f) == nil && e.Key == f.Key() && r.spreadState.Load().IsDecided(f.Slot) {
-			txn.DeletePrefix = append(txn.DeletePrefix, e.Key)
-		}
-	}
-	if _, err := r.raft.Commit(ctx, txn); err != nil {
+		return audit.Unmarshal(value, &f) == nil && key == f.Key() && r.spreadState.Load().IsDecided(f.Slot)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return r.awaitChosen(ctx, proposal.Slot)

@@ -63,7 +63,7 @@ const (
 var Changes = []Tactic{Replay, Corrupt, Omit, Forge, Equivocate, Invent}
 
 // nested says which fields of bytes hold another protobuf.
-var nested = map[protoreflect.FullName]proto.Message{"tapseal.raftkv.Chunk.data": new(raftpb.Message), "raftpb.Entry.Data": new(raftkvpb.Command)}
+var nested = map[protoreflect.FullName]proto.Message{"tapseal.raftkv.Message.data": new(raftpb.Message), "raftpb.Entry.Data": new(raftkvpb.Command)}
 
 // parseStatement returns the statement that data encodes, or nil.
 func parseStatement(data []byte) audit.Statement {

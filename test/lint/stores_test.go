@@ -38,7 +38,6 @@ var (
 var mayDestroy = map[string]string{
 	"logstore.Sweep":      "the tiles hold only expired records",
 	"blob.removeUnneeded": "the blobs have expired, were never acknowledged, or are in other packs",
-	"raftkv.rewrite":      "a draft replaces the file or is abandoned, and a full disk drops the copy kept for diagnosis",
 	"handover.Discard":    "the note is spent",
 	"vault.noteRound":     "the marker is an empty file",
 	"store.remove":        "every segment in the file has expired",

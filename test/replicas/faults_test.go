@@ -12,7 +12,6 @@ import (
 
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // notReplicas are the roles and machines that call the replicas, apart from the replicas themselves.
@@ -106,7 +105,6 @@ func (c *testCluster) fsck(name string) error {
 		c.must(os.WriteFile(path, content, 0o600))
 	}
 	report, inLanes := lanes.Check(dir, c.Accord())
-	_, inLedger := raftkv.Check(dir)
 	_, inFacts := replica.CheckFacts(dir, c.Accord())
-	return errors.Join(append(report.Problems, inLanes, inLedger, inFacts)...)
+	return errors.Join(append(report.Problems, inLanes, inFacts)...)
 }

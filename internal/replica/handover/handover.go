@@ -1,7 +1,7 @@
 // Package handover lets a replica that stopped cleanly prove, at its next start, that its disk is the very one that it
 // stopped with. The restart is then no different from a pause, and needs no majority of the other replicas. So a
-// cluster that is down to a bare majority survives an upgrade or a reboot. The ledger (package raftkv) and the
-// lanes (package lanes) each use it with tokens of their own, and their comments list the other ways to come back.
+// cluster that is down to a bare majority survives an upgrade or a reboot. Package lanes runs it for the replica's whole
+// disk, and its comment lists the other ways to come back.
 //
 // # The protocol
 //

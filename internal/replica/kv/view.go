@@ -1,10 +1,10 @@
-// Package kv is the ledger's data model: immutable views of an ordered key-value map, and conditional
-// transactions that turn one view into the next. It does no I/O. Package raftkv replicates the
-// transactions, and package rules decides which to propose. Read view.go first, and then txn.go.
+// Package kv has immutable views of an ordered key-value map, and the changes that turn one view into the next. It does no I/O.
+// Package saved keeps a view on disk, and package rules decides on the changes.
 package kv
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/google/btree"
@@ -14,10 +14,10 @@ import (
 type Entry struct {
 	Key      string
 	Value    []byte
-	Revision uint64 // the ledger's revision when the entry was written; unique among entries
+	Revision uint64 // the view's revision when the entry was written; unique among entries
 }
 
-// A View is the whole ledger at one revision. A view begins as a draft, which one goroutine builds
+// A View is the whole map at one revision. A view begins as a draft, which one goroutine builds
 // with [View.Apply]. Once it is shared it never changes, so any goroutine can read it for as long as
 // it likes. Successive views share most of their memory.
 type View struct {
@@ -38,7 +38,7 @@ func Empty() *View {
 	}
 }
 
-// Revision rises with every entry written or deleted, and is the same on every replica.
+// Revision rises with every entry written or deleted.
 func (v *View) Revision() uint64 { return v.revision }
 
 // Len returns the number of entries.
@@ -115,23 +115,32 @@ func (v *View) Since(revision uint64) iter.Seq[Entry] {
 	}
 }
 
-// Restore rebuilds a view from a snapshot of its revision and entries.
-// It reports false if two of the entries have the same key or the same revision.
-func Restore(revision uint64, entries []Entry) (*View, bool) {
-	v := Empty()
-	v.revision = revision
-	for _, e := range entries {
-		v.insert(e)
-	}
-	return v, v.byKey.Len() == len(entries) && v.byRevision.Len() == len(entries)
-}
-
 // Draft returns a copy of v that may be changed until it is shared.
 // Other goroutines may read v meanwhile, but only one at a time may call Draft on it.
 func (v *View) Draft() *View {
 	d := *v
 	d.byKey, d.byRevision, d.changed = v.byKey.Clone(), v.byRevision.Clone(), make(chan struct{})
 	return &d
+}
+
+// A Txn is one change. It deletes every key that begins with a DeletePrefix, and then writes the entries in Put.
+type Txn struct {
+	Put          []Entry
+	DeletePrefix []string
+}
+
+// Apply makes a change to v, which must be a draft.
+func (v *View) Apply(t Txn) {
+	for _, prefix := range t.DeletePrefix {
+		for _, e := range slices.Collect(v.Range(prefix, "")) {
+			v.revision++
+			v.remove(e.Key)
+		}
+	}
+	for _, e := range t.Put {
+		v.revision++
+		v.insert(Entry{Key: e.Key, Value: e.Value, Revision: v.revision})
+	}
 }
 
 func (v *View) insert(e Entry) {

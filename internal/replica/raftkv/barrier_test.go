@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -36,7 +35,7 @@ func (c *cluster) puppet(h *host, answers raftkvpb.PeerServer) *puppet {
 	return p
 }
 
-func (p *puppet) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
+func (p *puppet) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raftkvpb.Message]) error {
 	for {
 		c, err := stream.Recv()
 		if err != nil {
@@ -53,7 +52,7 @@ func (p *puppet) send(to *host, msg *raftpb.Message) {
 	msg.From, msg.To = new(s.idOf(p.self.Name)), &s.id
 	b, _ := proto.Marshal(msg)
 	if stream, err := raftkvpb.NewPeerClient(p.self.RPC.Dial(to.name)).Step(p.c.t.Context()); err == nil {
-		stream.Send(&raftkvpb.Chunk{Data: b})
+		stream.Send(&raftkvpb.Message{Data: b})
 		stream.CloseAndRecv()
 	}
 }
@@ -102,7 +101,7 @@ func (p *puppet) replicates(to *host, term uint64, last position) bool {
 func withAnAbsentPeer(t *testing.T) (c *cluster, absent *puppet, forgetful *host, old []byte, rest []*host) {
 	c = startCluster(t, 5)
 	leader, followers := c.roles()
-	c.commit(leader, create("k", "v"))
+	c.create(leader, "k", "v")
 	c.expect("k", "v", c.hosts...)
 	c.kill(followers[0])
 	return c, c.puppet(followers[0], raftkvpb.UnimplementedPeerServer{}), followers[1], c.backup(followers[1]), append(followers[2:], leader)
@@ -257,57 +256,5 @@ func TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent(t *testing.T) {
 		c.serving(c.hosts...)
 		stop()
 		record.verify(c, rounds, done)
-	})
-}
-
-// The lost disks come back one after another, and then each restarts on whatever it has written since.
-func TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]func(*cluster, *host){
-		"wiped":   (*cluster).wipe,
-		"damaged": func(c *cluster, h *host) { c.flip(h, 1-1e-9) }, // the last byte, so that a sound prefix is left
-	} {
-		for _, n := range []int{3, 5} {
-			t.Run(fmt.Sprintf("%s of %d", name, n), func(t *testing.T) {
-				sim.Test(t, func(t *testing.T) {
-					c := startCluster(t, n)
-					leader, followers, stale, _ := confirmedByBareMajority(c)
-					lost, own := append(slices.Clone(followers), leader), c.backup(leader)
-					for _, h := range lost {
-						lose(c, h)
-					}
-					c.start(lost...)
-					for _, h := range slices.Concat(lost, stale) {
-						c.kill(h)
-						c.start(h)
-						c.eventually(h.name+" decides", func() bool {
-							return passedGuard(h) || strings.Contains(fmt.Sprint(h.store.Load().Err()), ErrDisksLost.Error())
-						})
-						if passedGuard(h) {
-							t.Fatalf("%s passed the guard", h.name)
-						}
-					}
-
-					c.kill(leader) // its disk turns up after all
-					c.restore(leader, own)
-					c.start(leader)
-					c.expect("k", "first", c.hosts...)
-				})
-			})
-		}
-	}
-}
-
-// Some file systems make a file longer before they write to it.
-func TestABlankTailAfterAPowerLossIsNoLostDisk(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := startCluster(t, 3)
-		c.commit(c.hosts[0], create("k", "v"))
-		c.kill(c.hosts...)
-		for _, h := range c.hosts {
-			c.must(os.Truncate(h.path(), int64(len(c.backup(h)))+700))
-		}
-		c.start(c.hosts...)
-		c.expect("k", "v", c.hosts...)
 	})
 }

@@ -2,7 +2,6 @@ package raftkv
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -42,9 +41,9 @@ type host struct {
 	fakeClock       bool
 	store           atomic.Pointer[Store] // the latest, running or not
 	stop            func()
-	partitionedFrom sync.Map     // names of the peers whose surveys and Raft messages do not reach this host
-	full            atomic.Bool  // the disk refuses writes
-	synced          atomic.Int64 // how many bytes of the file would survive a power loss
+	partitionedFrom sync.Map    // names of the peers whose surveys and Raft messages do not reach this host
+	full            atomic.Bool // the disk refuses writes
+	resumes         bool        // its next start has proved a clean stop
 }
 
 func newCluster(t testing.TB, n int) *cluster {
@@ -52,7 +51,7 @@ func newCluster(t testing.TB, n int) *cluster {
 	c.nodes.RealFolders = true
 	for _, name := range c.nodes.Accord.Names(audit.Replica) {
 		h := &host{name: name, dir: c.nodes.Self(name).Dir, fakeClock: sim.NetworkOf(t) != nil}
-		c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID()))
+		c.restore(h, genesis.encode())
 		c.hosts = append(c.hosts, h)
 	}
 	return c
@@ -74,25 +73,14 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) start(hosts ...*host) {
 	for _, h := range hosts {
-		c.run(h, (*Store).Run)
+		c.run(h, func(s *Store, ctx context.Context) { s.Run(ctx, func() error { return nil }) })
 	}
 }
 
 // startUnguarded starts a store as plain Raft would, to show that a scenario needs the guard.
-func (c *cluster) startUnguarded(h *host) {
-	c.run(h, func(s *Store, ctx context.Context) error {
-		defer close(s.stopped)
-		defer s.disk.close()
-		if err := s.load(ctx); err != nil {
-			return err
-		}
-		state := s.state.Load()
-		s.state.Store(new(state.applyTo(state.commit, nil)))
-		return s.runLoop(ctx, new(uint64))
-	})
-}
+func (c *cluster) startUnguarded(h *host) { c.run(h, (*Store).runRaft) }
 
-func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
+func (c *cluster) run(h *host, run func(*Store, context.Context)) {
 	self := c.nodes.Self(h.name)
 	if c.quiet {
 		self.Log = slog.New(slog.DiscardHandler)
@@ -101,9 +89,14 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 		self.Log = slog.New(noFailures{self.Log.Handler(), c.t})
 	}
 	s := New(self)
-	s.disk.folder = faultyDisk{s.disk.folder, h}
+	s.disk = faultyDisk{s.disk, h}
+	c.must(s.Open())
+	if !h.resumes {
+		s.Distrust()
+	}
+	h.resumes = false
 	h.store.Store(s)
-	stop := c.serve(self, faultyService{service{store: s}, h}, func(ctx context.Context) error { return run(s, ctx) })
+	stop := c.serve(self, faultyService{service{store: s}, h}, func(ctx context.Context) error { run(s, ctx); return nil })
 	h.stop = stop
 }
 
@@ -142,7 +135,7 @@ func (c *cluster) serve(self *node.Self, s raftkvpb.PeerServer, f func(context.C
 	return stop
 }
 
-// kill is a crash: a store does nothing on its way out but close its file.
+// kill is a crash: a store does nothing on its way out.
 func (c *cluster) kill(hosts ...*host) {
 	for _, h := range hosts {
 		h.stop()
@@ -225,81 +218,60 @@ func (c *cluster) roles() (leader *host, followers []*host) {
 	return leader, followers
 }
 
-// commit retries until it has an answer, so a create may conflict with its own earlier try.
-func (c *cluster) commit(h *host, txns ...Txn) (results []Result) {
+func never(string, []byte) bool { return false }
+
+// create retries until it has an answer.
+func (c *cluster) create(h *host, key, value string) {
 	c.t.Helper()
-	c.eventually(h.name+" commits", func() bool {
-		var err error
-		results, err = h.store.Load().Commit(c.t.Context(), txns...)
-		return err == nil
-	})
-	return results
+	c.eventually(h.name+" commits", func() bool { return h.store.Load().Create(c.t.Context(), key, []byte(value), never) == nil })
 }
 
-func (c *cluster) read(h *host) (v *View) {
+// read returns a store's values, once it has all that were committed before the call.
+func (c *cluster) read(h *host) map[string][]byte {
 	c.t.Helper()
-	c.eventually(h.name+" reads", func() bool {
-		var err error
-		v, err = h.store.Load().Read(c.t.Context())
-		return err == nil
-	})
-	return v
+	c.create(h, "", "")
+	return h.store.Load().state.Load().values
 }
 
 func (c *cluster) expect(key, value string, hosts ...*host) {
 	c.t.Helper()
 	for _, h := range hosts {
-		if e, _ := c.read(h).Get(key); string(e.Value) != value {
-			c.t.Fatalf("%s reads %q for %s, want %q", h.name, e.Value, key, value)
+		if got := c.read(h)[key]; string(got) != value {
+			c.t.Fatalf("%s reads %q for %s, want %q", h.name, got, key, value)
 		}
 	}
 }
 
-func create(key, value string) Txn { return Txn{Create: []Entry{{Key: key, Value: []byte(value)}}} }
-
-// facts returns n creations of about a vote's size.
-func facts(prefix string, n int, absent ...string) []Txn {
-	txns, value := make([]Txn, n), make([]byte, 200)
-	for i := range txns {
-		txns[i] = Txn{Absent: absent, Create: []Entry{{Key: fmt.Sprintf("%s%06d", prefix, i), Value: value}}}
-	}
-	return txns
+// onDisk returns what a host's file says, with its whole log applied.
+func (c *cluster) onDisk(h *host) map[string][]byte {
+	s, err := decodeState(c.backup(h))
+	c.must(err)
+	return s.applyTo(s.last().index, func(uint64) {}).values
 }
 
-// A faultyFile fills up in the middle of a write, and knows what a power loss would leave of it.
-type faultyFile struct {
-	disk.File
-	host    *host
-	written int64
-}
-
-func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
-	if f.host.full.Load() {
-		n, _ := f.File.WriteAt(p[:len(p)/2], offset)
-		return n, syscall.ENOSPC
-	}
-	f.written += int64(len(p))
-	return f.File.WriteAt(p, offset)
-}
-
-func (f *faultyFile) Sync() error {
-	f.host.synced.Store(f.written)
-	if f.host.fakeClock { // a real sync would take no time on it, and tests imitate a power loss by cutting the file
-		return nil
-	}
-	return f.File.Sync()
-}
-
-// A faultyDisk opens files as faultyFiles.
+// A faultyDisk fills up in the middle of a write.
 type faultyDisk struct {
 	disk.Disk
 	host *host
 }
 
-func (d faultyDisk) Open(name string, mode disk.Mode) (disk.File, error) {
-	f, err := d.Disk.Open(name, mode)
-	return &faultyFile{File: f, host: d.host}, err
+func (d faultyDisk) Write(name string, offset int64, data []byte) error {
+	if d.host.full.Load() {
+		d.Disk.Write(name, offset, data[:len(data)/2])
+		return syscall.ENOSPC
+	}
+	return d.Disk.Write(name, offset, data)
 }
+
+// A real sync would take no time on the fake clock.
+func (d faultyDisk) Sync(name string) error {
+	if d.host.fakeClock {
+		return nil
+	}
+	return d.Disk.Sync(name)
+}
+
+func (d faultyDisk) SyncNames() error { return d.Sync(fileName) }
 
 // A faultyService drops surveys and Raft messages from the peers that its host is partitioned from.
 type faultyService struct {
@@ -314,23 +286,23 @@ func (s faultyService) hears(ctx context.Context) error {
 	return nil
 }
 
-func (s faultyService) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
+func (s faultyService) State(ctx context.Context, req *raftkvpb.StateRequest) (*raftkvpb.StateReply, error) {
 	if err := s.hears(ctx); err != nil {
 		return nil, err
 	}
-	return s.service.Position(ctx, req)
+	return s.service.State(ctx, req)
 }
 
-func (s faultyService) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
+func (s faultyService) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raftkvpb.Message]) error {
 	return s.service.Step(faultyStream{stream, s})
 }
 
 type faultyStream struct {
-	grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]
+	grpc.ClientStreamingServer[raftkvpb.Message, raftkvpb.Message]
 	s faultyService
 }
 
-func (f faultyStream) Recv() (*raftkvpb.Chunk, error) {
+func (f faultyStream) Recv() (*raftkvpb.Message, error) {
 	c, err := f.ClientStreamingServer.Recv()
 	if err == nil {
 		err = f.s.hears(f.Context())

@@ -2,10 +2,7 @@ package raftkv
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -28,7 +24,7 @@ func (c *cluster) waitsAtGuard(h *host, because string) {
 	}
 }
 
-func passedGuard(h *host) bool { return h.store.Load().isVoting() }
+func passedGuard(h *host) bool { return h.store.Load().voting.Load() }
 
 // confirmedByBareMajority commits "k" on the leader and just enough followers, which it calls forgetful, and kills them all.
 // The others keep running, and lack the key. It also returns copies of the forgetful followers' files from before the write.
@@ -41,7 +37,7 @@ func confirmedByBareMajority(c *cluster) (leader *host, forgetful, others []*hos
 	for _, h := range others {
 		c.isolate(h)
 	}
-	c.commit(leader, create("k", "first"))
+	c.create(leader, "k", "first")
 	c.kill(leader)
 	c.kill(forgetful...)
 	c.heal()
@@ -70,13 +66,8 @@ func TestRestoredBackupLosesNoConfirmedWrite(t *testing.T) {
 						c.waitsAtGuard(h, "waiting for "+leader.name)
 					}
 					c.start(leader)
-					if r := c.commit(others[0], create("k", "second"))[0]; r.OK {
-						t.Error("the key was created twice")
-					}
+					c.create(others[0], "k", "second")
 					c.expect("k", "first", c.hosts...)
-					if _, err := os.Stat(filepath.Join(forgetful[0].dir, damagedName)); (err == nil) != (name == "flipped bit") {
-						t.Errorf("the file that was set aside: %v", err)
-					}
 				})
 			})
 		}
@@ -93,74 +84,36 @@ func TestWithoutTheGuardARestoredBackupLosesAConfirmedWrite(t *testing.T) {
 	})
 }
 
-func TestWipedClusterRefusesToStartAfresh(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := startCluster(t, 3)
-		c.kill(c.hosts...)
-		for _, h := range c.hosts {
-			c.wipe(h)
-		}
-		c.start(c.hosts...)
-		for _, h := range c.hosts {
-			c.waitsAtGuard(h, ErrDisksLost.Error())
-			if _, err := h.store.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
-				t.Errorf("%s: %v", h.name, err)
-			}
-		}
-	})
-}
-
-// One genesis beside two empty disks would look just like a stale survivor beside two lost disks.
-func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		for _, h := range c.hosts {
-			c.wipe(h)
-		}
-		found := func(h *host) {
-			c.must(Create(disk.Folder(h.dir), c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")}))
-		}
-		found(c.hosts[1])
-		c.start(c.hosts...)
-		for _, h := range c.hosts {
-			c.waitsAtGuard(h, ErrDisksLost.Error())
-		}
-		c.kill(c.hosts[0])
-		found(c.hosts[0])
-		c.start(c.hosts[0])
-		c.expect("k", "v", c.hosts...)
-	})
-}
-
 // A scriptedPeer answers the guard with whatever the test tells it to.
 type scriptedPeer struct {
 	raftkvpb.UnimplementedPeerServer
-	self               *node.Self
-	runID, term, index atomic.Uint64
-	restarting         atomic.Bool // it claims to have restarted between any two surveys
-	state              func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error
-	votes              chan bool
+	self        *node.Self
+	runID, term atomic.Uint64
+	restarting  atomic.Bool                          // it claims to have restarted between any two surveys
+	spoil       func(context.Context, []byte) []byte // changes its state, unless it is nil
+	votes       chan bool
 }
 
-func (c *cluster) scriptedPeer(h *host, state func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error) *scriptedPeer {
-	a := &scriptedPeer{self: c.nodes.Self(h.name), state: state, votes: make(chan bool, 1000)}
+func (c *cluster) scriptedPeer(h *host, spoil func(context.Context, []byte) []byte) *scriptedPeer {
+	a := &scriptedPeer{self: c.nodes.Self(h.name), spoil: spoil, votes: make(chan bool, 1000)}
 	c.serve(a.self, a, func(context.Context) error { return nil })
 	return a
 }
 
-func (a *scriptedPeer) Position(context.Context, *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
+func (a *scriptedPeer) State(ctx context.Context, _ *raftkvpb.StateRequest) (*raftkvpb.StateReply, error) {
 	if a.restarting.Load() {
 		a.runID.Add(1)
 	}
-	id := a.self.Accord().ID()
-	return &raftkvpb.PositionReply{Cluster: id[:], RunId: a.runID.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
+	own := genesis
+	own.term = max(own.term, a.term.Load())
+	reply := &raftkvpb.StateReply{State: own.encode(), RunId: a.runID.Load()}
+	if a.spoil != nil {
+		reply.State = a.spoil(ctx, reply.State)
+	}
+	return reply, ctx.Err()
 }
 
-func (a *scriptedPeer) State(_ *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
-	return a.state(stream)
-}
-
-func (a *scriptedPeer) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
+func (a *scriptedPeer) Step(stream grpc.ClientStreamingServer[raftkvpb.Message, raftkvpb.Message]) error {
 	for {
 		c, err := stream.Recv()
 		if err != nil {
@@ -181,7 +134,7 @@ func (a *scriptedPeer) campaign(c *cluster, voter *host, term uint64) (granted b
 	})
 	c.eventually(voter.name+" answers a candidate", func() bool {
 		if stream, err := raftkvpb.NewPeerClient(a.self.RPC.Dial(voter.name)).Step(c.t.Context()); err == nil {
-			stream.Send(&raftkvpb.Chunk{Data: b})
+			stream.Send(&raftkvpb.Message{Data: b})
 			stream.CloseAndRecv()
 		}
 		select {
@@ -236,17 +189,13 @@ func TestGuardStartsOverWhenAPeerRestarts(t *testing.T) {
 func TestGuardRefusesABadCopy(t *testing.T) {
 	t.Parallel()
 	for because, spoil := range map[string]func(context.Context, []byte) []byte{
-		"went backwards":   func(_ context.Context, genesis []byte) []byte { return genesis },
-		"wrong checksum":   func(_ context.Context, genesis []byte) []byte { genesis[9] ^= 1; return genesis },
-		"context canceled": func(ctx context.Context, _ []byte) []byte { <-ctx.Done(); return nil }, // it stalls
+		"is damaged":       func(_ context.Context, genesis []byte) []byte { genesis[9] ^= 1; return genesis },
+		"DeadlineExceeded": func(ctx context.Context, _ []byte) []byte { <-ctx.Done(); return nil }, // it stalls
 	} {
 		t.Run(because, func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				c := newCluster(t, 3)
-				genesis := string(c.backup(c.hosts[1]))
-				c.scriptedPeer(c.hosts[1], func(stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
-					return stream.Send(&raftkvpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
-				}).index.Store(7)
+				c.scriptedPeer(c.hosts[1], spoil)
 				c.scriptedPeer(c.hosts[2], nil)
 				c.start(c.hosts[0])
 				c.waitsAtGuard(c.hosts[0], because)

@@ -16,8 +16,7 @@ func TestTheGuardsTestsCatchPlantedFaults(t *testing.T) {
 		{"no barrier, and a forgotten vote", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenVoteCannotElectAnAbsentCandidate"},
 		{"no barrier, and a forgotten ack", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenAckCannotCommitAnAbsentLeadersEntry"},
 		{"count a vote for an earlier run", "raft.go", "msg.GetVote() != l.runID", "false", "TestAVoteForAnEarlierRunOfTheCandidateDoesNotCount"},
-		{"refuse only if all disks are lost", "guard.go", "s.isMajority(len(lost))", "len(lost) == len(s.names)", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost"},
-		{"take a damaged file for a sound one", "disk.go", "&& !errors.Is(err, errUnwritten)", "&& false", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost/damaged"},
+		{"resume a run that had not passed the guard", "store.go", "s.voting.Load() || s.resumes.Load()", "true", "TestOnlyACleanStop"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			path, err := filepath.Abs(p.file)

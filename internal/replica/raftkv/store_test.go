@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,8 +18,6 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -28,50 +25,51 @@ import (
 func TestOneOfManyCreatorsWins(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)
-		changed := c.hosts[2].store.Load().Local().Changed()
-		var winners atomic.Int32
+		_, _, changed := c.hosts[2].store.Load().Get("k")
+		seen := make([]string, 30)
 		var creators sync.WaitGroup
-		for i := range 30 {
+		for i := range seen {
 			creators.Go(func() {
-				m := c.hosts[i%3].store.Load()
-				results, err := m.Commit(t.Context(), create("k", fmt.Sprint(i)))
-				if err != nil {
+				s := c.hosts[i%3].store.Load()
+				if err := s.Create(t.Context(), "k", fmt.Append(nil, i), never); err != nil {
 					t.Error(err)
-					return
 				}
-				stored, _ := m.Local().Get("k")
-				if r := results[0]; r.OK && string(stored.Value) == fmt.Sprint(i) {
-					winners.Add(1)
-				} else if r.OK || string(r.Conflict.Value) != string(stored.Value) {
-					t.Errorf("creator %d got %+v, but the ledger holds %q", i, r, stored.Value)
-				}
+				value, _, _ := s.Get("k")
+				seen[i] = string(value)
 			})
 		}
 		creators.Wait()
-		if n := winners.Load(); n != 1 {
-			t.Errorf("%d creators won", n)
+		seen = slices.Compact(seen)
+		if len(seen) != 1 || seen[0] == "" {
+			t.Errorf("the creators saw %q", seen)
 		}
 		<-changed
 	})
 }
 
-func TestTensOfThousandsOfFactsInOneCall(t *testing.T) {
+func TestOnlyACleanStopOfAVotingStoreResumesWithoutItsPeers(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)
-		_, followers := c.roles()
-		if n := len(c.commit(followers[0], facts("vote/", 20000, "frozen")...)); n != 20000 {
-			t.Fatalf("%d results", n)
+		c.create(c.hosts[0], "k", "v")
+		c.kill(c.hosts[2])
+		restart := func(h *host, proved bool) {
+			c.kill(h)
+			c.must(h.store.Load().Close())
+			h.resumes = proved
+			c.start(h)
 		}
-		if n := c.read(followers[1]).Count("vote/"); n != 20000 {
-			t.Fatalf("%d facts", n)
+		for _, h := range slices.Repeat(c.hosts[:2], 2) {
+			restart(h, true)
+			c.expect("k", "v", h)
 		}
-		if _, err := followers[0].store.Load().Commit(t.Context(), create("big", strings.Repeat("x", kv.MaxTxnBytes))); err == nil {
-			t.Error("an oversized transaction was accepted")
-		}
+		restart(c.hosts[0], false)
+		c.waitsAtGuard(c.hosts[0], "waiting for replica-2")
+		restart(c.hosts[0], true) // That stop was clean, but of a run that could not trust its file.
+		c.waitsAtGuard(c.hosts[0], "waiting for replica-2")
 	})
 }
 
-func TestAPartitionedLeaderNeitherReadsNorCommits(t *testing.T) {
+func TestAPartitionedLeaderDoesNotCommit(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)
 		leader, followers := c.roles()
@@ -80,15 +78,10 @@ func TestAPartitionedLeaderNeitherReadsNorCommits(t *testing.T) {
 		go func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			_, err := leader.store.Load().Commit(ctx, create("k", "minority"))
+			err := leader.store.Load().Create(ctx, "k", []byte("minority"), never)
 			lonely <- err
 		}()
-		c.commit(followers[0], create("k", "majority"))
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		defer cancel()
-		if _, err := leader.store.Load().Read(ctx); !errors.Is(err, ErrUnavailable) {
-			t.Errorf("read: %v", err)
-		}
+		c.create(followers[0], "k", "majority")
 		if err := <-lonely; !errors.Is(err, ErrUnavailable) {
 			t.Errorf("commit: %v", err)
 		}
@@ -97,36 +90,32 @@ func TestAPartitionedLeaderNeitherReadsNorCommits(t *testing.T) {
 	})
 }
 
-func TestCommitOutlivesItsLeaderAndIsAppliedOnce(t *testing.T) {
+func TestACommandOutlivesItsLeader(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)
 		leader, followers := c.roles()
 		c.isolate(leader)
-		results, err := followers[0].store.Load().Commit(t.Context(), Txn{Put: []Entry{{Key: "tick"}}})
-		c.must(err)
+		c.must(followers[0].store.Load().Create(t.Context(), "k", []byte("v"), never))
 		c.heal()
-		if got := c.read(leader).Revision(); !results[0].OK || got != 1 {
-			t.Errorf("%+v, and the ledger is at revision %d", results[0], got)
-		}
+		c.expect("k", "v", leader)
 	})
 }
 
-func TestALaggingPeerCatchesUpFromASnapshot(t *testing.T) {
+func TestALaggingPeerCatchesUpFromASnapshotAndWhatIsSpentTakesNoRoom(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3)
 		leader, followers := c.roles()
 		c.isolate(followers[0])
-		c.commit(leader, facts("kept/", 8000)...) // more than one chunk
-		for range 16 {                            // more than the log keeps
-			c.commit(leader, Txn{Put: []Entry{{Key: "churn", Value: make([]byte, kv.MaxTxnBytes-100)}}})
+		c.create(leader, "kept", "v")
+		for i := range 2 * keptEntries {
+			spent := func(key string, _ []byte) bool { return key != "kept" }
+			c.must(leader.store.Load().Create(t.Context(), fmt.Sprint(i), make([]byte, audit.MaxSeal+1000), spent))
 		}
 		c.heal()
-		if n := c.read(followers[0]).Count("kept/"); n != 8000 {
-			t.Fatalf("%d facts", n)
-		}
+		c.expect("kept", "v", followers[0])
 		c.kill(followers[0])
-		if v, err := Check(followers[0].dir); err != nil || v.Count("kept/") != 8000 {
-			t.Fatalf("its file does not hold them: %v", err)
+		if values := c.onDisk(followers[0]); len(values) != 2 || values["kept"] == nil {
+			t.Fatalf("its file holds %d values", len(values))
 		}
 	})
 }
@@ -136,7 +125,7 @@ func TestAStoreWaitsForAFullDisk(t *testing.T) {
 		c := startCluster(t, 3)
 		full, others := c.roles()
 		full.full.Store(true)
-		c.commit(others[0], create("a", "1"))
+		c.create(others[0], "a", "1")
 		c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 
 		c.kill(others[1]) // a store with a full disk still answers the guard
@@ -154,13 +143,13 @@ func TestAStoreWaitsForAFullDisk(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
-		if _, err := full.store.Load().Commit(ctx, create("b", "2")); !errors.Is(err, ErrUnavailable) {
+		if err := full.store.Load().Create(ctx, "b", []byte("2"), never); !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("with every disk full: %v", err)
 		}
 		for _, h := range c.hosts {
 			h.full.Store(false)
 		}
-		c.commit(full, create("b", "2"))
+		c.create(full, "b", "2")
 		c.expect("b", "2", c.hosts...)
 	})
 }
@@ -171,48 +160,27 @@ func TestAFailedWriteIsRepairedFromMemoryWithOnePeerDead(t *testing.T) {
 		c := startCluster(t, 3)
 		full, others := c.roles()
 		c.kill(others[1])
-		c.commit(full, create("before", "1"))
+		c.create(full, "before", "1")
 		c.expect("before", "1", full, others[0])
 		old, err := os.ReadFile(full.path())
 		c.must(err)
-		c.commit(full, create("promised", "2"))
+		c.create(full, "promised", "2")
 
 		full.full.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()
-		if _, err := full.store.Load().Commit(ctx, create("unknown", "3")); !errors.Is(err, ErrUnavailable) {
+		if err := full.store.Load().Create(ctx, "unknown", []byte("3"), never); !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("with one replica dead and one full: %v", err)
 		}
 		c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 		c.must(os.WriteFile(full.path(), old, 0o600)) // nothing in the file may be relied on
 		full.full.Store(false)
 
-		c.commit(full, create("after", "4"))
+		c.create(full, "after", "4")
 		c.expect("promised", "2", full, others[0])
 		c.kill(full)
-		v, err := Check(full.dir)
-		if err != nil || v.Count("before")+v.Count("promised") != 2 {
-			t.Fatalf("its file lacks what it had promised: %v", err)
-		}
-	})
-}
-
-func TestScrubRepairsARunningStoresFile(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		c.start(c.hosts...)
-		c.commit(c.hosts[0], facts("k/", 100)...)
-		for _, h := range c.hosts {
-			c.read(h)
-		}
-		c.flip(c.hosts[0], 0.5)
-		c.wipe(c.hosts[1])
-		c.must(os.Truncate(c.hosts[2].path(), 100))
-		for _, h := range c.hosts {
-			c.eventually(h.name+"'s file is whole again", func() bool {
-				v, err := Check(h.dir)
-				return err == nil && v.Count("k/") == 100
-			})
+		if values := c.onDisk(full); values["before"] == nil || values["promised"] == nil {
+			t.Fatal("its file lacks what it had promised")
 		}
 	})
 }
@@ -224,7 +192,7 @@ func TestAMessageThatMakesRaftPanicCostsOnlyAPause(t *testing.T) {
 		c.start(c.hosts...)
 		c.serving(c.hosts...)
 		leader, followers := c.roles()
-		c.commit(leader, create("before", "1"))
+		c.create(leader, "before", "1")
 		for _, h := range followers {
 			s := h.store.Load()
 			s.inbox <- &raftpb.Message{
@@ -233,24 +201,9 @@ func TestAMessageThatMakesRaftPanicCostsOnlyAPause(t *testing.T) {
 			c.eventually("the failure", func() bool { return strings.Contains(fmt.Sprint(s.Err()), "out of range") })
 		}
 		c.serving(c.hosts...)
-		c.commit(followers[0], create("after", "2"))
+		c.create(followers[0], "after", "2")
 		c.expect("before", "1", c.hosts...)
 		c.expect("after", "2", c.hosts...)
-	})
-}
-
-func TestCreatingIsNotOpening(t *testing.T) {
-	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		h := c.hosts[0]
-		if err := Create(disk.Folder(h.dir), c.nodes.Accord.ID()); !errors.Is(err, fs.ErrExist) {
-			t.Errorf("a second genesis: %v", err)
-		}
-		c.wipe(h)
-		c.must(Create(disk.Folder(h.dir), audit.Hash{1}))
-		if err := New(c.nodes.Self(h.name)).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "another accord") {
-			t.Errorf("running on another accord's file: %v", err)
-		}
 	})
 }
 
@@ -259,9 +212,7 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 		c := newCluster(t, 3)
 		c.start(c.hosts[0])
 		peer := raftkvpb.NewPeerClient(c.nodes.Self("office-0").RPC.Dial("replica-0"))
-		stream, err := peer.State(t.Context(), &raftkvpb.StateRequest{}, grpc.WaitForReady(true))
-		c.must(err)
-		if _, err := stream.Recv(); grpcstatus.Code(err) != codes.PermissionDenied {
+		if _, err := peer.State(t.Context(), &raftkvpb.StateRequest{}, grpc.WaitForReady(true)); grpcstatus.Code(err) != codes.PermissionDenied {
 			t.Errorf("the office asked for the state: %v", err)
 		}
 	})

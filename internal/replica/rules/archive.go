@@ -143,6 +143,17 @@ func (s State) CheckBundle(a *Archive, data []byte) error {
 	return nil
 }
 
+// lateVotes returns the saved votes that an archive's bundle lacks.
+func (s State) lateVotes(f *audit.Certificate) (entries []kv.Entry) {
+	a, all := archiveIn(f), votes(f.Slot.Epoch)
+	for e := range s.View.Range(all.name, "") {
+		if a.lacks(s.Accord, all.parse(e)) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
 // noteArchive returns the notes that an archive's certificate adds. A replica that was away may never see that epoch's seal or reveals.
 func (s State) noteArchive(f *audit.Certificate) kv.Txn {
 	entries := s.noteClosed(archiveIn(f).closed)

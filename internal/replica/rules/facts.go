@@ -30,6 +30,8 @@ func (s State) keyFor(f audit.Fact) string {
 		}
 	case *audit.Vote:
 		return fmt.Sprintf("%s/%d", f.Key(), f.Reason)
+	case *audit.Cosignature:
+		return f.Key() + "/" + f.LogRoot.String()
 	case *audit.Probe:
 		if f.Outcome != audit.ProbeBypass && f.Outcome != audit.ProbeUnproven {
 			return ""
@@ -98,7 +100,8 @@ func (s State) checkPlace(f audit.Fact) error {
 	case *audit.LaneClaim:
 		ok = f.Lane.Number <= s.LatestLane(f.Lane.Tap)+1
 	case *audit.Cosignature:
-		ok = f.Epoch == s.LastSealed()+1
+		// Each amendment gives the open epoch another slot, and so a replica may have cosigned another seal.
+		ok = f.Epoch == s.LastSealed()+1 && uint64(s.View.Count(f.Key()+"/")) <= s.AmendmentCount()
 	case *audit.Certificate:
 		next := s.NextSlot(f.Slot.Matter, f.Slot.Epoch)
 		ok = f.Slot.Number == next.Number && (f.Slot.Matter == audit.Chain || f.Slot == next)
@@ -142,6 +145,10 @@ func (s State) Save(f audit.Fact) (change kv.Txn) {
 		}
 	}
 	change.Put = append(change.Put, kv.Entry{Key: s.keyFor(f), Value: audit.Marshal(f)})
+	if f, ok := f.(*audit.Certificate); ok && f.Slot.Matter == audit.Archive {
+		// These now follow from the certificate, and so must be listed after it.
+		change.Put = append(change.Put, s.lateVotes(f)...)
+	}
 	return change
 }
 

@@ -27,7 +27,7 @@ var (
 	// chain/EPOCH/NUMBER holds the certificate of each amendment.
 	amendments = prefix[*audit.Certificate]{"chain/", statement[audit.Certificate]()}
 
-	// seal/EPOCH/REPLICA holds a cosignature, until the epoch is published.
+	// seal/EPOCH/REPLICA/ROOT holds a cosignature, until the epoch is published.
 	cosignatures = byEpoch("seal/", statement[audit.Cosignature]())
 
 	// published/EPOCH holds a seal with a majority's cosignatures, until the epoch's records have expired.

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -247,8 +248,8 @@ func TestAVoteThatTheArchivedBundleLacksStillCounts(t *testing.T) {
 		if f := w.WantFindings(audit.Dissented, audit.CheckerAbsent)[1]; f.Subject != "checker-2" || savedFirst && f.Count != 3 {
 			t.Fatal(f.Subject, f.Detail())
 		}
-		if n := w.View.Count("epoch/"); n != 1 {
-			t.Fatalf("%d of the archived epoch's facts are in the store", n)
+		if n, copied := w.View.Count("epoch/"), copyOf(w).View.Count("epoch/"); n != 1 || copied != 1 {
+			t.Fatalf("%d of the archived epoch's facts are in the store, and a wiped replica gets %d", n, copied)
 		}
 	}
 }
@@ -445,5 +446,38 @@ func TestACheckerThatVotesTwiceTakesAwayNeitherAVerdictNorADissent(t *testing.T)
 			}
 		}
 		w.WantFindings(causes...)
+	}
+}
+
+// copyOf returns a world with the facts that another lists, as a wiped replica copies them.
+func copyOf(w *rulestest.World) *rulestest.World {
+	wiped := *w
+	wiped.Reset(w.T)
+	page, _ := w.State().SavedPage(0, -1)
+	for _, data := range page {
+		if f := wiped.State().Wanted(data); f != nil {
+			wiped.Save(f, "")
+		}
+	}
+	return &wiped
+}
+
+// A liar has had the replicas cosign one seal, then an amendment has won the slot, and they have cosigned another seal.
+func TestASealThatOnlyTheOfficeHasSeenIsNoLossEvenAfterAnAmendment(t *testing.T) {
+	w := rulestest.New(t, 1)
+	cosign := func() (seal audit.Seal) {
+		p := w.ProposeSeal(time.Minute, 0)
+		_, change, err := w.State().Cosign(p.Slot, w.Endorsed(p, w.Majority()...))
+		must(t, errors.Join(err, audit.Unmarshal(p.Value, &seal)))
+		w.Commit(change)
+		return seal
+	}
+	cosign()
+	m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest })
+	w.Save(w.Cluster.Certified(w.State().NextSlot(audit.Chain, 0), audit.Marshal(m)), "")
+	w.Accord = amended
+	hidden := cosign()
+	if why := copyOf(w).State().Contradiction(&hidden); why != "" {
+		t.Error(why)
 	}
 }

@@ -8,6 +8,7 @@ package saved
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -53,6 +54,9 @@ func New(d disk.Disk, header []byte) *Store {
 // ErrDamaged means that a file has lost something that may have been synced.
 var ErrDamaged = errors.New("the file of facts is damaged")
 
+// ErrForeign means that a file is sound, and has another header.
+var ErrForeign = errors.New("the file of facts belongs to another accord")
+
 // Open reads the file, and is the first call that may change the store. Of a damaged file it keeps the records before the
 // damage, and returns ErrDamaged. What a crash leaves of an unsynced record is no damage. If the file is missing or the
 // disk gives no answer, the store stays empty.
@@ -66,6 +70,9 @@ func (s *Store) Open() error {
 	// The last process may have died before it synced the file, so size stays 0, and the first Sync rewrites it.
 	s.digest = sha256.Sum256(data)
 	log, sound := bytes.CutPrefix(data, s.header)
+	if !sound && s.isForeign(data) {
+		return ErrForeign
+	}
 	s.Update(func(draft *kv.View) {
 		for sound && len(log) > 0 {
 			entries, rest, ok := cutRecord(log)
@@ -81,6 +88,18 @@ func (s *Store) Open() error {
 		return ErrDamaged
 	}
 	return nil
+}
+
+// isForeign reports whether a file has a sound first record, after a header that differs by more than a flipped bit.
+func (s *Store) isForeign(data []byte) bool {
+	_, _, sound := cutRecord(data[min(len(data), len(s.header)):])
+	differing := 0
+	for i := 0; sound && i < len(s.header); i++ {
+		if data[i] != s.header[i] {
+			differing++
+		}
+	}
+	return differing > 8
 }
 
 // isTorn reports whether the end of a file, which begins with a bad record at the given offset, is as a crash may leave it: the
@@ -142,7 +161,7 @@ func (s *Store) rewrite() ([]byte, error) {
 	view := s.View()
 	data := appendRecords(slices.Clone(s.header), slices.Collect(view.Since(0)))
 	s.size = 0
-	if err := disk.Replace(s.disk, FileName, data); err != nil {
+	if err := cmp.Or(s.disk.Mkdir(), disk.Replace(s.disk, FileName, data), s.disk.SyncParent()); err != nil {
 		return nil, err
 	}
 	s.synced, s.size, s.sum = view.Revision(), int64(len(data)), disk.Checksum(0, data)
@@ -150,14 +169,15 @@ func (s *Store) rewrite() ([]byte, error) {
 }
 
 // Scrub reads the file back, and writes it again from memory unless it is as it should be.
-func (s *Store) Scrub() error {
+func (s *Store) Scrub() (damaged bool, _ error) {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	if data, err := disk.ReadFile(s.disk, FileName); err == nil && int64(len(data)) == s.size && disk.Checksum(0, data) == s.sum {
-		return nil
+		return false, nil
 	}
+	damaged = s.size > 0
 	_, err := s.rewrite()
-	return err
+	return damaged, err
 }
 
 // Close writes the file afresh, so that [Store.Digest] comes from memory and vouches for no damage on the disk.
