@@ -184,3 +184,4 @@ Entries are left as they were written. The older ones use these words, and paths
 | [accounts](accounts.md) | How does an operator do keys, limits and billing? | Five more refusals, nine headers, signed keys, and a meter outside that reads receipts |
 - [Ledger time with no coordinator](ledger-time.md): two rules, and no signatures.
 - [What a liar can add](what-a-liar-can-add.md): quotas, figures that only grow, amendments on two replicas' word, and why three and five replicas stay.
+- [Certificates in place of the ledger's keys](certificates.md): one store of facts, and Raft only to break ties.

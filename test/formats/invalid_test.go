@@ -1,6 +1,7 @@
 package formats
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -28,6 +29,34 @@ func (e *epoch) oldBundle(t *testing.T) object {
 	data[1+len("bundle")] = 1
 	wantFailure(t, why, verify(e.accord, data), fails)
 	return object{"why": why, "fails": fails, "bundle": audit.Hex(data)}
+}
+
+// largeSeal returns a bundle that is invalid only because a report pads its seal past the limit. The padding is left out.
+func (e *epoch) largeSeal(t *testing.T) object {
+	const why, fails = "a seal of more than 2^20 bytes", "and may have"
+	tap := strings.Repeat("z", 255)
+	padded := func(lanes int) []byte {
+		b := &workedExample().bundle
+		report := &b.Published.Seal.Reports[0]
+		for i := range uint64(lanes) {
+			report.Lanes = append(report.Lanes, audit.HeldLane{Lane: audit.LaneID{Tap: tap, Number: i + 1}})
+		}
+		e.sign(report, report.Signer)
+		e.sign(&b.Published.Seal, b.Published.Seal.Signer)
+		e.sign(b, "replica-1")
+		return audit.Marshal(b)
+	}
+	const lanes, each = 3850, 1 + 255 + 8 + 8 + 1
+	if err := verify(e.accord, padded(lanes-20)); err != nil {
+		t.Errorf("with a little less padding: %v", err)
+	}
+	data := padded(lanes)
+	wantFailure(t, why, verify(e.accord, data), fails)
+	at := bytes.Index(data, []byte(tap)) - 1
+	return object{
+		"why": why, "fails": fails, "before": audit.Hex(data[:at]), "lanes": lanes, "after": audit.Hex(data[at+lanes*each:]),
+		"between": "one Held for each number from 1 to lanes: its tap is 255 times the letter z, its size is 0, and it is not fenced",
+	}
 }
 
 // invalidReceipts returns receipts that do not cover the exchange with the tool calls.

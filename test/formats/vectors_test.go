@@ -267,6 +267,15 @@ var forgeries = []struct {
 	{"another record", "not the one that was drawn", func(_ *epoch, b *audit.Bundle) { b.Challenges[0].Proof = b.Challenges[1].Proof }},
 	{"one vote", "no two votes agree", func(_ *epoch, b *audit.Bundle) { b.Challenges[2].Votes = b.Challenges[2].Votes[:1] }},
 	{"a vote by the office", "as [checker]", func(e *epoch, b *audit.Bundle) { e.sign(&b.Challenges[0].Votes[1], "office-0") }},
+	{"more cosignatures than replicas", "more cosignatures", func(_ *epoch, b *audit.Bundle) {
+		b.Published.Cosignatures = slices.Repeat(b.Published.Cosignatures, 2)
+	}},
+	{"one amendment twice", "does not follow amendment 1", func(e *epoch, b *audit.Bundle) {
+		m := audit.Amendment{Number: 1, From: 1000, Terms: e.accord.Terms}
+		m.Agree(e.accord, secrets("operator").SigningKey())
+		e.sign(&m, "office-0")
+		b.Amendments = []audit.Amendment{m, m}
+	}},
 }
 
 func verify(a *audit.Accord, data []byte) error {
@@ -295,6 +304,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		invalid = append(invalid, object{"why": f.name, "fails": f.fails, "bundle": hex.EncodeToString(audit.Marshal(b))})
 	}
 	e.vectors["invalid"] = append(invalid, e.oldBundle(t))
+	e.vectors["invalid_large_seal"] = e.largeSeal(t)
 	e.vectors["invalid_receipts"], e.vectors["invalid_openings"] = e.invalidReceipts(t), e.invalidOpenings(t)
 	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
 

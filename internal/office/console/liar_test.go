@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A lying replica has archived epoch 2 before checker-2 could vote. Its absence from epoch 1 is real (P9).
+// Epoch 2 lacks votes of checker-2, but no two replicas have called it absent from that. Its absence from epoch 1 is real (P9).
 func TestVotesThatWereCutOffAreNoAbsence(t *testing.T) {
 	w := newWorld(3)
 	w.epochs[0].Participation[2].Votes, w.epochs[1].Participation[2].Votes = 2990, 2000

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -22,8 +23,12 @@ type vectors struct {
 		Samples  []int
 		Opening  string
 	}
-	Findings map[string]string
-	Invalid  []struct{ Bundle, Why string }
+	Findings  map[string]string
+	Invalid   []struct{ Bundle, Why string }
+	LargeSeal struct {
+		Before, After string
+		Lanes         uint64
+	} `json:"invalid_large_seal"`
 	answerVectors
 	Samples  []sample
 	Schedule scheduleVector
@@ -75,6 +80,13 @@ func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
 		if err == nil {
 			t.Errorf("accepted a bundle with %s", bad.Why)
 		}
+	}
+	large := unhex(v.LargeSeal.Before)
+	for i := range v.LargeSeal.Lanes {
+		large = append(large, slices.Concat(name(strings.Repeat("z", 255)), u64(i+1), u64(0), []byte{0})...)
+	}
+	if _, err := a.Bundle(append(large, unhex(v.LargeSeal.After)...)); err == nil || !strings.Contains(err.Error(), "a seal is too large") {
+		t.Errorf("a bundle with a padded seal: %v", err)
 	}
 }
 
