@@ -114,6 +114,21 @@ func Assure(confidence float64, epochs ...Sampled) Assurance {
 	return Assurance{Share: bad / float64(total.Population), Amount: uint64(math.Ceil(bad))}
 }
 
+// Odds returns the probability that at least one of n independent samples lands in a given share of the
+// output. For example, Odds(0.01, 300) is about 0.95.
+func Odds(share float64, n uint64) float64 {
+	if n == 0 {
+		return 0
+	}
+	return -math.Expm1(float64(n) * math.Log1p(-share))
+}
+
+// SamplesFor returns the smallest n for which Odds(share, n) reaches the given confidence. Both
+// arguments must be above 0, and the confidence must be below 1.
+func SamplesFor(share, confidence float64) uint64 {
+	return max(1, uint64(math.Ceil(math.Log1p(-confidence)/math.Log1p(-share))))
+}
+
 // UpperBound returns the one-sided Clopper-Pearson bound for k hits in n trials. That is the largest
 // rate at which k hits or fewer still have a probability of at least 1-confidence. The confidence must
 // be at least one half.

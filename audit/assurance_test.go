@@ -8,11 +8,17 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-func TestBoundsMatchPublishedValues(t *testing.T) {
+func TestOddsAndBoundsMatchPublishedValues(t *testing.T) {
 	for _, c := range []struct {
 		name            string
 		got, want, give float64
 	}{
+		{"3,000 samples against 0.1%", audit.Odds(0.001, 3000), 0.9503, 1e-4},
+		{"3,000 samples against 0.01%", audit.Odds(0.0001, 3000), 0.2592, 1e-4},
+		{"no samples", audit.Odds(1, 0), 0, 0},
+		{"all bad", audit.Odds(1, 1), 1, 0},
+		{"samples for 0.1% at 95%", float64(audit.SamplesFor(0.001, 0.95)), 2995, 0},
+		{"samples for everything", float64(audit.SamplesFor(1, 0.95)), 1, 0},
 		{"no failure in 3,000", audit.UpperBound(0, 3000, 0.95), 1 - math.Pow(0.05, 1.0/3000), 1e-12},
 		{"one failure in a million", audit.UpperBound(1, 1e6, 0.95), 4.744e-6, 1e-9},
 		{"all failed", audit.UpperBound(7, 7, 0.95), 1, 0},

@@ -350,7 +350,7 @@ These had become weaker, and were tightened:
 | The lanes' simulation | Its text was unchanged, but seals now use another cut, which only the schedules with four and six replicas ran | 40 schedules with three and five run it too. **The other 3,960 still do not** |
 | The rules' simulation | It passed over a cut at a head that no tap signed, and a failure to read the closed lanes, even with no liar | Both fail it |
 | The soak's check of checkpoints | A checkpoint was compared only with its bundle, which an epoch may never get | It is also compared with the roots that replicas report |
-| The test of `tapseal assurance`, [since removed](smaller.md) | It took the delivered bytes and the unended answers from the output under test | Both are bounded by what the test sent |
+| `TestAssuranceFollowsTheVerdicts` | It took the delivered bytes and the unended answers from the output under test | Both are bounded by what the test sent |
 
 These are as strict as before:
 

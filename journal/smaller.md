@@ -1,1 +1,47 @@
 # What could go, and what had to stay
+
+**The problem.** The product had 68,500 lines, and the aim was under 62,000. We read the operator's side, the lanes, the checker, the commands, the engine's adapter, the office and the statistics,
+and asked of each mechanism which promise or task fails without it. `deadcode -tags release ./cmd/... ./core/cmd/...` listed what no program reaches.
+
+**We expected to find 3,500 lines, and found under 300.** Nearly everything else has a measurement or a user behind it. So the aim is missed, and the last table says what reaching further would cost.
+
+## What went
+
+| Removed | Lines | The price |
+|---|---|---|
+| `tapseal completion` | 32, and five modules | No shell completes commands |
+| Free ports, all parties' keys at once, two-sided intervals, and sending a soak to a tap | 172, moved to `lab/`, their only user | None |
+| Up to six health checks to learn a vault's margin, a seventh between vaults, and a second reader of shards | 79 | One more call in the vaults' service. It returns no text, and only the operator's keys may make it |
+
+We also removed `tapseal assurance` and `odds`, 190 lines, since `standing` gives the same bound. That was a mistake, and they are back: scripts were told that existing commands stay.
+
+Taps and gateways still answer their few questions by health check. A call of their own would add lines to the tap.
+
+## What stayed
+
+Sizes are estimates. Figures are from each mechanism's own entry, and were not measured again.
+
+| Kept | Lines | What fails without it |
+|---|---|---|
+| [The 6+3 code](retention.md) | 2,500 | The vaults hold 1.2 times the text or more, and not 0.62 |
+| [Compressed headers](retention.md#a-quiet-cluster), and [two compressors](pieces.md) | 250 | A quiet paced link stores more than its text. With zstd alone a busy gateway spends twice the processor time on each request |
+| [Copies of long answers](long-streams.md) | 300 | An opening reads 330 segments of frames, and not 7 |
+| [Segments that compress on their own goroutines](speed.md) | 75 | One core limits a link |
+| [The caches and pacing of openings](upkeep.md) | 350 | A draw took the p99 from 25 ms to 91 |
+| [Writing again from memory, and the order in which blobs get room](full-replicas.md) | 300 | Replicas whose disks fill together may not recover by themselves |
+| [The clean stop](clean-stop.md) | 400 | No replica can restart while the others are a bare majority |
+| [Setting replays aside](attestation.md), and pinning them | 250 | A few requests that crash an engine stop all verdicts |
+| [Rotating the retention key](retention-key.md), and [accepting a loss](lost-majority.md) | 700 | A stolen key stays useful for ever, and a cluster that has lost its disks cannot go on |
+| The vault's hook for cheats | 45 | Each cheat would need its own way of handing in openings, and would no longer test the real one |
+
+## What no promise needs
+
+Each of these is a feature that somebody would miss, so removing it is a decision about the product. Together they are about 2,000 lines, which would still not reach the aim.
+
+| Feature | Lines | What its users would do |
+|---|---|---|
+| [Inspectors' notes](notes.md) | 550 | Use a case system, through the webhook. It removes a signed statement, and is the first that we would drop |
+| [Twins](slowest.md), which only rings of more than nine vaults use | 560 | Wait while three neighbouring vaults pause: 1,069 ms in the trial, and not 66 |
+| [The client of witnesses](witnesses.md) | 350 | Submit the checkpoints with another program, and lose the console's alarm |
+| `tapseal fsck` | 300 | Start the node, which checks itself. The fault tests would still need the checker |
+| [The archive](archive.md) | 240 | Run `tapseal export` from a timer, with no alert if that stops |

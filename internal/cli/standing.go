@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -93,4 +94,14 @@ func (c periodFlags) judge(ctx context.Context) (*judgement, error) {
 // capitals turns a code such as "not-checked" into "NOT CHECKED".
 func capitals[Code ~string](code Code) string {
 	return strings.ToUpper(strings.ReplaceAll(string(code), "-", " "))
+}
+
+// percentAtMost formats an upper bound as a percentage with three significant digits. It rounds up, so that
+// the printed figure is still an upper bound.
+func percentAtMost(share float64) string {
+	if share <= 0 {
+		return percent(0)
+	}
+	scale := math.Pow10(2 - int(math.Floor(math.Log10(share))))
+	return percent(math.Ceil(share*scale-1e-9) / scale)
 }

@@ -174,7 +174,7 @@ func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training
 		sampled := epochs[i+1].Sampled(audit.ByCredit)
 		r.Challenges, r.Failed = r.Challenges+int(sampled.Samples), r.Failed+int(sampled.Failures)
 		r.Caught += int(min(1, sampled.Failures))
-		r.Predicted += Odds(r.falseCredit(), sampled.Samples)
+		r.Predicted += audit.Odds(r.falseCredit(), sampled.Samples)
 		r.PredictedFailed += r.falseCredit() * float64(sampled.Samples)
 	}
 }

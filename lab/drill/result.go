@@ -132,7 +132,7 @@ func (r *Result) predict(exchanges, share float64, samples [3]uint64) {
 	// expect adds one possible case, which has the given chance, and in which the given shares of the
 	// requests and of the bytes are bad. It returns the expected failures in that case.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
-		missed := (1 - Odds(ofRequests, samples[audit.ByRequest])) * (1 - Odds(ofBytes, samples[audit.ByByte]))
+		missed := (1 - audit.Odds(ofRequests, samples[audit.ByRequest])) * (1 - audit.Odds(ofBytes, samples[audit.ByByte]))
 		failures = ofRequests*float64(samples[audit.ByRequest]) + ofBytes*float64(samples[audit.ByByte])
 		r.Predicted += chance * (1 - missed)
 		r.PredictedFailed += chance * failures
@@ -160,7 +160,7 @@ func (r *Result) predictByRecord(b *audit.Bundle) {
 	for _, ch := range b.Challenges {
 		samples[ch.Proof.Record.Digest]++
 	}
-	r.Predicted += Odds(r.Share, uint64(len(samples)))
+	r.Predicted += audit.Odds(r.Share, uint64(len(samples)))
 	r.PredictedFailed += r.Share * float64(len(b.Challenges))
 	for _, n := range samples {
 		// Samples that fail together add this to the variance. An uncertainty of u stands for a variance of u/4.
