@@ -31,8 +31,8 @@ import (
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Worker computes units of idle work. It is all that an engine must supply for its compute to be accounted for.
@@ -43,7 +43,7 @@ type Worker interface {
 	//
 	// A wrong result is a mismatch if it is drawn, while an error only earns nothing. So a worker that is in any doubt
 	// must return an error.
-	Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error)
+	Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error)
 }
 
 // CPU is a [Worker] that computes each unit on the calling goroutine. With AVX-512 VNNI it comes close to a core's
@@ -51,16 +51,16 @@ type Worker interface {
 type CPU struct{}
 
 // Work implements [Worker].
-func (CPU) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (CPU) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	err := shape.Validate()
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	return compute(ctx, fastest(), shape, seed)
 }
 
 // Compute returns the result of one unit. The shape must be valid.
-func Compute(shape audit.IdleShape, seed audit.Hash) audit.Hash {
+func Compute(shape wire.IdleShape, seed wire.Hash) wire.Hash {
 	result, _ := compute(context.Background(), fastest(), shape, seed) // fails only when the context ends
 	return result
 }
@@ -69,7 +69,7 @@ func Compute(shape audit.IdleShape, seed audit.Hash) audit.Hash {
 // step, and returns that step's row sums, which are valid until the step after.
 type kernel func(weights, activations []byte, width int) (step func() []uint32)
 
-func compute(ctx context.Context, k kernel, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func compute(ctx context.Context, k kernel, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	key := sha256.Sum256(append(canon.Append([]byte("tapseal/v2/idle-key\n"), shape.Code), seed[:]...))
 	rows, width := int(shape.Rows), int(shape.Width)
 	entries := keyStream(key, (width+rows)*width)
@@ -80,14 +80,14 @@ func compute(ctx context.Context, k kernel, shape audit.IdleShape, seed audit.Ha
 	sums := make([]byte, 4*rows)
 	for range shape.Steps {
 		if ctx.Err() != nil {
-			return audit.Hash{}, ctx.Err()
+			return wire.Hash{}, ctx.Err()
 		}
 		for i, sum := range step() {
 			binary.BigEndian.PutUint32(sums[4*i:], sum)
 		}
 		result.Write(sums)
 	}
-	return audit.Hash(result.Sum(nil)), nil
+	return wire.Hash(result.Sum(nil)), nil
 }
 
 // keyStream returns the first n bytes of ChaCha20's stream, where n is at least one block.

@@ -16,12 +16,12 @@ import (
 
 	"golang.org/x/crypto/chacha20"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // naive is the package comment, written out with no care for speed. It passes each entry of each product through
 // tamper, so that a test can get one wrong.
-func naive(shape audit.IdleShape, seed audit.Hash, tamper func(step, row, column int, entry int64) int64) audit.Hash {
+func naive(shape wire.IdleShape, seed wire.Hash, tamper func(step, row, column int, entry int64) int64) wire.Hash {
 	b := []byte("tapseal/v2/idle-key\n")
 	for _, n := range []uint32{shape.Rows, shape.Width, shape.Steps} {
 		b = binary.BigEndian.AppendUint32(b, n)
@@ -80,8 +80,8 @@ func TestTheCPUGivesTheKnownAnswers(t *testing.T) {
 func TestAUnitIsWhatItsDefinitionSays(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 20 {
-		shape := audit.IdleShape{Rows: 1 + random.Uint32N(5), Width: 64 * (1 + random.Uint32N(3)), Steps: 1 + random.Uint32N(4)}
-		seed := audit.Hash{byte(i)}
+		shape := wire.IdleShape{Rows: 1 + random.Uint32N(5), Width: 64 * (1 + random.Uint32N(3)), Steps: 1 + random.Uint32N(4)}
+		seed := wire.Hash{byte(i)}
 		want := naive(shape, seed, untouched)
 		for name, k := range map[string]kernel{"portable": portable, "fastest": fastest()} {
 			if got, _ := compute(t.Context(), k, shape, seed); got != want {
@@ -122,10 +122,10 @@ func TestTheKernelsAgreeOnExtremeEntries(t *testing.T) {
 
 // An error of one in the last step changes no activation that is used, so only the row sums can show it.
 func TestNoEntryOfAnyProductCanBeWrongByEvenOne(t *testing.T) {
-	shape := audit.IdleShape{Rows: 2, Width: 64, Steps: 2}
-	right := Compute(shape, audit.Hash{})
+	shape := wire.IdleShape{Rows: 2, Width: 64, Steps: 2}
+	right := Compute(shape, wire.Hash{})
 	for wrong := range 2 * 2 * 64 {
-		got := naive(shape, audit.Hash{}, func(step, row, column int, entry int64) int64 {
+		got := naive(shape, wire.Hash{}, func(step, row, column int, entry int64) int64 {
 			if (step*2+row)*64+column == wrong {
 				return entry + 1
 			}
@@ -159,7 +159,7 @@ func TestActivationsStayUniform(t *testing.T) {
 // offByAStep is a worker that takes one step too many at the start.
 type offByAStep struct{}
 
-func (offByAStep) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (offByAStep) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	ahead := func(weights, activations []byte, width int) func() []uint32 {
 		step := portable(weights, activations, width)
 		step()
@@ -177,7 +177,7 @@ func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
 		if !errors.Is(err, want) {
 			t.Errorf("%T: got %v, want %v", worker, err, want)
 		}
-		_, err = remote.Work(t.Context(), audit.IdleShape{Rows: 1, Width: 65, Steps: 1}, audit.Hash{})
+		_, err = remote.Work(t.Context(), wire.IdleShape{Rows: 1, Width: 65, Steps: 1}, wire.Hash{})
 		if err == nil {
 			t.Errorf("%T computed a shape that is not valid", worker)
 		}
@@ -185,11 +185,11 @@ func TestARemoteWorkerIsCheckedAgainstTheKnownAnswers(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add([]byte(`{"rows":1,"width":64,"steps":1,"seed":"` + audit.Hash{1}.String() + `"}`))
-	f.Add([]byte(`{"result":"` + audit.Hash{1}.String() + `"}`))
+	f.Add([]byte(`{"rows":1,"width":64,"steps":1,"seed":"` + wire.Hash{1}.String() + `"}`))
+	f.Add([]byte(`{"result":"` + wire.Hash{1}.String() + `"}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		result, err := readResult(bytes.NewReader(data))
-		if err == nil && result == (audit.Hash{}) {
+		if err == nil && result == (wire.Hash{}) {
 			t.Fatal("a missing result was accepted")
 		}
 		unit, err := readRequest(bytes.NewReader(data))
@@ -206,10 +206,10 @@ func FuzzMessages(f *testing.F) {
 
 func BenchmarkUnit(b *testing.B) {
 	for _, s := range [][3]uint32{{4, 64, 16}, {128, 512, 256}, {256, 1024, 8}, {256, 1024, 32}, {128, 2048, 32}, {240, 4096, 32}, {2048, 16384, 1}} {
-		shape := audit.IdleShape{Rows: s[0], Width: s[1], Steps: s[2]}
+		shape := wire.IdleShape{Rows: s[0], Width: s[1], Steps: s[2]}
 		b.Run(fmt.Sprint(s), func(b *testing.B) {
 			for b.Loop() {
-				Compute(shape, audit.Hash{})
+				Compute(shape, wire.Hash{})
 			}
 			rate := float64(shape.Operations()) * float64(b.N) / b.Elapsed().Seconds()
 			b.ReportMetric(rate, "multiply-adds/s")
@@ -223,9 +223,9 @@ func BenchmarkUnit(b *testing.B) {
 // replaceable is a worker whose build can be changed. With none, it is down.
 type replaceable struct{ Worker }
 
-func (r *replaceable) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (r *replaceable) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	if r.Worker == nil {
-		return audit.Hash{}, errors.New("down")
+		return wire.Hash{}, errors.New("down")
 	}
 	return r.Worker.Work(ctx, shape, seed)
 }
@@ -235,7 +235,7 @@ func TestAWorkerThatComesBackIsCheckedAgain(t *testing.T) {
 	w := Checked(server)
 	for _, build := range []Worker{offByAStep{}, CPU{}, nil, offByAStep{}, CPU{}} {
 		server.Worker = build
-		_, err := w.Work(t.Context(), KnownAnswers()[1].Shape, audit.Hash{9})
+		_, err := w.Work(t.Context(), KnownAnswers()[1].Shape, wire.Hash{9})
 		if (err == nil) != (build == CPU{}) {
 			t.Errorf("with the build %T: %v", build, err)
 		}

@@ -7,22 +7,22 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A KnownAnswer is a unit whose result is published, so that an implementation can be tested against it.
 type KnownAnswer struct {
-	Shape  audit.IdleShape
-	Seed   audit.Hash
+	Shape  wire.IdleShape
+	Seed   wire.Hash
 	Result string // in hex
 }
 
 // KnownAnswers returns units that are small enough to check at every start.
 func KnownAnswers() []KnownAnswer {
 	return []KnownAnswer{
-		{audit.IdleShape{Rows: 1, Width: 64, Steps: 1}, audit.Hash{}, "355043a4e7547aab936432d629dbfbb306b92a71d4637efd4a8a61ea30616911"},
-		{audit.IdleShape{Rows: 4, Width: 64, Steps: 16}, audit.Hash{1}, "f6c9012db2c6d8224935e99bed2a788ebf3ad1da84b8eea31c815b694b0aab03"},
-		{audit.IdleShape{Rows: 33, Width: 320, Steps: 3}, audit.Hash{31: 2}, "36c4a7d3287eba322174a2fadace456e8d7d2bc5324d0e37d20016d55ed6453a"},
+		{wire.IdleShape{Rows: 1, Width: 64, Steps: 1}, wire.Hash{}, "355043a4e7547aab936432d629dbfbb306b92a71d4637efd4a8a61ea30616911"},
+		{wire.IdleShape{Rows: 4, Width: 64, Steps: 16}, wire.Hash{1}, "f6c9012db2c6d8224935e99bed2a788ebf3ad1da84b8eea31c815b694b0aab03"},
+		{wire.IdleShape{Rows: 33, Width: 320, Steps: 3}, wire.Hash{31: 2}, "36c4a7d3287eba322174a2fadace456e8d7d2bc5324d0e37d20016d55ed6453a"},
 	}
 }
 
@@ -53,11 +53,11 @@ type checked struct {
 	passed atomic.Bool
 }
 
-func (c *checked) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (c *checked) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	if !c.passed.Load() {
 		err := Check(ctx, c.worker)
 		if err != nil {
-			return audit.Hash{}, err
+			return wire.Hash{}, err
 		}
 		c.passed.Store(true)
 	}

@@ -9,7 +9,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file carries [Worker] over HTTP, so that a program in any language can supply it. There is one call:
@@ -23,12 +23,12 @@ import (
 const maxMessage = 1 << 10
 
 type request struct {
-	audit.IdleShape
-	Seed audit.Hash `json:"seed"`
+	wire.IdleShape
+	Seed wire.Hash `json:"seed"`
 }
 
 type response struct {
-	Result audit.Hash `json:"result"`
+	Result wire.Hash `json:"result"`
 }
 
 // Remote is a [Worker] that has a server compute each unit.
@@ -38,32 +38,32 @@ type Remote struct {
 }
 
 // Work implements [Worker].
-func (r Remote) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (r Remote) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	body, err := json.Marshal(request{shape, seed})
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL+"/idle", bytes.NewReader(body))
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	post.Header.Set("Content-Type", "application/json")
 	reply, err := r.Client.Do(post)
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		return audit.Hash{}, fmt.Errorf("the idle worker at %s answered %s: see its log", r.URL, reply.Status)
+		return wire.Hash{}, fmt.Errorf("the idle worker at %s answered %s: see its log", r.URL, reply.Status)
 	}
 	return readResult(reply.Body)
 }
 
-func readResult(r io.Reader) (audit.Hash, error) {
+func readResult(r io.Reader) (wire.Hash, error) {
 	var got response
 	err := json.NewDecoder(io.LimitReader(r, maxMessage)).Decode(&got)
-	if err != nil || got.Result == (audit.Hash{}) {
-		return audit.Hash{}, errors.New(`an idle worker must answer {"result": "64 hex digits"}`)
+	if err != nil || got.Result == (wire.Hash{}) {
+		return wire.Hash{}, errors.New(`an idle worker must answer {"result": "64 hex digits"}`)
 	}
 	return got.Result, nil
 }

@@ -3,8 +3,8 @@
 package inference
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // An Engine runs models for a gateway. Whatever it emits, a [Replayer] must be able to emit again.
@@ -22,7 +22,7 @@ type Engine interface {
 }
 
 // PieceOverhead is the most that a piece's encoding takes beyond its text and metadata.
-const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + audit.UsageSize
+const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + wire.UsageSize
 
 // AskEngine returns the question whether a gateway has an engine in service for a profile. See [node.Details].
-func AskEngine(profile audit.Hash) string { return "engine " + profile.String() }
+func AskEngine(profile wire.Hash) string { return "engine " + profile.String() }

@@ -4,9 +4,9 @@ import (
 	"crypto/hpke"
 	"errors"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // codePadded decodes the opening, and then any number of zeros.
@@ -27,12 +27,12 @@ var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
 // DecryptOpening reverses [link.JointOpening.Encrypt], and does not verify the result. Any error other than
 // [ErrBadBlob] is the checker's own fault, such as holding the wrong key, and must not be held against
 // the operator.
-func DecryptOpening(a *audit.Accord, secret audit.Key, epoch uint64, blob []byte) (*link.JointOpening, error) {
+func DecryptOpening(a *wire.Accord, secret wire.Key, epoch uint64, blob []byte) (*link.JointOpening, error) {
 	key, err := link.KEM.NewPrivateKey(secret[:])
 	if err != nil {
 		return nil, err
 	}
-	if audit.Key(key.PublicKey().Bytes()) != a.At(epoch).OpeningKey {
+	if wire.Key(key.PublicKey().Bytes()) != a.At(epoch).OpeningKey {
 		return nil, errors.New("this checker does not hold the accord's opening key")
 	}
 	j := new(link.JointOpening)

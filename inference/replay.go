@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Replayer computes again, for a checker, what an [Engine] of one profile emitted for the operator.
@@ -33,7 +33,7 @@ type Replayer interface {
 	//
 	// An error never counts against the operator, except for [ErrImpossible]. So a replayer that is in any
 	// doubt, say because its engine fails or is overloaded, must return an error and not other output.
-	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace audit.Hash, err error)
+	Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) (more bool)) (trace wire.Hash, err error)
 }
 
 // ErrImpossible means that no honest engine could have written the metadata, or have answered the request at
@@ -44,9 +44,9 @@ var ErrImpossible = errors.New("impossible metadata")
 // operator claimed, so the only way to the committed hashes is to run the model.
 type Job struct {
 	Exchange link.Exchange
-	Profile  audit.Hash
+	Profile  wire.Hash
 	Metadata []byte
-	Finish   audit.FinishReason
+	Finish   wire.FinishReason
 	Extents  []link.Extent // how far into the answer each of the wanted hashes reaches; each is within the next
 	Units    []uint32      // only for a seed, and in place of the extents: the units of idle work whose hashes are wanted
 }
@@ -61,7 +61,7 @@ func (j *Job) Code(c *canon.Coder) {
 	j.Exchange.Code(c)
 	c.Fixed(j.Profile[:])
 	c.Bytes(&j.Metadata)
-	canon.Enum(c, &j.Finish, audit.LastPieceReason)
+	canon.Enum(c, &j.Finish, wire.LastPieceReason)
 	canon.List(c, &j.Extents, (*link.Extent).Code)
 	canon.ListUpTo(c, link.SeedUnits, &j.Units, func(unit *uint32, c *canon.Coder) { c.U32(unit) })
 	c.Require((len(j.Extents) > 0) != (len(j.Units) > 0) && (len(j.Units) > 0) == j.Exchange.Idle(), "a job needs extents, or units if it is for a seed")
@@ -77,7 +77,7 @@ func (j *Job) Code(c *canon.Coder) {
 // replays such an answer up to the cut. Everything else is computed, so a false claim shows as a difference
 // in the hashes. For example, if the operator claims Stop where the model would have gone on, the replayed
 // text is longer.
-func (j *Job) Run(ctx context.Context, a *audit.Accord, r Replayer) (hashes []link.Hashes, trace audit.Hash, err error) {
+func (j *Job) Run(ctx context.Context, a *wire.Accord, r Replayer) (hashes []link.Hashes, trace wire.Hash, err error) {
 	var (
 		claimed = j.Extents[len(j.Extents)-1]
 		honest  = link.Piece{Profile: j.Profile}
@@ -95,12 +95,12 @@ func (j *Job) Run(ctx context.Context, a *audit.Accord, r Replayer) (hashes []li
 	if err != nil {
 		return nil, trace, err
 	}
-	if honest.Finish != audit.Open && !honest.Finish.Complete() {
+	if honest.Finish != wire.Open && !honest.Finish.Complete() {
 		return nil, trace, fmt.Errorf("the replay itself ended as %v: check the replaying engine", honest.Finish)
 	}
 	honest.Profile = j.Profile
 	if !j.Finish.Complete() {
-		honest.Finish, honest.Usage = j.Finish, audit.Usage{}
+		honest.Finish, honest.Usage = j.Finish, wire.Usage{}
 	}
 	extents := slices.Clone(j.Extents)
 	for i := range extents {
@@ -121,7 +121,7 @@ func (j *Job) Run(ctx context.Context, a *audit.Accord, r Replayer) (hashes []li
 
 // HashKnownAnswer has r answer the request of a known answer, and returns the hash that belongs in its Answer
 // field. The hash covers the text, the ending, the metadata and the trace.
-func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *audit.KnownAnswer) (audit.Hash, error) {
+func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *wire.KnownAnswer) (wire.Hash, error) {
 	x := &link.Exchange{Request: link.Request{
 		Model: model, MaxTokens: k.MaxTokens, Temperature: k.Temperature, TopP: 1, Seed: new(uint64(k.Seed)), Stream: true, Prompt: []byte(k.Prompt),
 	}}
@@ -131,9 +131,9 @@ func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *audit.Kno
 	var answer link.Piece
 	trace, err := r.Replay(ctx, x, k.Metadata, func(p *link.Piece) bool { answer.Extend(p); return true })
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
-	answer.Profile = audit.Hash{} // the profile's digest covers the known answers, so it cannot be in them
+	answer.Profile = wire.Hash{} // the profile's digest covers the known answers, so it cannot be in them
 	return sha256.Sum256(append(canon.Append([]byte("tapseal/v2/known-answer\n"), answer.Code), trace[:]...)), nil
 }
 
@@ -142,7 +142,7 @@ var ErrWrongAnswer = errors.New("the engine does not give the profile's known an
 
 // CheckKnownAnswers returns nil if r gives all of a model's known answers. A replayer that fails this must
 // not replay the model, because it would accuse an honest operator.
-func CheckKnownAnswers(ctx context.Context, r Replayer, m *audit.Model) error {
+func CheckKnownAnswers(ctx context.Context, r Replayer, m *wire.Model) error {
 	for i := range m.KnownAnswers {
 		got, err := HashKnownAnswer(ctx, r, m.Name, &m.KnownAnswers[i])
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -16,26 +15,26 @@ import (
 // A script is a replayer that gives the same pieces for every request.
 type script []link.Piece
 
-func (s script) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (s script) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	for i := range s {
 		if !emit(&s[i]) {
 			break
 		}
 	}
-	return audit.Hash{7}, nil
+	return wire.Hash{7}, nil
 }
 
 var (
-	honestUsage = audit.Usage{Prompt: 5, Completion: 4}
+	honestUsage = wire.Usage{Prompt: 5, Completion: 4}
 	honest      = script{
 		{Text: []byte("aa"), Metadata: []byte("1")},
 		{Text: []byte("bb"), Metadata: []byte("2")},
 		{Text: []byte("cc"), Metadata: []byte("3")},
-		{Metadata: []byte("4end"), Finish: audit.Stop, Usage: honestUsage},
+		{Metadata: []byte("4end"), Finish: wire.Stop, Usage: honestUsage},
 	}
 )
 
-func piece(text, metadata string, finish audit.FinishReason) link.Piece {
+func piece(text, metadata string, finish wire.FinishReason) link.Piece {
 	p := link.Piece{Text: []byte(text), Metadata: []byte(metadata), Finish: finish}
 	if finish.Complete() {
 		p.Usage = honestUsage
@@ -45,11 +44,11 @@ func piece(text, metadata string, finish audit.FinishReason) link.Piece {
 
 // replay commits the pieces as a tap would, and replays them all as samples. It returns a character for each:
 // = for a match, T if the text differs, and M if only the metadata does.
-func replay(t testing.TB, a *audit.Accord, r Replayer, pieces []link.Piece) (string, error) {
+func replay(t testing.TB, a *wire.Accord, r Replayer, pieces []link.Piece) (string, error) {
 	x := exampleExchange()
 	j, transcript := &link.JointOpening{Exchange: x}, link.NewTranscript(a, &x)
 	var committed []link.Hashes
-	pieces[0].Profile = audit.Hash{3}
+	pieces[0].Profile = wire.Hash{3}
 	for i := range pieces {
 		transcript.Add(&pieces[i])
 		j.Answer.Extend(&pieces[i])
@@ -71,7 +70,7 @@ func replay(t testing.TB, a *audit.Accord, r Replayer, pieces []link.Piece) (str
 }
 
 func TestAReplayMatchesOnlyWhatTheModelSaid(t *testing.T) {
-	const open, stop, aborted = audit.Open, audit.Stop, audit.Aborted
+	const open, stop, aborted = wire.Open, wire.Stop, wire.Aborted
 	a := nodetest.New(t, nil).Accord
 	for name, test := range map[string]struct {
 		want   string
@@ -86,7 +85,7 @@ func TestAReplayMatchesOnlyWhatTheModelSaid(t *testing.T) {
 		"text of another kind":        {"T", []link.Piece{piece("aa\xf9bb", "12", open)}},
 		"more text":                   {"=T", []link.Piece{piece("aabbcc", "123", open), piece("d", "", open)}},
 		"an early stop":               {"T", []link.Piece{piece("aabb", "12", stop)}},
-		"another ending":              {"T", []link.Piece{piece("aabbcc", "1234end", audit.Length)}},
+		"another ending":              {"T", []link.Piece{piece("aabbcc", "1234end", wire.Length)}},
 		"other token counts":          {"T", []link.Piece{{Text: []byte("aabbcc"), Metadata: []byte("1234end"), Finish: stop}}},
 		"another state":               {"=M", []link.Piece{piece("aa", "1", open), piece("bb", "x", open)}},
 		"the state kept back":         {"=MM", []link.Piece{piece("aa", "", open), piece("bb", "", open), piece("", "", aborted)}},
@@ -102,7 +101,7 @@ func TestAReplayMatchesOnlyWhatTheModelSaid(t *testing.T) {
 
 // An adapter that serves and replays with the same code might report its engine's failure as an ending.
 func TestAReplayThatIsItselfCutShortAccusesNobody(t *testing.T) {
-	for _, finish := range []audit.FinishReason{audit.Aborted, audit.Overloaded, audit.Rejected} {
+	for _, finish := range []wire.FinishReason{wire.Aborted, wire.Overloaded, wire.Rejected} {
 		got, err := replay(t, nodetest.New(t, nil).Accord, script{honest[0], {Finish: finish}}, slices.Clone(honest))
 		if err == nil || errors.Is(err, ErrImpossible) {
 			t.Errorf("a replay that ended as %v gave %q and %v", finish, got, err)
@@ -111,12 +110,12 @@ func TestAReplayThatIsItselfCutShortAccusesNobody(t *testing.T) {
 }
 
 func TestKnownAnswersTellEnginesApart(t *testing.T) {
-	m := &audit.Model{Name: "nano", Profile: audit.Profile{KnownAnswers: []audit.KnownAnswer{{MaxTokens: 4}}}}
+	m := &wire.Model{Name: "nano", Profile: wire.Profile{KnownAnswers: []wire.KnownAnswer{{MaxTokens: 4}}}}
 	m.KnownAnswers[0].Answer, _ = HashKnownAnswer(t.Context(), honest, m.Name, &m.KnownAnswers[0])
-	if err := CheckKnownAnswers(t.Context(), script{piece("aabbcc", "1234end", audit.Stop)}, m); err != nil {
+	if err := CheckKnownAnswers(t.Context(), script{piece("aabbcc", "1234end", wire.Stop)}, m); err != nil {
 		t.Errorf("the same answer in one piece: %v", err)
 	}
-	for _, p := range []link.Piece{piece("aabbcd", "1234end", audit.Stop), piece("aabbcc", "1234ene", audit.Stop), piece("aabbcc", "1234end", audit.Length)} {
+	for _, p := range []link.Piece{piece("aabbcd", "1234end", wire.Stop), piece("aabbcc", "1234ene", wire.Stop), piece("aabbcc", "1234end", wire.Length)} {
 		if err := CheckKnownAnswers(t.Context(), script{p}, m); !errors.Is(err, ErrWrongAnswer) {
 			t.Errorf("%+v: %v", p, err)
 		}

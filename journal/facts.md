@@ -23,7 +23,7 @@ The figures for the two that lost are from a reviewer's trials, on two cores of 
 
 ## What was built
 
-Each replica signs only what it measured, and saves it outside the ledger. `audit.Findings` is a pure function of those facts and of the epochs' own evidence. [The specification](../docs/spec/findings.md#how-a-reader-derives-them) has the rules.
+Each replica signs only what it measured, and saves it outside the ledger. `evidence.Findings` is a pure function of those facts and of the epochs' own evidence. [The specification](../docs/spec/findings.md#how-a-reader-derives-them) has the rules.
 
 Four choices differ from the plan.
 

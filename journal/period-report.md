@@ -5,7 +5,7 @@ A report for March has to be written in April, and should say the same when it i
 
 ## Where a period ends
 
-`audit.Assess` had a start and no end. These were the ways to give it one. They were compared by argument, and the tests in `audit/period_test.go` hold the result.
+`standing.Assess` had a start and no end. These were the ways to give it one. They were compared by argument, and the tests in `audit/period_test.go` hold the result.
 
 | Option | Why not |
 |---|---|

@@ -16,7 +16,7 @@ whose seal says when that began. The last day needs 25. So the floor is 2.2 s an
 The reader guesses the number of epochs from the policy, fetches their watches, and doubles the guess until the timeline reaches the period's start. Only then does it fetch bundles.
 A period in the past costs the watches since, which are seven signatures an epoch, and only its own bundles.
 
-**The judge does not trust the reader to have read enough.** One rule, in `audit/unread.go`, says what a period needs. The reader asks it what to fetch, and `audit.Assess` asks it whether any claim may hold.
+**The judge does not trust the reader to have read enough.** One rule, in `audit/unread.go`, says what a period needs. The reader asks it what to fetch, and `standing.Assess` asks it whether any claim may hold.
 A test cuts 150 random histories at every epoch, and requires either the very same standing or that no claim holds.
 
 We guessed that a period needs only its own epochs. It also needs these:

@@ -12,7 +12,7 @@ The causes were shared. One banner stood for several claims, its rule lived in t
 
 ## One function
 
-`audit.Assess` takes verified evidence and returns four claims and the overall standing. The console, the webhook and `tapseal standing` only display its result.
+`standing.Assess` takes verified evidence and returns four claims and the overall standing. The console, the webhook and `tapseal standing` only display its result.
 A claim that the accord does not ask for has a state of its own, `not-checked`, and the standing always names it. Its figure is the
 least reassuring one: all of the capacity is unexplained, and the number of bits is null. A zero would have read as a perfect score to any program that skipped the state.
 
@@ -41,7 +41,7 @@ challenge, or becomes overdue. The first version stopped at the last closed epoc
 
 ## Is the bound valid over unequal epochs?
 
-Epochs get samples by their length and not by their traffic, so `audit.Assure` bounds the expected number of failures, and assumes that they were all spent in the most
+Epochs get samples by their length and not by their traffic, so `standing.Assure` bounds the expected number of failures, and assumes that they were all spent in the most
 thinly sampled epochs. `TestTheBoundCoversTheTruthOverUnequalEpochs` simulates eight cheats over twelve epochs of very different sizes, 3,000 times each.
 The best cheat, just over the bound in the busiest epoch, beat it in 4.8% of trials, where 5% is allowed. The others beat it in under 1%.
 

@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A State says whether the record that a receipt promises exists.
@@ -33,7 +33,7 @@ const (
 type Status struct {
 	State State  `json:"status"`
 	Epoch uint64 `json:"epoch,omitempty"` // set if it is Sealed
-	Proof []byte `json:"proof,omitempty"` // an encoded audit.Inclusion, if it is Sealed and one was asked for
+	Proof []byte `json:"proof,omitempty"` // an encoded evidence.Inclusion, if it is Sealed and one was asked for
 }
 
 func (s Status) unknown() bool {
@@ -71,7 +71,7 @@ func (c *Console) accord(ctx context.Context) ([]byte, error) {
 }
 
 // LookUp returns the status of each release, in order. These are the office's word: [Verifier.ProveReleases] gets proofs.
-func (c *Console) LookUp(ctx context.Context, releases []audit.Release) ([]Status, error) {
+func (c *Console) LookUp(ctx context.Context, releases []wire.Release) ([]Status, error) {
 	statuses, err := c.lookUp(ctx, releases, false)
 	for i := range statuses {
 		statuses[i].Proof = nil // none was asked for, and none has been verified
@@ -79,7 +79,7 @@ func (c *Console) LookUp(ctx context.Context, releases []audit.Release) ([]Statu
 	return statuses, err
 }
 
-func (c *Console) lookUp(ctx context.Context, releases []audit.Release, prove bool) (statuses []Status, _ error) {
+func (c *Console) lookUp(ctx context.Context, releases []wire.Release, prove bool) (statuses []Status, _ error) {
 	most := 256 // that the office takes at once
 	if prove {
 		most = 16
@@ -87,7 +87,7 @@ func (c *Console) lookUp(ctx context.Context, releases []audit.Release, prove bo
 	for batch := range slices.Chunk(releases, most) {
 		var encoded [][]byte
 		for i := range batch {
-			encoded = append(encoded, audit.Marshal(&batch[i]))
+			encoded = append(encoded, wire.Marshal(&batch[i]))
 		}
 		var answer struct{ Receipts []Status }
 		if err := c.call(ctx, http.MethodPost, "/receipts", map[string]any{"releases": encoded, "prove": prove}, &answer); err != nil {
@@ -102,8 +102,8 @@ func (c *Console) lookUp(ctx context.Context, releases []audit.Release, prove bo
 }
 
 // Complain looks up one release. If it is [Missing], the office also records a finding of concealment.
-func (c *Console) Complain(ctx context.Context, release *audit.Release) (s Status, err error) {
-	err = c.call(ctx, http.MethodPost, "/complaints", map[string][]byte{"release": audit.Marshal(release)}, &s)
+func (c *Console) Complain(ctx context.Context, release *wire.Release) (s Status, err error) {
+	err = c.call(ctx, http.MethodPost, "/complaints", map[string][]byte{"release": wire.Marshal(release)}, &s)
 	if err == nil && s.unknown() {
 		err = errStatuses
 	}

@@ -23,7 +23,8 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -46,7 +47,7 @@ type Config struct {
 	AccordID string
 
 	// Accord is a copy that you trust already. It pins the accord as AccordID does.
-	Accord *audit.Accord
+	Accord *wire.Accord
 
 	// HTTPClient calls the console. If it is nil, a client with a timeout of a minute is used.
 	HTTPClient *http.Client
@@ -60,8 +61,8 @@ type Exchange struct {
 	Receipt  string `json:"receipt"`  // the last one
 
 	// These are set by [Verifier.Prove]. With them, checking the exchange needs only the accord's identity.
-	Proof  []byte `json:"proof,omitempty"`  // an encoded audit.Inclusion
-	Accord []byte `json:"accord,omitempty"` // from audit.Accord.Marshal
+	Proof  []byte `json:"proof,omitempty"`  // an encoded evidence.Inclusion
+	Accord []byte `json:"accord,omitempty"` // from wire.Accord.Marshal
 }
 
 // A Verifier checks receipts against one accord, and follows its amendments. It is safe for concurrent use.
@@ -69,8 +70,8 @@ type Verifier struct {
 	console *Console // nil if it works offline
 
 	mu      sync.Mutex
-	id      audit.Hash    // of the accord; zero only until an unpinned verifier has fetched one
-	accord  *audit.Accord // nil if only the identity is known so far
+	id      wire.Hash    // of the accord; zero only until an unpinned verifier has fetched one
+	accord  *wire.Accord // nil if only the identity is known so far
 	bodies  *openaiclient.Verifier
 	learned []byte // the last encoded accord that was accepted
 }
@@ -78,7 +79,7 @@ type Verifier struct {
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
 func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 	v = new(Verifier)
-	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == audit.Hash{}) {
+	if c.AccordID != "" && (v.id.UnmarshalText([]byte(c.AccordID)) != nil || v.id == wire.Hash{}) {
 		return nil, errors.New("an accord's identity is 64 hexadecimal digits, as at the foot of the console's pages")
 	}
 	if c.Accord != nil {
@@ -86,7 +87,7 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 			return nil, err
 		}
 	}
-	pinned := v.id != audit.Hash{}
+	pinned := v.id != wire.Hash{}
 	if c.Console == "" {
 		if !pinned {
 			return nil, errors.New("a verifier needs a console, an accord, or an accord's identity")
@@ -107,7 +108,7 @@ func NewVerifier(ctx context.Context, c Config) (v *Verifier, err error) {
 
 // Accord returns the accord with all the amendments that the verifier has seen. It is nil while the verifier knows only
 // an identity.
-func (v *Verifier) Accord() *audit.Accord {
+func (v *Verifier) Accord() *wire.Accord {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.accord
@@ -135,7 +136,7 @@ func (v *Verifier) learn(encoded []byte) error {
 	if len(encoded) > 0 && bytes.Equal(encoded, v.learned) {
 		return nil
 	}
-	a, err := audit.ParseAccord(encoded)
+	a, err := evidence.ParseAccord(encoded)
 	if err != nil {
 		return fmt.Errorf("the accord: %w", err)
 	}
@@ -147,8 +148,8 @@ func (v *Verifier) learn(encoded []byte) error {
 }
 
 // adopt takes the amendments of a that are new, and never forgets one. The caller holds mu, or has the only reference to v.
-func (v *Verifier) adopt(a *audit.Accord) (err error) {
-	if v.id != (audit.Hash{}) && a.ID() != v.id {
+func (v *Verifier) adopt(a *wire.Accord) (err error) {
+	if v.id != (wire.Hash{}) && a.ID() != v.id {
 		return fmt.Errorf("expected the accord %s, but got another one, %s: check the console's address, and whose identity you pinned", v.id, a.ID())
 	}
 	if v.accord != nil {
@@ -164,7 +165,7 @@ func (v *Verifier) adopt(a *audit.Accord) (err error) {
 
 // signerIsUnknown reports whether a receipt is signed with a key that only a new amendment could make valid.
 func (v *Verifier) signerIsUnknown(receipt string) bool {
-	r, err := audit.ParseReceipt(receipt)
+	r, err := evidence.ParseReceipt(receipt)
 	a := v.Accord()
 	return err == nil && a != nil && r.Release.Verify(a) != nil
 }
@@ -173,9 +174,9 @@ func (v *Verifier) signerIsUnknown(receipt string) bool {
 type Result struct {
 	// Release is the part of the receipt that the tap signed. It says nothing about the text, so it is all that the
 	// office is ever sent.
-	Release audit.Release
+	Release wire.Release
 	// Proof is the exchange's proof of inclusion, verified, or nil if it has none.
-	Proof *audit.Inclusion
+	Proof *evidence.Inclusion
 }
 
 // Check checks that one of the accord's taps gave the receipt for this request and this response, and verifies the proof
@@ -212,7 +213,7 @@ func (v *Verifier) check(e *Exchange) (*Result, error) {
 }
 
 // checkBodies checks a receipt against a response whose every byte, line ends included, must be the tap's.
-func (v *Verifier) checkBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
+func (v *Verifier) checkBodies(request, response []byte, receipt string) (*wire.Receipt, error) {
 	v.mu.Lock()
 	bodies := v.bodies
 	v.mu.Unlock()
@@ -222,9 +223,9 @@ func (v *Verifier) checkBodies(request, response []byte, receipt string) (*audit
 	return bodies.CheckBodies(request, response, receipt)
 }
 
-func (v *Verifier) checkProof(encoded []byte, release *audit.Release) (*audit.Inclusion, error) {
-	proof := new(audit.Inclusion)
-	err := audit.Unmarshal(encoded, proof)
+func (v *Verifier) checkProof(encoded []byte, release *wire.Release) (*evidence.Inclusion, error) {
+	proof := new(evidence.Inclusion)
+	err := wire.Unmarshal(encoded, proof)
 	if err == nil && proof.Release != *release {
 		err = errors.New("it is for another receipt")
 	}
@@ -256,18 +257,18 @@ func (v *Verifier) Prove(ctx context.Context, e *Exchange) (Status, error) {
 	if result.Proof != nil {
 		return Status{State: Sealed, Epoch: result.Proof.Epoch, Proof: e.Proof}, nil
 	}
-	statuses, err := v.ProveReleases(ctx, []audit.Release{result.Release})
+	statuses, err := v.ProveReleases(ctx, []wire.Release{result.Release})
 	if err != nil {
 		return Status{}, err
 	}
 	if statuses[0].State == Sealed {
-		e.Proof, e.Accord = statuses[0].Proof, v.Accord().Marshal()
+		e.Proof, e.Accord = statuses[0].Proof, evidence.MarshalAccord(v.Accord())
 	}
 	return statuses[0], nil
 }
 
 // ProveReleases is like [Console.LookUp], but each status that is [Sealed] comes with a proof, which it has verified.
-func (v *Verifier) ProveReleases(ctx context.Context, releases []audit.Release) ([]Status, error) {
+func (v *Verifier) ProveReleases(ctx context.Context, releases []wire.Release) ([]Status, error) {
 	if v.console == nil {
 		return nil, errOffline
 	}

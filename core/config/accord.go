@@ -34,8 +34,8 @@ type signedAmendment struct {
 	Signed string `toml:"signed"` // its canonical encoding, in base64
 }
 
-// Load reads and validates an accord, with the amendments that its file holds.
-func Load(path string) (*wire.Accord, error) {
+// LoadAccord reads and validates an accord, with the amendments that its file holds.
+func LoadAccord(path string) (*wire.Accord, error) {
 	var f AccordFile
 	if err := Read(path, &f); err != nil {
 		return nil, err
@@ -59,8 +59,8 @@ func Load(path string) (*wire.Accord, error) {
 	return a, nil
 }
 
-// Update writes an accord with its amendments, atomically replacing any file at path.
-func Update(path string, a *wire.Accord) error { return Replace(path, FileOf(a), 0o644) }
+// UpdateAccord writes an accord with its amendments, atomically replacing any file at path.
+func UpdateAccord(path string, a *wire.Accord) error { return Replace(path, FileOf(a), 0o644) }
 
 func FileOf(a *wire.Accord) AccordFile {
 	f := AccordFile{Terms: a.At(0).Terms, Loss: a.Loss()}

@@ -1,15 +1,12 @@
 package config
 
 import (
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
-
-	vrf "filippo.io/mostly-harmless/vrf-r255"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -32,20 +29,6 @@ type Secrets struct {
 	Retired []wire.Key `toml:"retired,omitempty"`
 }
 
-// For returns a copy of s whose Draw and Opening keys are the ones that a's terms name, taking them
-// from Retired if necessary. Use it with [wire.Accord.At] to work on an epoch from before a key was
-// replaced.
-func (s Secrets) For(a *wire.Accord) Secrets {
-	for _, secret := range s.Retired {
-		if PublicDrawKey(secret) == a.DrawKey {
-			s.Draw = secret
-		} else if PublicOpeningKey(secret) == a.OpeningKey {
-			s.Opening = secret
-		}
-	}
-	return s
-}
-
 // LoadSecrets reads a node's key file.
 func LoadSecrets(path string) (s Secrets, err error) {
 	if strings.HasSuffix(path, ".pub") {
@@ -61,33 +44,6 @@ func (s Secrets) SigningKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed
 // Public returns the key by which the accord knows the node.
 func (s Secrets) Public() wire.Key { return wire.Key(s.SigningKey().Public().(ed25519.PublicKey)) }
 
-// PublicDrawKey returns the public half of a VRF key, or zero if secret is not one.
-func PublicDrawKey(secret wire.Key) wire.Key {
-	k, err := vrf.NewPrivateKey(secret[:])
-	if err != nil {
-		return wire.Key{}
-	}
-	return wire.Key(k.PublicKey().Bytes())
-}
-
-// CheckersDraw returns the checkers' VRF key. It is derived from the opening key, so that they have only one secret to share
-// and to replace.
-func (s Secrets) CheckersDraw() wire.Key {
-	mac := hmac.New(sha256.New, s.Opening[:])
-	mac.Write([]byte("tapseal/v2/checkers-draw-key\n"))
-	key := wire.Key(mac.Sum(nil))
-	key[31] &= 0x0f // A VRF key is a little-endian number below the group's order, which is just over 2²⁵².
-	return key
-}
-
-func PublicOpeningKey(secret wire.Key) wire.Key {
-	k, err := ecdh.X25519().NewPrivateKey(secret[:])
-	if err != nil {
-		panic(err) // any 32 bytes are a key
-	}
-	return wire.Key(k.PublicKey().Bytes())
-}
-
 // Node returns the accord's node whose key is in s.
 func (s Secrets) Node(a *wire.Accord) (wire.Node, error) {
 	n, ok := a.NodeWithKey(s.Public())
@@ -96,3 +52,13 @@ func (s Secrets) Node(a *wire.Accord) (wire.Node, error) {
 	}
 	return n, nil
 }
+
+// Replayer returns the secrets of the replayers of the checker whose secrets are s.
+func (s Secrets) Replayer() Secrets {
+	mac := hmac.New(sha256.New, s.Signing[:])
+	mac.Write([]byte("tapseal/v2/replayer-key\n"))
+	return Secrets{Signing: wire.Key(mac.Sum(nil)), ReplaysFor: s.Public()}
+}
+
+// IsReplayer reports whether s are a replayer's secrets.
+func (s Secrets) IsReplayer() bool { return s.ReplaysFor != wire.Key{} }

@@ -61,7 +61,7 @@ func Following(role Role) Role {
 
 // Open loads the accord and the key, and returns the node that identify finds for them. The caller closes it.
 func (f Flags) Open(identify func(config.Secrets, *wire.Accord) (wire.Node, error)) (*node.Self, error) {
-	a, err := config.Load(f.Accord)
+	a, err := config.LoadAccord(f.Accord)
 	if err != nil {
 		return nil, err
 	}

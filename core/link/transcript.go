@@ -91,7 +91,7 @@ func appendEnding(b []byte, finish wire.FinishReason, u wire.Usage) []byte {
 }
 
 // TextHash returns the half of a transcript that a client can compute: the hash of its request, and of the
-// text that it received before the given receipt. Pass the result to [audit.CheckReceipt].
+// text that it received before the given receipt. Pass the result to [evidence.CheckReceipt].
 func TextHash(a *wire.Accord, receipt *wire.Receipt, r *Request, text []byte) wire.Hash {
 	h := newTextHash(a, receipt.Salt, r)
 	h.write(text, appendEnding(nil, receipt.Finish, receipt.Usage))

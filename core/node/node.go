@@ -76,19 +76,6 @@ func NewOn(m Machine, a *wire.Accord, name string, secrets config.Secrets, dir s
 	return s, err
 }
 
-// Identify returns the node of the accord whose secret key is in the given file. The caller closes it.
-func Identify(a *wire.Accord, keyFile, dir string, log *slog.Logger) (*Self, error) {
-	secrets, err := config.LoadSecrets(keyFile)
-	if err != nil {
-		return nil, err
-	}
-	n, err := secrets.Identify(a)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", keyFile, err)
-	}
-	return New(a, n.Name, secrets, dir, log.With("node", n.Name))
-}
-
 // Accord returns the accord, with every amendment that the node has heard of.
 func (s *Self) Accord() *wire.Accord { return s.accord.Load() }
 

@@ -296,7 +296,7 @@ func Retry[T any](ctx context.Context, do func() (T, error)) (T, error) {
 	}
 }
 
-// fact constrains a type parameter to *T, where *T implements audit.Fact.
+// fact constrains a type parameter to *T, where *T implements wire.Fact.
 type fact[T any] interface {
 	*T
 	wire.Fact

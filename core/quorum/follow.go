@@ -29,7 +29,7 @@ const amendedFile = "amended.toml"
 // missing, damaged or from another accord, it returns a as it is. The file need not be trusted, because each amendment
 // in it is signed.
 func WithSavedAmendments(a *wire.Accord, data string) *wire.Accord {
-	if saved, err := config.Load(filepath.Join(data, amendedFile)); err == nil {
+	if saved, err := config.LoadAccord(filepath.Join(data, amendedFile)); err == nil {
 		if merged, err := a.Merge(saved.Amendments()); err == nil {
 			return merged
 		}
@@ -156,5 +156,5 @@ func saveAmended(a *wire.Accord, data string) error {
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
 	}
-	return config.Update(filepath.Join(data, amendedFile), a)
+	return config.UpdateAccord(filepath.Join(data, amendedFile), a)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -33,7 +34,7 @@ func (h *history) replace(name string, move bool) {
 	m := &wire.Amendment{Number: last + 1, From: last + 2, Terms: h.latest.Terms}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
 	n := &m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == name })]
-	h.Secrets[name] = accord.Secrets{Signing: accord.NewSecret()}
+	h.Secrets[name] = config.Secrets{Signing: accord.NewSecret()}
 	n.Key = h.Secrets[name].Public()
 	if move {
 		host, port, _ := net.SplitHostPort(n.Addr)

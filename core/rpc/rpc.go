@@ -38,7 +38,7 @@ type Config struct {
 	Network Network
 
 	// The accord lists no replayers. A replayer sets IsReplayer, and gives its checker's name as its own. A checker
-	// sets ReplayerKey, and admits that key with the role audit.Replayer.
+	// sets ReplayerKey, and admits that key with the role wire.Replayer.
 	IsReplayer  bool
 	ReplayerKey wire.Key
 
@@ -47,7 +47,7 @@ type Config struct {
 	// Adopt verifies and applies amendments that were learned from a peer (gossip.go, current.go).
 	Adopt func([]wire.Amendment) (*wire.Accord, error)
 	// Admits returns false for a node whose retirement is complete. Such a node is not dialled, and calls with the role
-	// audit.Retired.
+	// wire.Retired.
 	Admits func(name string) bool
 
 	// Ready returns nil if the node can do its work, and Answer answers a yes-or-no question about its

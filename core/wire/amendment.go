@@ -234,37 +234,3 @@ func (a *Accord) Amendments() []Amendment {
 	}
 	return append(a.previous.Amendments(), *a.amendment)
 }
-
-// codeAccord encodes or decodes an accord's first terms and its amendments.
-func codeAccord(first *Terms, amendments *[]Amendment) func(*canon.Coder) {
-	return func(c *canon.Coder) {
-		first.Code(c)
-		canon.List(c, amendments, CodeSigned)
-	}
-}
-
-// Marshal returns the accord's first terms and its amendments, in the encoding that is hashed and signed. With
-// them, whoever knows the accord's identity can verify any statement.
-func (a *Accord) Marshal() []byte {
-	return canon.Encode(codeAccord(&a.At(0).Terms, new(a.Amendments())))
-}
-
-// ParseAccord reverses [Accord.Marshal], and verifies each amendment. Anybody can make up an accord, so the caller
-// must compare the result's ID with one that it trusts.
-func ParseAccord(data []byte) (*Accord, error) {
-	var first Terms
-	var amendments []Amendment
-	if err := canon.Decode(data, codeAccord(&first, &amendments)); err != nil {
-		return nil, err
-	}
-	a, err := NewAccord(first)
-	if err != nil {
-		return nil, err
-	}
-	for i := range amendments {
-		if a, err = a.Amend(&amendments[i]); err != nil {
-			return nil, err
-		}
-	}
-	return a, nil
-}

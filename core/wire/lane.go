@@ -369,6 +369,3 @@ func (h *Head) Verify(a *Accord) error {
 	}
 	return nil
 }
-
-// Growth returns to - from, or 0 if that would be negative, which it never is for an honest tap's counters.
-func Growth(from, to uint64) uint64 { return to - min(from, to) }

@@ -79,57 +79,9 @@ func (s *Seal) ClosedEarlier(lane LaneID) bool {
 	return lane.Number <= s.LatestLane(lane.Tap) && s.Entry(lane) == nil
 }
 
-// Derive fills in what follows from the seal's Cut and Reports, of which there must be at least one: its
-// Latest, Length and UnixMilli. prev is the seal before, or nil.
-func (s *Seal) Derive(prev *Seal) {
-	s.Latest = s.latestAfter(prev)
-	s.Length, s.UnixMilli = s.reportedTime()
-}
-
-// latestAfter returns the highest lane of each tap, among those in the cut and in prev's Latest.
-func (s *Seal) latestAfter(prev *Seal) []LaneID {
-	var lanes, latest []LaneID
-	if prev != nil {
-		lanes = slices.Clone(prev.Latest)
-	}
-	for i := range s.Cut {
-		lanes = append(lanes, s.Cut[i].Head.Lane)
-	}
-	slices.SortFunc(lanes, LaneID.Compare)
-	for i, id := range lanes {
-		if i+1 == len(lanes) || lanes[i+1].Tap != id.Tap {
-			latest = append(latest, id)
-		}
-	}
-	return latest
-}
-
-// checkNewLanes checks the lanes that are in this cut and not in prev's. Each must have the next number
-// of its tap, with none left out. So no seal can skip a lane, or bring a closed one back to have its records drawn again.
-func (s *Seal) checkNewLanes(prev *Seal) error {
-	last := map[string]uint64{}
-	for _, id := range prev.Latest {
-		last[id.Tap] = id.Number
-	}
-	for i := range s.Cut {
-		id := s.Cut[i].Head.Lane
-		if prev.Entry(id) != nil {
-			continue
-		}
-		last[id.Tap]++
-		if id.Number != last[id.Tap] {
-			return fmt.Errorf("lane %s is not the next lane of its tap", id)
-		}
-	}
-	if !slices.Equal(s.Latest, s.latestAfter(prev)) {
-		return fmt.Errorf("epoch %d does not list each tap's latest lane", s.Epoch)
-	}
-	return nil
-}
-
-// reportedTime returns the medians of the reports' lengths and times. Of two middle values it takes the
+// ReportedTime returns the medians of the reports' lengths and times. Of two middle values it takes the
 // larger, because a longer epoch gets more samples.
-func (s *Seal) reportedTime() (length time.Duration, unixMilli uint64) {
+func (s *Seal) ReportedTime() (length time.Duration, unixMilli uint64) {
 	var lengths []time.Duration
 	var times []uint64
 	for i := range s.Reports {
@@ -144,7 +96,7 @@ func (s *Seal) CheckReasons(a *Accord) error {
 	if n := CountSigners(s.Reports); n < a.Majority() || n != len(s.Reports) {
 		return fmt.Errorf("the seal has %d reports from %d replicas, and needs one each from %d", len(s.Reports), n, a.Majority())
 	}
-	if length, unixMilli := s.reportedTime(); s.Length != length || s.UnixMilli != unixMilli {
+	if length, unixMilli := s.ReportedTime(); s.Length != length || s.UnixMilli != unixMilli {
 		return errors.New("the seal's time is not the median of its reports")
 	}
 	for i := range s.Reports {

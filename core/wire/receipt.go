@@ -122,7 +122,7 @@ func (r *Release) Matches(rec *Record) bool {
 }
 
 // A Receipt proves that the text which a client has received so far was committed. To check one, verify
-// its Release and call [audit.CheckReceipt].
+// its Release and call [evidence.CheckReceipt].
 type Receipt struct {
 	Release  Release
 	Leaf     uint32 // the position of the client's piece in the frame's tree

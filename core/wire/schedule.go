@@ -120,17 +120,3 @@ func (n *Choices) Code(c *canon.Coder) {
 	}
 	c.Require(*n != Choices{}, "empty choices")
 }
-
-// OwnBits returns, for each link, how much [Choices.OwnBits] grew between prev, the seal before s, and s. For the
-// first epoch, pass nil.
-func (s *Seal) OwnBits(prev *Seal) map[string]uint64 {
-	bits := map[string]uint64{}
-	for i := range s.Cut {
-		head, from := &s.Cut[i].Head, uint64(0)
-		if prev != nil && prev.Entry(head.Lane) != nil {
-			from = prev.Entry(head.Lane).Head.Counters.Choices.OwnBits
-		}
-		bits[head.Lane.Tap] += Growth(from, head.Counters.Choices.OwnBits)
-	}
-	return bits
-}

@@ -110,7 +110,7 @@ const MaxSeal = 1 << 20
 
 // Verify checks that a has the terms that the seal names, that the cut is well formed, that each tap signed its head,
 // that a majority's reports call for this very seal, and that a replica signed it.
-// See [Seal.Follows] for the checks against the previous epoch.
+// See [evidence.CheckFollows] for the checks against the previous epoch.
 func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
@@ -147,44 +147,8 @@ func (s *Seal) Verify(a *Accord) error {
 	return a.CheckSigned(s, s.Epoch, Replica)
 }
 
-// Follows checks that s continues every lane exactly where prev left it, so that no record falls between
-// the two epochs or into both. For the first epoch, pass nil.
-//
-// It compares sizes and totals. A seal has no consistency proofs, so Follows cannot check that the
-// earlier records of a lane that has grown are unchanged.
-func (s *Seal) Follows(prev *Seal) error {
-	if prev == nil {
-		prev = new(Seal)
-	}
-	if s.Epoch != prev.Epoch+1 || prev.Epoch > 0 && s.Previous != prev.Root() {
-		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, prev.Epoch)
-	}
-	if prev.Epoch > 0 && !slices.Equal(s.Earlier, prev.Next().Earlier) {
-		return fmt.Errorf("epoch %d does not continue the epoch log of epoch %d", s.Epoch, prev.Epoch)
-	}
-	for i := range prev.Cut {
-		was := &prev.Cut[i]
-		continued := s.Entry(was.Head.Lane) != nil
-		if continued == was.Closed {
-			return fmt.Errorf("lane %s must be in epoch %d if and only if it is still open", was.Head.Lane, s.Epoch)
-		}
-	}
-	for _, e := range s.Cut {
-		was := Head{Lane: e.Head.Lane}
-		if before := prev.Entry(e.Head.Lane); before != nil {
-			was = before.Head
-		}
-		startsElsewhere := e.FromSize != was.Size || e.From != was.Counters.Totals
-		rewritten := e.Head.Size == was.Size && e.Head.Root != was.Root
-		if startsElsewhere || rewritten {
-			return fmt.Errorf("lane %s does not go on from where epoch %d left it", e.Head.Lane, prev.Epoch)
-		}
-	}
-	return s.checkNewLanes(prev)
-}
-
 // A Cosignature is one replica's signature on the epoch log, as it is once an epoch is sealed. It signs
-// the text of the epoch's checkpoint: see [audit.Checkpoint].
+// the text of the epoch's checkpoint: see [evidence.Checkpoint].
 type Cosignature struct {
 	Epoch   uint64 // which is the log's size
 	LogRoot Hash

@@ -12,12 +12,12 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A writer starts to commit records, which it must copy, and returns a wait for them to be durable.
-type writer func(records []audit.Record) (wait func() error)
+type writer func(records []wire.Record) (wait func() error)
 
 // Flat out, each writer keeps this many appends of this many records outstanding.
 const flatAppends, flatRecords = 16, 64
@@ -34,7 +34,7 @@ type flight struct {
 func drive(ctx context.Context, s Settings, writers []writer, running servers, halfWay func()) (r result, err error) {
 	var first errgroup.Group
 	for _, w := range writers {
-		first.Go(w(make([]audit.Record, 1)))
+		first.Go(w(make([]wire.Record, 1)))
 	}
 	if err := first.Wait(); err != nil {
 		return r, fmt.Errorf("the first write: %w", err)
@@ -95,7 +95,7 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 	gap := func() time.Duration {
 		return time.Duration(rand.ExpFloat64() * float64(s.Writers*s.Burst) / s.Rate * float64(time.Second))
 	}
-	var records []audit.Record
+	var records []wire.Record
 	var next, sent time.Duration
 	for next < until {
 		f := flight{each: s.Burst}
@@ -110,7 +110,7 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 		}
 		records = records[:0]
 		for range len(f.due) * f.each {
-			r := audit.Record{Kind: audit.ExchangeRecord, Finish: audit.Stop, Size: 844}
+			r := wire.Record{Kind: wire.ExchangeRecord, Finish: wire.Stop, Size: 844}
 			for i := 0; i < len(r.Digest); i += 8 {
 				binary.LittleEndian.PutUint64(r.Digest[i:], rand.Uint64())
 			}

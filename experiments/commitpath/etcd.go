@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // serveEtcd runs a member with an election timeout of 300 ms, under a third of the default.
@@ -69,7 +69,7 @@ func etcdWriters(ctx context.Context, s Settings, hasty bool) (writers []writer,
 		for range 2 { // batches in flight
 			go w.run(ctx, leader)
 		}
-		writers = append(writers, func(records []audit.Record) func() error { return w.append(ctx, records) })
+		writers = append(writers, func(records []wire.Record) func() error { return w.append(ctx, records) })
 	}
 	return writers, leader, nil
 }
@@ -98,7 +98,7 @@ type etcdWriter struct {
 	done    chan struct{} // closed once pending is put
 }
 
-func (w *etcdWriter) append(ctx context.Context, records []audit.Record) func() error {
+func (w *etcdWriter) append(ctx context.Context, records []wire.Record) func() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.done == nil {

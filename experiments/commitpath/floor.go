@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/floor"
 )
 
@@ -53,7 +53,7 @@ type floorWriter struct {
 	committed sync.Cond
 }
 
-func (w *floorWriter) write([]audit.Record) func() error {
+func (w *floorWriter) write([]wire.Record) func() error {
 	for _, conn := range w.conns {
 		conn.Write(make([]byte, floorMessage))
 	}

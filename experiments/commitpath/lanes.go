@@ -10,9 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -20,33 +21,33 @@ import (
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
-func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256.Sum256([]byte(name))} }
+func secrets(name string) config.Secrets { return config.Secrets{Signing: sha256.Sum256([]byte(name))} }
 
 // newAccord makes the same accord on every host. Only its replicas and taps ever run.
-func newAccord(s Settings) (*audit.Accord, error) {
-	t := audit.Terms{
-		Name: "commit path", Operator: audit.Key{1}, OpeningKey: audit.Key{2}, DrawKey: audit.Key{3}, CheckersDrawKey: audit.Key{4},
-		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []audit.Model{nodetest.Model("none")},
+func newAccord(s Settings) (*wire.Accord, error) {
+	t := wire.Terms{
+		Name: "commit path", Operator: wire.Key{1}, OpeningKey: wire.Key{2}, DrawKey: wire.Key{3}, CheckersDrawKey: wire.Key{4},
+		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []wire.Model{nodetest.Model("none")},
 	}
-	counts := map[audit.Role]int{audit.Tap: s.Writers, audit.Replica: len(s.Replicas), audit.Checker: audit.Checkers, audit.Gateway: 1, audit.Vault: 1, audit.Office: 1}
-	for _, role := range audit.Roles {
+	counts := map[wire.Role]int{wire.Tap: s.Writers, wire.Replica: len(s.Replicas), wire.Checker: wire.Checkers, wire.Gateway: 1, wire.Vault: 1, wire.Office: 1}
+	for _, role := range wire.Roles {
 		for i := range counts[role] {
-			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role}
+			n := wire.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role}
 			n.Addr = n.Name + ".invalid:1"
 			n.Key = secrets(n.Name).Public()
 			switch role {
-			case audit.Replica:
+			case wire.Replica:
 				n.Addr = s.Replicas[i]
-			case audit.Tap:
+			case wire.Tap:
 				n.Public, n.Gateways = "http://link."+n.Addr, []string{"gateway-0"}
 			}
 			t.Nodes = append(t.Nodes, n)
 		}
 	}
-	return audit.NewAccord(t)
+	return wire.NewAccord(t)
 }
 
-func newSelf(a *audit.Accord, name, dir string) (*node.Self, error) {
+func newSelf(a *wire.Accord, name, dir string) (*node.Self, error) {
 	return node.New(a, name, secrets(name), dir, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
 }
 
@@ -70,14 +71,14 @@ func serveLanes(ctx context.Context, s Settings, index int, dir string) error {
 	return g.Wait()
 }
 
-func openUnrecorded(_ context.Context, a *audit.Accord, tap string) (*node.Self, audit.LaneID, error) {
+func openUnrecorded(_ context.Context, a *wire.Accord, tap string) (*node.Self, wire.LaneID, error) {
 	self, err := newSelf(a, tap, "")
-	return self, audit.LaneID{Tap: tap, Number: uint64(time.Now().UnixMilli())}, err
+	return self, wire.LaneID{Tap: tap, Number: uint64(time.Now().UnixMilli())}, err
 }
 
 // openInLedger opens a lane as a real tap does, so that whole replicas take and seal it.
-func (s Settings) openInLedger(ctx context.Context, a *audit.Accord, tap string) (self *node.Self, id audit.LaneID, err error) {
-	key, err := accord.LoadSecrets(site.Dir(s.Rehearsal).Key(tap))
+func (s Settings) openInLedger(ctx context.Context, a *wire.Accord, tap string) (self *node.Self, id wire.LaneID, err error) {
+	key, err := config.LoadSecrets(site.Dir(s.Rehearsal).Key(tap))
 	if err == nil {
 		self, err = node.New(a, tap, key, "", slog.New(slog.DiscardHandler))
 	}
@@ -92,13 +93,13 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	a, err := newAccord(s)
 	open := openUnrecorded
 	if s.Rehearsal != "" {
-		a, err = accord.Load(site.Dir(s.Rehearsal).Accord())
+		a, err = config.LoadAccord(site.Dir(s.Rehearsal).Accord())
 		open = s.openInLedger
 	}
 	if err != nil {
 		return nil, err
 	}
-	selves, ids := make([]*node.Self, count), make([]audit.LaneID, count)
+	selves, ids := make([]*node.Self, count), make([]wire.LaneID, count)
 	var opening errgroup.Group // all at once: a lane that waited in silence for the rest would be fenced
 	for i := range count {
 		opening.Go(func() (err error) {
@@ -112,8 +113,8 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
 		w := lanewriter.New(ctx, self, ids[i])
-		var counters audit.Counters
-		writers = append(writers, func(records []audit.Record) func() error {
+		var counters wire.Counters
+		writers = append(writers, func(records []wire.Record) func() error {
 			for i := range records {
 				counters.Totals = counters.Totals.After(&records[i])
 				records[i].Totals = counters.Totals

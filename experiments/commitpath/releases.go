@@ -10,8 +10,8 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/load"
 )
 
@@ -19,15 +19,15 @@ import (
 const round = 4 * time.Millisecond
 
 // A design turns a frame's hashed pieces into records.
-type design func(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record
+type design func(records []wire.Record, pieces []piece, leaves []wire.Leaf) []wire.Record
 
 // perFrame is what a tap does.
-func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
-	records = append(records, audit.Record{Kind: audit.FrameRecord, Number: uint64(len(leaves)), Digest: audit.FrameTree(audit.Nonce{}, leaves, audit.Tree{}).Root()})
+func perFrame(records []wire.Record, pieces []piece, leaves []wire.Leaf) []wire.Record {
+	records = append(records, wire.Record{Kind: wire.FrameRecord, Number: uint64(len(leaves)), Digest: wire.FrameTree(wire.Nonce{}, leaves, wire.Tree{}).Root()})
 	for i, p := range pieces {
 		records[0].Size += leaves[i].Size
-		if p.Finish != audit.Open {
-			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: p.Finish, Number: p.Exchange, Size: p.size, Digest: leaves[i].Digest})
+		if p.Finish != wire.Open {
+			records = append(records, wire.Record{Kind: wire.ExchangeRecord, Finish: p.Finish, Number: p.Exchange, Size: p.size, Digest: leaves[i].Digest})
 		}
 	}
 	return records
@@ -35,11 +35,11 @@ func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []aud
 
 // perRelease is the loser at its best: no tree in the tap, one record for a last piece and
 // its exchange together, and still only one append, and so one signature, for a frame.
-func perRelease(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
+func perRelease(records []wire.Record, pieces []piece, leaves []wire.Leaf) []wire.Record {
 	for i, p := range pieces {
-		r := audit.Record{Kind: audit.FrameRecord, Number: p.Exchange, Size: leaves[i].Size, Digest: leaves[i].Digest}
-		if p.Finish != audit.Open {
-			r.Kind, r.Finish, r.Size = audit.ExchangeRecord, p.Finish, p.size
+		r := wire.Record{Kind: wire.FrameRecord, Number: p.Exchange, Size: leaves[i].Size, Digest: leaves[i].Digest}
+		if p.Finish != wire.Open {
+			r.Kind, r.Finish, r.Size = wire.ExchangeRecord, p.Finish, p.size
 		}
 		records = append(records, r)
 	}
@@ -94,7 +94,7 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 	}
 	var links []*traffic
 	for i, w := range writers {
-		if err := w(make([]audit.Record, 1))(); err != nil {
+		if err := w(make([]wire.Record, 1))(); err != nil {
 			return err
 		}
 		links = append(links, newTraffic(a, requests, i*len(requests)/len(writers), s.Rate/float64(len(writers)), pace))
@@ -107,8 +107,8 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 	start, own, servers := time.Now(), cpu(os.Getpid()), running.cpu()
 	for i, w := range writers {
 		g.Go(func() error {
-			var records []audit.Record
-			var leaves []audit.Leaf
+			var records []wire.Record
+			var leaves []wire.Leaf
 			for due := time.Duration(0); due < s.Duration; due += round {
 				time.Sleep(due - time.Since(start))
 				pieces, last := links[i].frame(), 0.0
@@ -119,8 +119,8 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 				for j := range pieces {
 					p := &pieces[j]
 					p.transcript.Add(&p.Piece)
-					leaves = append(leaves, audit.Leaf{Digest: p.transcript.Hashes().Digest(audit.Nonce{}), Size: uint32(len(p.Text))})
-					if p.Finish != audit.Open {
+					leaves = append(leaves, wire.Leaf{Digest: p.transcript.Hashes().Digest(wire.Nonce{}), Size: uint32(len(p.Text))})
+					if p.Finish != wire.Open {
 						last++
 					}
 				}
@@ -165,7 +165,7 @@ type piece struct {
 
 // traffic is the pieces of one link: the reference load's sizes, evenly spaced, a fifth unstreamed, four bytes a token.
 type traffic struct {
-	accord   *audit.Accord
+	accord   *wire.Accord
 	requests []request
 	next     int
 	rate     float64 // requests a round
@@ -179,7 +179,7 @@ type traffic struct {
 var text, metadata = make([]byte, 4<<15), make([]byte, 1<<15)
 
 // newTraffic returns a link that has been running for as long as its longest answers take.
-func newTraffic(a *audit.Accord, requests []request, first int, rate, pace float64) *traffic {
+func newTraffic(a *wire.Accord, requests []request, first int, rate, pace float64) *traffic {
 	t := &traffic{accord: a, requests: requests, next: first, rate: rate * round.Seconds(), run: 1 << 15, cohorts: make([][]stream, 1)}
 	if perRound := pace * round.Seconds(); pace > 0 {
 		t.run, t.cohorts = max(1, int(perRound)), make([][]stream, max(1, int(1/perRound)))
@@ -208,13 +208,13 @@ func (t *traffic) frame() []piece {
 			n = 1
 		}
 		s.sent += n
-		p := link.Piece{Exchange: s.number, Finish: audit.Length}
+		p := link.Piece{Exchange: s.number, Finish: wire.Length}
 		if s.sent < s.request.tokens {
-			p.Finish, kept = audit.Open, append(kept, s)
+			p.Finish, kept = wire.Open, append(kept, s)
 		}
 		if s.number%5 == 0 { // unstreamed
 			n = s.sent
-			if p.Finish == audit.Open {
+			if p.Finish == wire.Open {
 				continue
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"k8s.io/klog/v2"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // tesseraWriters returns writers that share one log. A record counts once it is sequenced and
@@ -38,7 +38,7 @@ func tesseraWriters(ctx context.Context, s Settings) (writers []writer, shutDown
 		return nil, shutDown, err
 	}
 	for range s.Writers {
-		writers = append(writers, func(records []audit.Record) func() error {
+		writers = append(writers, func(records []wire.Record) func() error {
 			futures := make([]tessera.IndexFuture, len(records))
 			for i := range records {
 				futures[i] = log.Add(ctx, tessera.NewEntry(records[i].Append(nil)))

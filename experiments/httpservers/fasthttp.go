@@ -11,9 +11,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
@@ -75,7 +75,7 @@ func (r *response) add(p *link.Piece) {
 	const head = `{"id":"chatcmpl-000000000000000000000000","created":1800000000,"model":"nano","object":"chat.completion`
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.last = p.Finish != audit.Open
+	r.last = p.Finish != wire.Open
 	b := r.body
 	if r.stream {
 		b = append(b, "data: "+head+`.chunk","choices":[{"index":0,"delta":{"content":`...)

@@ -18,10 +18,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/bare"
 )
 
@@ -52,7 +52,7 @@ func serve(name string, paced bool) {
 		if name == "fasthttp" {
 			log.Fatal(serveFastHTTP(l, engine))
 		}
-		log.Fatal(bare.Serve(context.Background(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, options))
+		log.Fatal(bare.Serve(context.Background(), l, engine, []*wire.Model{{Name: "nano", Profile: wire.Profile{Accepts: wire.Features}}}, options))
 	}()
 
 	out := json.NewEncoder(os.Stdout)
@@ -132,19 +132,19 @@ func (f *frames) run() {
 			piece = link.Piece{Text: text[:4*(a.made-a.sent)]}
 			switch {
 			case a.cancelled.Load():
-				piece.Finish = audit.Cancelled
+				piece.Finish = wire.Cancelled
 			case a.made == a.all:
-				piece.Finish, piece.Usage = audit.Length, audit.Usage{Completion: uint32(a.all)}
+				piece.Finish, piece.Usage = wire.Length, wire.Usage{Completion: uint32(a.all)}
 			case !a.stream:
 				return false
 			}
 			a.sent = a.made
 			a.emit(&piece)
 			f.releases.Add(1)
-			if piece.Finish != audit.Open {
+			if piece.Finish != wire.Open {
 				f.open.Add(-1)
 			}
-			return piece.Finish != audit.Open
+			return piece.Finish != wire.Open
 		})
 	}
 }

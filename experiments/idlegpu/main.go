@@ -6,24 +6,24 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 )
 
 func main() {
 	units := idle.KnownAnswers()
-	for i, shape := range []audit.IdleShape{
+	for i, shape := range []wire.IdleShape{
 		{Rows: 256, Width: 1024, Steps: 32},
 		{Rows: 130, Width: 8192, Steps: 3},
 		{Rows: 32, Width: 16384, Steps: 4},
 	} {
-		units = append(units, idle.KnownAnswer{Shape: shape, Seed: audit.Hash{byte(3 + i)}})
+		units = append(units, idle.KnownAnswer{Shape: shape, Seed: wire.Hash{byte(3 + i)}})
 	}
 	for _, u := range units {
 		json.NewEncoder(os.Stdout).Encode(struct {
-			audit.IdleShape
-			Seed   audit.Hash `json:"seed"`
-			Result audit.Hash `json:"result"`
+			wire.IdleShape
+			Seed   wire.Hash `json:"seed"`
+			Result wire.Hash `json:"result"`
 		}{u.Shape, u.Seed, idle.Compute(u.Shape, u.Seed)})
 	}
 }

@@ -22,10 +22,10 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -60,7 +60,7 @@ func Serve(ctx context.Context, self *node.Self, client *minio.Client, bucket st
 	if err != nil {
 		return err
 	}
-	b := &buffer{self: self, log: log, packs: newPacks(client, bucket, self.Accord().Names(audit.Vault))}
+	b := &buffer{self: self, log: log, packs: newPacks(client, bucket, self.Accord().Names(wire.Vault))}
 	background.Go(func() { log.commitLoop(ctx) })
 	background.Go(func() { b.drainLoop(ctx) })
 
@@ -71,8 +71,8 @@ func Serve(ctx context.Context, self *node.Self, client *minio.Client, bucket st
 		return nil
 	})
 	srv := self.RPC.Server(rpc.Access{
-		vaultpb.Vault_Write_FullMethodName: {audit.Gateway},
-		vaultpb.Vault_Read_FullMethodName:  {audit.Vault},
+		vaultpb.Vault_Write_FullMethodName: {wire.Gateway},
+		vaultpb.Vault_Read_FullMethodName:  {wire.Vault},
 	})
 	vaultpb.RegisterVaultServer(srv, b)
 	return self.RPC.Serve(ctx, srv)

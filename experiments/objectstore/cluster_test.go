@@ -21,9 +21,10 @@ import (
 	"github.com/prometheus/procfs"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
 
@@ -47,11 +48,11 @@ func TestMain(m *testing.M) {
 
 // runVault runs a buffer, or the product's vault if there is no bucket.
 func runVault(dir, bucket string) error {
-	a, err := accord.Load(filepath.Join(dir, "../accord.toml"))
+	a, err := config.LoadAccord(filepath.Join(dir, "../accord.toml"))
 	if err != nil {
 		return err
 	}
-	self, err := node.Identify(a, dir+".key", dir, slog.Default())
+	self, err := process.Identify(a, dir+".key", dir, slog.Default())
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -153,16 +153,16 @@ func (l *linkDriver) pieces(answers *[]answer, last bool) (pieces []link.Piece) 
 	text := 0
 	for i := range *answers {
 		a := &(*answers)[i]
-		size, finish := len(a.rest), audit.Stop
+		size, finish := len(a.rest), wire.Stop
 		if l.paced {
 			size = bytesPerToken
 		}
 		if size < len(a.rest) && !last {
-			finish = audit.Open
+			finish = wire.Open
 		}
 		pieces, text = append(pieces, l.link.Piece(a.exchange, string(a.rest[:size]), finish)), text+size
 		a.rest = a.rest[size:]
-		if finish == audit.Stop {
+		if finish == wire.Stop {
 			a.rest = nil
 		}
 	}

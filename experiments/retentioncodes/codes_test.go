@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/lab/model"
@@ -89,7 +89,7 @@ func write(b *testing.B, ring *vaulttest.Ring, shape shard.Shape, exchanges []ex
 		if err != nil {
 			b.Fatal(err)
 		}
-		w := client.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: uint32(g + 1)})
+		w := client.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: uint32(g + 1)})
 		defer w.Close()
 		writers.Go(func() {
 			<-start
@@ -203,7 +203,7 @@ func BenchmarkOneDownOneSlow(b *testing.B) {
 			o := write(b, ring, shape, reference(), 1000, quarterRate, func() {
 				ring.Stop(0, 1)
 				self := ring.Self("vault-1")
-				srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}})
+				srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {wire.Gateway}})
 				vaultpb.RegisterVaultServer(srv, slow{})
 				go func() { _ = self.RPC.Serve(b.Context(), srv) }()
 			})

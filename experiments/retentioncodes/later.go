@@ -12,8 +12,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -39,7 +39,7 @@ func (r *Recoder) Recode(ctx context.Context, folders []string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var streams []vaultpb.Vault_WriteClient
-	for _, name := range r.Self.Accord().Names(audit.Vault) {
+	for _, name := range r.Self.Accord().Names(wire.Vault) {
 		stream, err := vaultpb.NewVaultClient(r.Self.RPC.Dial(name)).Write(ctx)
 		if err != nil {
 			return err

@@ -1,8 +1,8 @@
 package main
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -19,7 +19,7 @@ type step struct {
 // generate answers x on an engine that takes no nonce.
 func generate(m *model.Model, x link.Exchange) (steps []step) {
 	x.Seed = new(x.SamplingSeed()) // the stand-in leaves the nonce out if the request has a seed
-	for s := m.Begin(&x); s.Finish() == audit.Open; {
+	for s := m.Begin(&x); s.Finish() == wire.Open; {
 		var p link.Piece
 		model.Step(s, &p, 1)
 		steps = append(steps, step{string(p.Text), model.Surprisal(s)})

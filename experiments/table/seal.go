@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
 )
@@ -27,10 +28,10 @@ func (t *table) seal(ctx context.Context) error {
 		}
 		defer self.Close()
 		client := ledger.New(self)
-		seen := func(stage func(ledger.Status) uint64, epoch uint64) <-chan time.Time {
+		seen := func(stage func(quorum.Status) uint64, epoch uint64) <-chan time.Time {
 			at := make(chan time.Time, 1)
 			go func() {
-				_, _ = client.Await(ctx, func(s ledger.Status) bool { return stage(s) >= epoch }) // if ctx ends, Epochs says so
+				_, _ = client.Await(ctx, func(s quorum.Status) bool { return stage(s) >= epoch }) // if ctx ends, Epochs says so
 				at <- time.Now()
 			}()
 			return at
@@ -42,8 +43,8 @@ func (t *table) seal(ctx context.Context) error {
 		first := status.Sealed + 2
 		var opened, cosigned [epochs]<-chan time.Time
 		for i := range uint64(epochs) {
-			opened[i] = seen(func(s ledger.Status) uint64 { return s.Sealed }, first+i-1)
-			cosigned[i] = seen(func(s ledger.Status) uint64 { return s.Published }, first+i)
+			opened[i] = seen(func(s quorum.Status) uint64 { return s.Sealed }, first+i-1)
+			cosigned[i] = seen(func(s quorum.Status) uint64 { return s.Published }, first+i)
 		}
 		for i := range uint64(epochs) {
 			due, at := (<-opened[i]).Add(epoch), <-cosigned[i]

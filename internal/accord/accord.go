@@ -14,15 +14,15 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // DefaultPolicy returns a policy with the given epoch length, samples for each epoch and reveal
 // deadline, and with defaults for everything else.
-func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) audit.Policy {
-	d := func(d time.Duration) audit.Duration { return audit.Duration{Duration: d} }
-	return audit.Policy{
+func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) wire.Policy {
+	d := func(d time.Duration) wire.Duration { return wire.Duration{Duration: d} }
+	return wire.Policy{
 		Epoch:            d(epoch),
 		Samples:          samples,
 		Deadline:         d(deadline),
@@ -48,11 +48,11 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 const textPerToken = 4
 
 // DefaultSchedule returns a release schedule for a model that gives each stream pace tokens a second.
-func DefaultSchedule(tick time.Duration, pace float64, epoch time.Duration) audit.Schedule {
-	return audit.Schedule{
-		Tick:     audit.Duration{Duration: tick},
+func DefaultSchedule(tick time.Duration, pace float64, epoch time.Duration) wire.Schedule {
+	return wire.Schedule{
+		Tick:     wire.Duration{Duration: tick},
 		Bytes:    uint32(max(1, math.Round(textPerToken*pace*tick.Seconds()))),
-		Lead:     audit.Duration{Duration: min(tick/2, 20*time.Millisecond)},
+		Lead:     wire.Duration{Duration: min(tick/2, 20*time.Millisecond)},
 		WaitBits: 2, StallBits: 6, ErrorBits: 8,
 		Pace:    uint32(max(1, 0.9*pace)),
 		Streams: 2048,
@@ -62,7 +62,7 @@ func DefaultSchedule(tick time.Duration, pace float64, epoch time.Duration) audi
 
 // StreamsWithinCapacity returns the schedule's streams for each link, or fewer if the declared accelerators could not keep
 // its pace for that many on the costliest model. If the operator promised more, clients could put it over its budget.
-func StreamsWithinCapacity(p *audit.Policy, models []audit.Model, links int) uint32 {
+func StreamsWithinCapacity(p *wire.Policy, models []wire.Model, links int) uint32 {
 	var tokenWork uint64
 	for _, m := range models {
 		tokenWork = max(tokenWork, m.TokenWork)
@@ -75,33 +75,33 @@ func StreamsWithinCapacity(p *audit.Policy, models []audit.Model, links int) uin
 	return uint32(max(1, min(streams, float64(p.Schedule.Streams))))
 }
 
-// Encode returns what [Update] writes.
-func Encode(a *audit.Accord) ([]byte, error) {
+// Encode returns what [config.UpdateAccord] writes.
+func Encode(a *wire.Accord) ([]byte, error) {
 	text, err := toml.Marshal(config.FileOf(a))
 	return append([]byte(config.VersionLine+"\n"), text...), err
 }
 
 // LoadTerms reads a file that holds only terms, such as a draft. It does not validate them.
-func LoadTerms(path string) (t audit.Terms, err error) {
+func LoadTerms(path string) (t wire.Terms, err error) {
 	err = config.Read(path, &t)
 	return t, err
 }
 
 // Save writes terms to a file that must not exist yet.
-func Save(path string, t audit.Terms) error { return config.Create(path, t, 0o644) }
+func Save(path string, t wire.Terms) error { return config.Create(path, t, 0o644) }
 
 // LoadModel reads a file that holds one model's name and profile. It does not validate them.
-func LoadModel(path string) (m audit.Model, err error) {
+func LoadModel(path string) (m wire.Model, err error) {
 	err = config.Read(path, &m)
 	return m, err
 }
 
 // SaveModel writes a model's name and profile to a file that must not exist yet.
-func SaveModel(path string, m audit.Model) error { return config.Create(path, m, 0o644) }
+func SaveModel(path string, m wire.Model) error { return config.Create(path, m, 0o644) }
 
 // SetPolicy changes one field of a policy. The setting names the field by its TOML key, as in
 // "grace=5s".
-func SetPolicy(p *audit.Policy, setting string) error {
+func SetPolicy(p *wire.Policy, setting string) error {
 	key, value, _ := strings.Cut(setting, "=")
 	if _, err := strconv.ParseFloat(value, 64); err != nil && value != "true" && value != "false" {
 		value = strconv.Quote(value)

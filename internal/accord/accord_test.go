@@ -6,7 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -26,7 +27,7 @@ func TestTheVersionNeedNotBeTheFirstLine(t *testing.T) {
 // An accord's file comes from another party. Whatever loads must be written back as the same accord.
 func FuzzLoad(f *testing.F) {
 	c, path := nodetest.New(f, nil), filepath.Join(f.TempDir(), "accord.toml")
-	m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
+	m := &wire.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
 	m.Terms.Name = "amended"
 	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 	c.Sign(m, "office-0")
@@ -34,10 +35,10 @@ func FuzzLoad(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	if err := accord.Update(path, amended); err != nil {
+	if err := config.UpdateAccord(path, amended); err != nil {
 		f.Fatal(err)
 	}
-	if a, err := accord.Load(path); err != nil || a.ID() != c.Accord.ID() || a.Name != "amended" {
+	if a, err := config.LoadAccord(path); err != nil || a.ID() != c.Accord.ID() || a.Name != "amended" {
 		f.Fatalf("the amended accord came back as %v, %v", a, err)
 	}
 	seed, _ := os.ReadFile(path)
@@ -48,14 +49,14 @@ func FuzzLoad(f *testing.F) {
 		if err := os.WriteFile(path, text, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		a, err := accord.Load(path)
+		a, err := config.LoadAccord(path)
 		if err != nil {
 			return
 		}
-		if err := accord.Update(path, a); err != nil {
+		if err := config.UpdateAccord(path, a); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := accord.Load(path); err != nil || again.ID() != a.ID() || len(accord.Describe(a, &audit.Amendment{Terms: again.Terms})) > 0 {
+		if again, err := config.LoadAccord(path); err != nil || again.ID() != a.ID() || len(accord.Describe(a, &wire.Amendment{Terms: again.Terms})) > 0 {
 			t.Errorf("written back, it is %v, %v", again, err)
 		}
 	})

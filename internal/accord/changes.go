@@ -10,16 +10,17 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // WithModel returns the models with m in the place of the one of the same name, or else at their end.
-func WithModel(models []audit.Model, m audit.Model) []audit.Model {
-	i := slices.IndexFunc(models, func(old audit.Model) bool { return old.Name == m.Name })
+func WithModel(models []wire.Model, m wire.Model) []wire.Model {
+	i := slices.IndexFunc(models, func(old wire.Model) bool { return old.Name == m.Name })
 	if i < 0 {
 		return append(slices.Clip(models), m)
 	}
-	return slices.Concat(models[:i], []audit.Model{m}, models[i+1:])
+	return slices.Concat(models[:i], []wire.Model{m}, models[i+1:])
 }
 
 // attestingTime is ample for checkers whose engines are running to hear of a profile, try its known answers and attest it.
@@ -27,30 +28,30 @@ const attestingTime = 10 * time.Second
 
 // Earliest returns the first epoch from which the parties should let the terms t apply, given the last sealed epoch. The
 // ledger would take the epoch after the open one, but that may begin at any moment, and taps refuse a profile until it is attested.
-func Earliest(a *audit.Accord, t *audit.Terms, sealed uint64) uint64 {
-	if slices.ContainsFunc(t.Models, func(m audit.Model) bool { return !slices.ContainsFunc(a.Models, sameProfile(m)) }) {
+func Earliest(a *wire.Accord, t *wire.Terms, sealed uint64) uint64 {
+	if slices.ContainsFunc(t.Models, func(m wire.Model) bool { return !slices.ContainsFunc(a.Models, sameProfile(m)) }) {
 		return EpochAfter(a, sealed, attestingTime)
 	}
-	return audit.EarliestEpoch(sealed)
+	return evidence.EarliestEpoch(sealed)
 }
 
 // EpochAfter returns the first epoch that is sure not to begin within the given time.
-func EpochAfter(a *audit.Accord, sealed uint64, wait time.Duration) uint64 {
-	epoch := audit.EarliestEpoch(sealed)
+func EpochAfter(a *wire.Accord, sealed uint64, wait time.Duration) uint64 {
+	epoch := evidence.EarliestEpoch(sealed)
 	for ; wait > 0; epoch++ {
 		wait -= a.At(epoch).Policy.Epoch.Duration
 	}
 	return epoch
 }
 
-func sameProfile(m audit.Model) func(audit.Model) bool {
+func sameProfile(m wire.Model) func(wire.Model) bool {
 	profile := m.Digest()
-	return func(other audit.Model) bool { return other.Digest() == profile }
+	return func(other wire.Model) bool { return other.Digest() == profile }
 }
 
 // Describe says in words what an amendment changes in the terms before it, and what that will interrupt. It is for a person
 // who is about to sign, so it leaves no change out. It returns a few sentences for each change, and none if there is none.
-func Describe(before *audit.Accord, m *audit.Amendment) []string {
+func Describe(before *wire.Accord, m *wire.Amendment) []string {
 	was, is := before.Terms, m.Terms
 	said := slices.Concat(describeModels(was.Models, is.Models, m.From), describeNodes(was.Nodes, is.Nodes, m.From))
 	for _, part := range []struct {
@@ -67,7 +68,7 @@ func Describe(before *audit.Accord, m *audit.Amendment) []string {
 	}
 	for _, key := range []struct {
 		name    string
-		was, is audit.Key
+		was, is wire.Key
 		effect  string
 	}{
 		{"The operator's key", was.Operator, is.Operator, "Later proposals need the new one."},
@@ -85,17 +86,17 @@ func Describe(before *audit.Accord, m *audit.Amendment) []string {
 	return said
 }
 
-func sameName(m, other audit.Model) bool { return m.Name == other.Name }
+func sameName(m, other wire.Model) bool { return m.Name == other.Name }
 
-func withoutTables(p audit.Policy) audit.Policy {
-	p.Compute, p.Schedule = audit.Compute{}, audit.Schedule{}
+func withoutTables(p wire.Policy) wire.Policy {
+	p.Compute, p.Schedule = wire.Compute{}, wire.Schedule{}
 	return p
 }
 
-func describeModels(was, is []audit.Model, from uint64) (said []string) {
+func describeModels(was, is []wire.Model, from uint64) (said []string) {
 	for _, m := range is {
 		same := sameProfile(m)
-		old := slices.IndexFunc(was, func(other audit.Model) bool { return sameName(m, other) })
+		old := slices.IndexFunc(was, func(other wire.Model) bool { return sameName(m, other) })
 		twin := cmp.Or(firstName(was, same), firstName(is, same))
 		var s string
 		switch {
@@ -104,7 +105,7 @@ func describeModels(was, is []audit.Model, from uint64) (said []string) {
 		case old < 0 && twin != m.Name:
 			s = fmt.Sprintf("From epoch %d, %s is an alias of %s.", from, m.Name, twin)
 		case old < 0:
-			s = fmt.Sprintf("From epoch %d, the model %s is declared, with %s.", from, m.Name, profileDifferences(audit.Profile{}, m.Profile))
+			s = fmt.Sprintf("From epoch %d, the model %s is declared, with %s.", from, m.Name, profileDifferences(wire.Profile{}, m.Profile))
 		case twin != m.Name:
 			s = fmt.Sprintf("From epoch %d, %s has a new profile, as an alias of %s.", from, m.Name, twin)
 		default:
@@ -124,7 +125,7 @@ func describeModels(was, is []audit.Model, from uint64) (said []string) {
 		said = append(said, s)
 	}
 	for _, m := range was {
-		if !slices.ContainsFunc(is, func(other audit.Model) bool { return sameName(m, other) }) {
+		if !slices.ContainsFunc(is, func(other wire.Model) bool { return sameName(m, other) }) {
 			said = append(said, fmt.Sprintf("From epoch %d, %s is withdrawn, and its requests get 404. Answers under way finish, and are still sampled.", from, m.Name))
 		}
 	}
@@ -132,7 +133,7 @@ func describeModels(was, is []audit.Model, from uint64) (said []string) {
 }
 
 // firstName returns the name of the first model that satisfies is, or "".
-func firstName(models []audit.Model, is func(audit.Model) bool) string {
+func firstName(models []wire.Model, is func(wire.Model) bool) string {
 	if i := slices.IndexFunc(models, is); i >= 0 {
 		return models[i].Name
 	}
@@ -140,7 +141,7 @@ func firstName(models []audit.Model, is func(audit.Model) bool) string {
 }
 
 // profileDifferences is like differences, but does not spell out the known answers.
-func profileDifferences(was, is audit.Profile) string {
+func profileDifferences(was, is wire.Profile) string {
 	sameAnswers := reflect.DeepEqual(was.KnownAnswers, is.KnownAnswers)
 	answers := fmt.Sprintf("%d new known answers", len(is.KnownAnswers))
 	was.KnownAnswers, is.KnownAnswers = nil, nil
@@ -152,28 +153,28 @@ func profileDifferences(was, is audit.Profile) string {
 }
 
 // whileDown says, for each role, what happens until a node whose key or address has changed is started again.
-var whileDown = map[audit.Role]string{
-	audit.Tap:     "its link serves nothing, and the gap counts against its budget",
-	audit.Gateway: "its links use their other gateways, or serve nothing if they have none",
-	audit.Vault:   "the other vaults do its work, and none of them should stop",
-	audit.Replica: "service goes on only if the other replicas are a majority",
-	audit.Checker: "verdicts need both of the other checkers",
-	audit.Office:  "draws and the console wait",
+var whileDown = map[wire.Role]string{
+	wire.Tap:     "its link serves nothing, and the gap counts against its budget",
+	wire.Gateway: "its links use their other gateways, or serve nothing if they have none",
+	wire.Vault:   "the other vaults do its work, and none of them should stop",
+	wire.Replica: "service goes on only if the other replicas are a majority",
+	wire.Checker: "verdicts need both of the other checkers",
+	wire.Office:  "draws and the console wait",
 }
 
 // onceRetired says, for each role that can be retired, when the node stops.
-var onceRetired = map[audit.Role]string{
-	audit.Tap:     "Its link closes then, so move its clients first.",
-	audit.Gateway: "It exits then, so its links must have another gateway running.",
-	audit.Vault:   "It takes no more writes, and exits once no draw can need its data. Nothing stops.",
+var onceRetired = map[wire.Role]string{
+	wire.Tap:     "Its link closes then, so move its clients first.",
+	wire.Gateway: "It exits then, so its links must have another gateway running.",
+	wire.Vault:   "It takes no more writes, and exits once no draw can need its data. Nothing stops.",
 }
 
-func describeNodes(was, is []audit.Node, from uint64) (said []string) {
-	named := func(name string) func(audit.Node) bool { return func(n audit.Node) bool { return n.Name == name } }
+func describeNodes(was, is []wire.Node, from uint64) (said []string) {
+	named := func(name string) func(wire.Node) bool { return func(n wire.Node) bool { return n.Name == name } }
 	for _, n := range is {
 		i := slices.IndexFunc(was, named(n.Name))
 		if i < 0 {
-			said = append(said, fmt.Sprintf("%s is added, with %s. Nothing stops.", n.Name, differences(audit.Node{Name: n.Name}, n)))
+			said = append(said, fmt.Sprintf("%s is added, with %s. Nothing stops.", n.Name, differences(wire.Node{Name: n.Name}, n)))
 		} else if d := differences(was[i], n); was[i].Key != n.Key || was[i].Addr != n.Addr || was[i].Public != n.Public {
 			said = append(said, fmt.Sprintf("%s gets %s. It exits as soon as it hears of this. Until it is started again, %s.", n.Name, d, whileDown[n.Role]))
 		} else if d != "" {

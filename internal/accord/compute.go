@@ -3,15 +3,15 @@ package accord
 import (
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Shapes of idle work. Each makes a unit that takes its kind of hardware well under a tenth of a second.
 var (
 	// CoreShape suits a processor core: the activations stay in its cache, and making the weights is 2% of the work.
-	CoreShape = audit.IdleShape{Rows: 256, Width: 1024, Steps: 32}
+	CoreShape = wire.IdleShape{Rows: 256, Width: 1024, Steps: 32}
 	// gpuShape has been worked out on paper only.
-	gpuShape = audit.IdleShape{Rows: 2048, Width: 16384, Steps: 128}
+	gpuShape = wire.IdleShape{Rows: 2048, Width: 16384, Steps: 128}
 )
 
 // fastestCore is a rate that lies between those of processor cores and those of GPUs.
@@ -21,10 +21,10 @@ const fastestCore = 10e12
 //
 // The budget has no default. Whatever an honest operator leaves unexplained, a cheat can train with, so the parties must
 // measure that on their own hardware, as docs/compute.md shows. Answers explain nothing unless they also set a ServedCap.
-func RealCompute(accelerators uint32, rate uint64, budget float64) audit.Compute {
+func RealCompute(accelerators uint32, rate uint64, budget float64) wire.Compute {
 	shape := CoreShape
 	if rate > fastestCore {
 		shape = gpuShape
 	}
-	return audit.Compute{Accelerators: accelerators, Rate: rate, Idle: shape, Expiry: audit.Duration{Duration: 10 * time.Second}, Budget: budget}
+	return wire.Compute{Accelerators: accelerators, Rate: rate, Idle: shape, Expiry: wire.Duration{Duration: 10 * time.Second}, Budget: budget}
 }

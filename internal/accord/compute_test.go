@@ -5,24 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func TestComputeIsSetLineByLineAndAnAmendmentShowsEachChange(t *testing.T) {
-	var before, after audit.Terms
+	var before, after wire.Terms
 	for _, line := range []string{"accelerators=8", "rate=1000000000000000", "expiry=2s", "budget=0.05", "idle.rows=4096", "idle.width=8192", "idle.steps=256"} {
 		err := SetPolicy(&before.Policy, "compute."+line)
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	want := audit.Compute{Accelerators: 8, Rate: 1e15, Expiry: audit.Duration{Duration: 2 * time.Second}, Budget: 0.05, Idle: audit.IdleShape{Rows: 4096, Width: 8192, Steps: 256}}
+	want := wire.Compute{Accelerators: 8, Rate: 1e15, Expiry: wire.Duration{Duration: 2 * time.Second}, Budget: 0.05, Idle: wire.IdleShape{Rows: 4096, Width: 8192, Steps: 256}}
 	if before.Policy.Compute != want {
 		t.Fatalf("got %+v", before.Policy.Compute)
 	}
 	after.Policy.Compute = want
 	after.Policy.Compute.Accelerators, after.Policy.Compute.Idle.Steps = 7, 128
-	changes := Describe(&audit.Accord{Terms: before}, &audit.Amendment{From: 2, Terms: after})
+	changes := Describe(&wire.Accord{Terms: before}, &wire.Amendment{From: 2, Terms: after})
 	if len(changes) != 1 || !strings.Contains(changes[0], "accelerators 7 (was 8)") || !strings.Contains(changes[0], "steps = 128") {
 		t.Errorf("the changes are %q", changes)
 	}

@@ -5,37 +5,37 @@ import (
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // retire adds a key that is being replaced to s.Retired, unless the key is zero.
-func retire(s *Secrets, secret audit.Key) {
-	if secret != (audit.Key{}) {
+func retire(s *config.Secrets, secret wire.Key) {
+	if secret != (wire.Key{}) {
 		s.Retired = append(s.Retired, secret)
 	}
 }
 
 // SaveSecrets writes a key file, which must not exist yet.
-func SaveSecrets(s Secrets, path string) error { return config.Create(path, s, 0o600) }
+func SaveSecrets(s config.Secrets, path string) error { return config.Create(path, s, 0o600) }
 
 // NewSecret returns 32 random bytes.
-func NewSecret() (k audit.Key) {
+func NewSecret() (k wire.Key) {
 	rand.Read(k[:])
 	return k
 }
 
 // NewDrawKey makes the office's VRF key.
-func NewDrawKey() (secret, public audit.Key) {
+func NewDrawKey() (secret, public wire.Key) {
 	k := vrf.GenerateKey()
-	return audit.Key(k.Bytes()), audit.Key(k.PublicKey().Bytes())
+	return wire.Key(k.Bytes()), wire.Key(k.PublicKey().Bytes())
 }
 
 // NewOpeningKey makes the secret that the checkers share, and its two public keys. The operator encrypts the samples that it
 // reveals to the first, and the second verifies the checkers' half of a draw.
-func NewOpeningKey() (secret, opening, draw audit.Key) {
+func NewOpeningKey() (secret, opening, draw wire.Key) {
 	secret = NewSecret()
-	return secret, config.PublicOpeningKey(secret), config.PublicDrawKey(Secrets{Opening: secret}.CheckersDraw())
+	return secret, publicOpeningKey(secret), publicDrawKey(CheckersDrawKey(config.Secrets{Opening: secret}))
 }
 
 // OperatorName is the name under which the operator's own keys are stored, as if it were a node. The

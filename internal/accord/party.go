@@ -15,8 +15,8 @@ import (
 	"filippo.io/age/agessh"
 	"golang.org/x/crypto/ssh"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the steps by which parties that distrust each other set up an accord, without any of them
@@ -27,13 +27,13 @@ import (
 //     reveals ([ShareOpeningKey]). Each checker adds that key to its own file ([AcceptOpeningKey]).
 //  3. Anybody puts the public keys into the terms ([Assemble]).
 //
-// When a node starts, it checks its secrets against the result ([Secrets.Identify]).
+// When a node starts, it checks its secrets against the result ([config.Secrets.Identify]).
 
 // Public is the contents of NAME.pub, the file of public keys that a party hands over to be put in the
 // accord.
 type Public struct {
-	Key  audit.Key `toml:"key"`
-	Draw audit.Key `toml:"draw,omitzero"` // only in the office's file and in opening.pub
+	Key  wire.Key `toml:"key"`
+	Draw wire.Key `toml:"draw,omitzero"` // only in the office's file and in opening.pub
 }
 
 // openingName names the files of the checkers' opening key: opening.pub and opening.age.
@@ -46,30 +46,30 @@ const openingName = "opening"
 //
 // To replace a node's keys, pass its old ones as previous. The new file then keeps the secrets that are
 // still needed for earlier epochs. Otherwise pass the zero value.
-func Keygen(dir, name string, previous Secrets) error {
+func Keygen(dir, name string, previous config.Secrets) error {
 	s, public := previous, Public{}
 	s.Signing = NewSecret()
 	role, _, _ := strings.Cut(name, "-")
-	switch audit.Role(role) {
+	switch wire.Role(role) {
 	case OperatorName:
 		s.Retention = cmp.Or(s.Retention, NewSecret())
-	case audit.Gateway, audit.Vault:
-		if s.Retention != (audit.Key{}) {
+	case wire.Gateway, wire.Vault:
+		if s.Retention != (wire.Key{}) {
 			break
 		}
-		operator, err := LoadSecrets(filepath.Join(dir, OperatorName+".key"))
+		operator, err := config.LoadSecrets(filepath.Join(dir, OperatorName+".key"))
 		if err != nil {
 			return fmt.Errorf("%s needs the operator's key to be made first: %w", name, err)
 		}
 		copyRetention(&s, operator)
-	case audit.Office:
+	case wire.Office:
 		retire(&s, s.Draw)
 		s.Draw, public.Draw = NewDrawKey()
-	case audit.Tap, audit.Replica, audit.Checker:
-	case audit.Replayer:
+	case wire.Tap, wire.Replica, wire.Checker:
+	case wire.Replayer:
 		return errors.New(`a replayer's key is made from its checker's: run "tapseal keys replayer"`)
 	default:
-		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, audit.Roles)
+		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, wire.Roles)
 	}
 	public.Key = s.Public()
 	if err := SaveSecrets(s, filepath.Join(dir, name+".key")); err != nil {
@@ -114,9 +114,9 @@ func ShareOpeningKey(dir string, checkers []string) error {
 }
 
 // AcceptOpeningKey decrypts an opening.age, and adds the opening key to a checker's key file. Anybody
-// could have made the encrypted file, so [Secrets.Identify] later checks the key against the accord.
+// could have made the encrypted file, so [config.Secrets.Identify] later checks the key against the accord.
 func AcceptOpeningKey(keyFile, encryptedFile string) error {
-	s, err := LoadSecrets(keyFile)
+	s, err := config.LoadSecrets(keyFile)
 	if err != nil {
 		return err
 	}
@@ -142,13 +142,13 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 
 // Assemble fills in the terms' public keys from the .pub files in dir, and gives the terms a random
 // nonce. The error lists every file that is missing.
-func Assemble(t *audit.Terms, dir string) error {
+func Assemble(t *wire.Terms, dir string) error {
 	var errs []error
 	load := func(name string) (public Public) {
 		errs = append(errs, config.Read(filepath.Join(dir, name+".pub"), &public))
 		return public
 	}
-	t.Nonce, t.Operator = audit.Hash(NewSecret()), load(OperatorName).Key
+	t.Nonce, t.Operator = wire.Hash(NewSecret()), load(OperatorName).Key
 	checkers := load(openingName)
 	t.OpeningKey, t.CheckersDrawKey = checkers.Key, checkers.Draw
 	for i, n := range t.Nodes {

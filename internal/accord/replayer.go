@@ -3,7 +3,8 @@ package accord
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the key of a checker's replayers. Replayers run large engines on hostile prompts, often on many
@@ -15,11 +16,11 @@ import (
 
 // WriteReplayerKey reads a checker's key file, and writes the key file of its replayers.
 func WriteReplayerKey(checkerFile, out string) error {
-	s, err := LoadSecrets(checkerFile)
+	s, err := config.LoadSecrets(checkerFile)
 	if err != nil {
 		return err
 	}
-	if s.Opening == (audit.Key{}) {
+	if s.Opening == (wire.Key{}) {
 		return fmt.Errorf(`%s has no opening key: give a checker's key file, after "tapseal keys accept"`, checkerFile)
 	}
 	return SaveSecrets(s.Replayer(), out)

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the three steps by which the operator rotates the retention key, as changes to its key files.
@@ -19,33 +19,33 @@ import (
 // repeated, so one that was interrupted is simply run again.
 
 // RetentionKeys returns every key that stored data may be under, beginning with the one that gateways encrypt with.
-func RetentionKeys(s Secrets) []audit.Key {
-	keys := append([]audit.Key{s.Retention}, s.OldRetention...)
-	if s.NextRetention != (audit.Key{}) {
+func RetentionKeys(s config.Secrets) []wire.Key {
+	keys := append([]wire.Key{s.Retention}, s.OldRetention...)
+	if s.NextRetention != (wire.Key{}) {
 		keys = append(keys, s.NextRetention)
 	}
 	return keys
 }
 
 // AddRetentionKey makes the next retention key, unless there is one already.
-func AddRetentionKey(s *Secrets) {
-	if s.NextRetention == (audit.Key{}) {
+func AddRetentionKey(s *config.Secrets) {
+	if s.NextRetention == (wire.Key{}) {
 		s.NextRetention = NewSecret()
 	}
 }
 
 // UseNextRetentionKey makes the next key, if there is one, the key that gateways encrypt with.
-func UseNextRetentionKey(s *Secrets) {
-	if s.NextRetention != (audit.Key{}) {
+func UseNextRetentionKey(s *config.Secrets) {
+	if s.NextRetention != (wire.Key{}) {
 		s.OldRetention = append(slices.Clip(s.OldRetention), s.Retention)
-		s.Retention, s.NextRetention = s.NextRetention, audit.Key{}
+		s.Retention, s.NextRetention = s.NextRetention, wire.Key{}
 	}
 }
 
 // DropOldRetentionKeys forgets the keys that were used before the present one.
-func DropOldRetentionKeys(s *Secrets) { s.OldRetention = nil }
+func DropOldRetentionKeys(s *config.Secrets) { s.OldRetention = nil }
 
-func copyRetention(s *Secrets, from Secrets) {
+func copyRetention(s *config.Secrets, from config.Secrets) {
 	s.Retention, s.NextRetention, s.OldRetention = from.Retention, from.NextRetention, from.OldRetention
 }
 
@@ -53,12 +53,12 @@ func copyRetention(s *Secrets, from Secrets) {
 //
 // It changes nothing if a node has a key that operator.key lacks, and that may still be needed. That happens when
 // operator.key is an old copy. The exception is a node's old keys, which an interrupted step may have left behind.
-func ChangeRetentionKeys(dir string, nodes []string, step func(*Secrets)) error {
+func ChangeRetentionKeys(dir string, nodes []string, step func(*config.Secrets)) error {
 	names := append([]string{OperatorName}, nodes...)
 	path := func(name string) string { return filepath.Join(dir, name+".key") }
-	files := make([]Secrets, len(names))
+	files := make([]config.Secrets, len(names))
 	for i, name := range names {
-		s, err := LoadSecrets(path(name))
+		s, err := config.LoadSecrets(path(name))
 		if err != nil {
 			return fmt.Errorf("a rotation needs the key files of the operator and of all its nodes: %w", err)
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tapseal/tapseal/core/config"
 )
 
 func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T) {
@@ -17,18 +19,18 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 		}
 	}
 	path := func(name string) string { return filepath.Join(dir, name+".key") }
-	load := func(name string) Secrets {
-		s, err := LoadSecrets(path(name))
+	load := func(name string) config.Secrets {
+		s, err := config.LoadSecrets(path(name))
 		check(err)
 		return s
 	}
 	for _, name := range append([]string{OperatorName}, nodes...) {
-		check(Keygen(dir, name, Secrets{}))
+		check(Keygen(dir, name, config.Secrets{}))
 	}
 	oldOperator, vault := load(OperatorName), load("vault-0")
 
 	for i, step := range []struct {
-		apply   func(*Secrets)
+		apply   func(*config.Secrets)
 		keys    int
 		usesOld bool
 	}{{AddRetentionKey, 2, true}, {UseNextRetentionKey, 2, false}, {DropOldRetentionKeys, 1, false}} {
@@ -39,7 +41,7 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 			t.Fatalf("step %d leaves %d keys, or encrypts with the wrong one", i, len(want))
 		}
 		added := "vault-" + string(rune('1'+i))
-		check(Keygen(dir, added, Secrets{}))
+		check(Keygen(dir, added, config.Secrets{}))
 		for _, name := range []string{OperatorName, "gateway-0", "vault-0", added} {
 			if !slices.Equal(RetentionKeys(load(name)), want) {
 				t.Errorf("after step %d, %s has other keys", i, name)

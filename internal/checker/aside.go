@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file retries the replays that failed. A replay may keep failing, say because an engine is down or crashes on one
@@ -35,19 +35,19 @@ const (
 // A replayError is the failure of a replay, as opposed to a failure to fetch its opening.
 type replayError struct {
 	error
-	profile audit.Hash
+	profile wire.Hash
 }
 
 // A blobID names one blob of one epoch.
 type blobID struct {
 	epoch uint64
-	hash  audit.Hash
+	hash  wire.Hash
 }
 
 // A failedBlob is an opening whose replay failed, with the challenges that wait for it.
 type failedBlob struct {
-	reveals     []audit.Reveal
-	profile     audit.Hash
+	reveals     []wire.Reveal
+	profile     wire.Hash
 	wait        time.Duration // before the attempt that is due next
 	due         time.Time
 	retrying    bool
@@ -61,7 +61,7 @@ type asideList struct {
 }
 
 // add sets a challenge aside.
-func (l *asideList) add(reveal audit.Reveal, profile audit.Hash) {
+func (l *asideList) add(reveal wire.Reveal, profile wire.Hash) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	id := blobID{reveal.Epoch, reveal.Blob}
@@ -76,7 +76,7 @@ func (l *asideList) add(reveal audit.Reveal, profile audit.Hash) {
 //
 // While no replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is
 // how the checker finds that the other two have decided the epoch, and forgets the blob.
-func (l *asideList) takeDue(failedAgain bool, offered func(profile audit.Hash) bool) (due []audit.Reveal) {
+func (l *asideList) takeDue(failedAgain bool, offered func(profile wire.Hash) bool) (due []wire.Reveal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
@@ -89,7 +89,7 @@ func (l *asideList) takeDue(failedAgain bool, offered func(profile audit.Hash) b
 }
 
 // failed puts the next retry of a reveal's blob off for longer. ran says that a slot took the job.
-func (l *asideList) failed(reveal audit.Reveal, ran bool) {
+func (l *asideList) failed(reveal wire.Reveal, ran bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
@@ -99,7 +99,7 @@ func (l *asideList) failed(reveal audit.Reveal, ran bool) {
 }
 
 // remove forgets a reveal's blob, and returns all the reveals that were waiting for it.
-func (l *asideList) remove(reveal audit.Reveal) []audit.Reveal {
+func (l *asideList) remove(reveal wire.Reveal) []wire.Reveal {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	id := blobID{reveal.Epoch, reveal.Blob}
@@ -132,7 +132,7 @@ func (c *checker) retryQueue(ctx context.Context, failedAgain bool, retriers int
 	room, epochs := semaphore.NewWeighted(retriers), new(epochCache)
 	for sleep.For(ctx, firstRetry) {
 		due := c.aside.takeDue(failedAgain, c.pool.offers)
-		slices.SortFunc(due, func(a, b audit.Reveal) int { return cmp.Compare(a.Epoch, b.Epoch) }) // so that each draw is fetched once
+		slices.SortFunc(due, func(a, b wire.Reveal) int { return cmp.Compare(a.Epoch, b.Epoch) }) // so that each draw is fetched once
 		for _, reveal := range due {
 			ch, err := c.challenge(ctx, epochs, &reveal)
 			if err == nil {
@@ -158,7 +158,7 @@ func (c *checker) endRetry(ctx context.Context, ch challenge, rs rulings, err er
 		for _, reveal := range c.aside.remove(ch.reveal) {
 			c.cast(ctx, reveal, rs.on(ch.drawn.Samples[reveal.Index]))
 		}
-	case errors.Is(err, ledger.ErrFrozen): // the other two checkers have decided the whole epoch
+	case errors.Is(err, quorum.ErrFrozen): // the other two checkers have decided the whole epoch
 		c.aside.remove(ch.reveal)
 	case ctx.Err() == nil:
 		c.fault(err)

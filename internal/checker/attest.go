@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file tells the ledger which models this checker can replay (see [audit.Attestation]). It can replay a model if a
+// This file tells the ledger which models this checker can replay (see [wire.Attestation]). It can replay a model if a
 // replayer offers it a slot for that model's profile, which a replayer does only while it gives the known answers.
 
 // attestEvery is how often a checker compares its attestations with its slots.
@@ -19,7 +19,7 @@ const attestEvery = 50 * time.Millisecond
 
 // followAttestations keeps c.attestations up to date until ctx ends.
 func (c *checker) followAttestations(ctx context.Context) {
-	c.ledger.FollowAttestations(ctx, func(ts audit.Attestations) { c.attestations.Store(&ts) })
+	c.ledger.FollowAttestations(ctx, func(ts wire.Attestations) { c.attestations.Store(&ts) })
 }
 
 // attest keeps the checker's attestations true until ctx ends.
@@ -28,7 +28,7 @@ func (c *checker) followAttestations(ctx context.Context) {
 // replayers have lacked the profile for longer than Policy.Overdue, so that a quick restart of an engine does not stop
 // the model. While no replayer is connected, it knows nothing about their engines, and leaves its attestations as they are.
 func (c *checker) attest(ctx context.Context) {
-	lackedSince := map[audit.Hash]time.Time{}
+	lackedSince := map[wire.Hash]time.Time{}
 	for sleep.For(ctx, attestEvery) {
 		a, known := c.self.Accord(), c.attestations.Load()
 		if known == nil {
@@ -42,14 +42,14 @@ func (c *checker) attest(ctx context.Context) {
 			unable := time.Since(lackedSince[profile]) > a.Policy.Overdue.Duration
 			last := known.Latest(profile, c.self.Name)
 			if able && !last.Able || unable && last.Able {
-				c.submitAttestation(ctx, &audit.Attestation{Profile: profile, Version: last.Version + 1, Able: able})
+				c.submitAttestation(ctx, &wire.Attestation{Profile: profile, Version: last.Version + 1, Able: able})
 			}
 		}
 	}
 }
 
 // submitAttestation makes one attempt to write an attestation. If that fails, the next round of attest tries again.
-func (c *checker) submitAttestation(ctx context.Context, t *audit.Attestation) {
+func (c *checker) submitAttestation(ctx context.Context, t *wire.Attestation) {
 	c.self.Sign(t)
 	results, err := c.ledger.Submit(ctx, t)
 	if err == nil {

@@ -28,7 +28,7 @@
 //   - Replayers may come and go at any time, and never see the text that they must reproduce. Their key
 //     can neither vote nor decrypt.
 //   - A vote for a match has a tag that only a replay gives, by which the other checkers can tell that there
-//     was one (see [audit.LazyVoters]).
+//     was one (see [evidence.LazyVoters]).
 //
 // Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
 // replayer.go are the two ends of a replay, and aside.go retries those that fail. attest.go tells the
@@ -49,12 +49,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/monitor"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -76,7 +79,7 @@ const voteEvery = 200 * time.Millisecond
 // Options change what a checker does.
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
-	Vote func(audit.Vote) audit.Vote
+	Vote func(evidence.Vote) evidence.Vote
 
 	// Skip, if set, picks the challenges on which the checker votes for a match without replaying. It too is for drills.
 	Skip func(epoch uint64, index uint32) bool
@@ -96,9 +99,9 @@ type checker struct {
 	aside    asideList
 	fetching *semaphore.Weighted // limited to fetchers
 	openings *semaphore.Weighted // limited to openingBytes
-	votes    chan *audit.Vote    // signed votes that wait for submit
+	votes    chan *evidence.Vote // signed votes that wait for submit
 
-	attestations atomic.Pointer[audit.Attestations] // of all the checkers; nil until the ledger has answered
+	attestations atomic.Pointer[wire.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
 	voted                     func(outcome string) // adds one to a metric
@@ -114,7 +117,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		aside:    asideList{blobs: map[blobID]*failedBlob{}},
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),
-		votes:    make(chan *audit.Vote, ledger.MaxBatch),
+		votes:    make(chan *evidence.Vote, quorum.MaxBatch),
 	}
 	c.registerMetrics()
 	templates, err := readTemplates(o.Probes)
@@ -153,7 +156,7 @@ func (c *checker) take(ctx context.Context) {
 	defer wg.Wait()
 	room, epochs := semaphore.NewWeighted(window), new(epochCache)
 	for queue := c.ledger.Unvoted(); ctx.Err() == nil; {
-		reveals, _ := retry(ctx, c, func() ([]audit.Reveal, error) { return queue.Next(ctx) })
+		reveals, _ := retry(ctx, c, func() ([]wire.Reveal, error) { return queue.Next(ctx) })
 		for _, reveal := range reveals {
 			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, epochs, &reveal) })
 			if !ok || room.Acquire(ctx, 1) != nil {
@@ -174,8 +177,8 @@ type epochCache struct{ states []*epochState }
 
 // An epochState caches an epoch's verified draw, and the judgments of the blobs that its reveals name.
 type epochState struct {
-	drawn *ledger.Challenges
-	blobs map[audit.Hash]*judgment // only the cache's goroutine uses the map
+	drawn *quorum.Challenges
+	blobs map[wire.Hash]*judgment // only the cache's goroutine uses the map
 }
 
 // A judgment is the result of judging one blob. All the challenges whose reveals name the blob share
@@ -189,14 +192,14 @@ type judgment struct {
 
 // A challenge is a reveal that the ledger has recorded, with the draw that the reveal answers.
 type challenge struct {
-	drawn    *ledger.Challenges
-	reveal   audit.Reveal
+	drawn    *quorum.Challenges
+	reveal   wire.Reveal
 	judgment *judgment
 }
 
 // challenge pairs a reveal with its epoch's draw and its blob's judgment. It fetches the draw if that
 // is not cached.
-func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *audit.Reveal) (challenge, error) {
+func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *wire.Reveal) (challenge, error) {
 	i := slices.IndexFunc(epochs.states, func(e *epochState) bool { return e.drawn.Draw.Epoch == reveal.Epoch })
 	if i < 0 {
 		drawn, err := c.ledger.Challenges(ctx, reveal.Epoch) // checks the root, the draw and each proof
@@ -206,12 +209,12 @@ func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *aud
 		if len(epochs.states) == keptEpochs {
 			epochs.states = slices.Delete(epochs.states, 0, 1)
 		}
-		epochs.states = append(epochs.states, &epochState{drawn, map[audit.Hash]*judgment{}})
+		epochs.states = append(epochs.states, &epochState{drawn, map[wire.Hash]*judgment{}})
 		i = len(epochs.states) - 1
 	}
 	e := epochs.states[i]
 	if int(reveal.Index) >= len(e.drawn.Samples) {
-		return challenge{}, fmt.Errorf("%w: epoch %d has no challenge %d", ledger.ErrRejected, reveal.Epoch, reveal.Index)
+		return challenge{}, fmt.Errorf("%w: epoch %d has no challenge %d", quorum.ErrRejected, reveal.Epoch, reveal.Index)
 	}
 	if e.blobs[reveal.Blob] == nil {
 		e.blobs[reveal.Blob] = new(judgment)
@@ -222,11 +225,11 @@ func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *aud
 // vote decides a challenge and casts its vote, or sets it aside if its replay failed.
 func (c *checker) vote(ctx context.Context, ch challenge) {
 	if ch.reveal.Missed() {
-		c.cast(ctx, ch.reveal, decision{reason: audit.DeadlinePassed})
+		c.cast(ctx, ch.reveal, decision{reason: evidence.DeadlinePassed})
 		return
 	}
 	if c.Skip != nil && c.Skip(ch.reveal.Epoch, ch.reveal.Index) {
-		c.cast(ctx, ch.reveal, decision{reason: audit.Replayed})
+		c.cast(ctx, ch.reveal, decision{reason: evidence.Replayed})
 		return
 	}
 	j, ok := retry(ctx, c, func() (*judgment, error) { return c.decide(ctx, ch) })
@@ -238,8 +241,8 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 }
 
 // cast signs a vote on a reveal, and queues it for submit.
-func (c *checker) cast(ctx context.Context, reveal audit.Reveal, d decision) {
-	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason, Model: d.model}
+func (c *checker) cast(ctx context.Context, reveal wire.Reveal, d decision) {
+	vote := evidence.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason, Model: d.model}
 	if d.trace != nil {
 		vote.Tags = d.trace.Tags(c.self.Accord(), vote.Epoch, vote.Index, c.self.Name)
 	}
@@ -280,7 +283,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	}
 	defer release()
 	a := ch.drawn.Accord
-	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
+	return judge(a, accord.SecretsAt(c.self.Secrets, a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j, confirm)
@@ -289,7 +292,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 
 // fetch reserves memory for a reveal's blob and downloads it. The caller must call release when it has
 // finished with the blob.
-func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte, release func(), err error) {
+func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, release func(), err error) {
 	if err := c.fetching.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
@@ -326,10 +329,10 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 // A vote that is rejected is sent again. The replicas refuse it for as long as they lack the certificate of its reveal, which a
 // liar may have shown only to the checkers.
 func (c *checker) submit(ctx context.Context) {
-	var rejected []audit.Fact
+	var rejected []wire.Fact
 	var again <-chan time.Time
 	for {
-		var batch []audit.Fact
+		var batch []wire.Fact
 		select {
 		case vote := <-c.votes:
 			batch = append(batch, vote)
@@ -345,18 +348,18 @@ func (c *checker) submit(ctx context.Context) {
 		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
 			if err == nil {
-				c.voted(batch[i].(*audit.Vote).Reason.Outcome().String())
-			} else if !errors.Is(err, ledger.ErrFrozen) {
+				c.voted(batch[i].(*evidence.Vote).Reason.Outcome().String())
+			} else if !errors.Is(err, quorum.ErrFrozen) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
-			if errors.Is(err, ledger.ErrRejected) {
+			if errors.Is(err, quorum.ErrRejected) {
 				rejected = append(rejected, batch[i])
 			}
 		}
 		if rejected != nil && again == nil {
 			again = time.After(time.Second)
 		}
-		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
+		if len(c.votes)+len(batch) < quorum.MaxBatch/2 {
 			sleep.For(ctx, voteEvery)
 		}
 	}
@@ -367,11 +370,11 @@ func (c *checker) submit(ctx context.Context) {
 func retry[T any](ctx context.Context, c *checker, do func() (T, error)) (none T, ok bool) {
 	for pause := 20 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 2*time.Second) {
 		value, err := do()
-		if err == nil || ctx.Err() != nil || errors.Is(err, ledger.ErrFrozen) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, quorum.ErrFrozen) {
 			return value, err == nil
 		}
 		c.fault(err)
-		if errors.Is(err, ledger.ErrRejected) {
+		if errors.Is(err, quorum.ErrRejected) {
 			break
 		}
 		sleep.For(ctx, pause)

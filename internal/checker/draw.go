@@ -5,12 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
-// This file makes the checkers' half of each draw (see [audit.Draw]). All three hold the same key, and it gives only one
+// This file makes the checkers' half of each draw (see [wire.Draw]). All three hold the same key, and it gives only one
 // result. So one running checker is enough, and one that lies can neither change the samples nor hold them up.
 
 // drawPause is the least time from one offer of a half to the next, which keeps a lying replica from making the checker spin.
@@ -32,12 +34,12 @@ func (c *checker) draw(ctx context.Context) {
 // offerNextDraw waits for an epoch that is published and not drawn, offers its half, and waits for the draw. Each of the
 // waits is short, and its end is a timeout.
 func (c *checker) offerNextDraw(ctx context.Context, replicas *ledger.Client) error {
-	await := func(done func(ledger.Status) bool) (ledger.Status, error) {
-		ctx, cancel := context.WithTimeout(ctx, 2*ledger.PollHold)
+	await := func(done func(quorum.Status) bool) (quorum.Status, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*quorum.PollHold)
 		defer cancel()
 		return replicas.Await(ctx, done)
 	}
-	status, err := await(func(s ledger.Status) bool { return s.Published > s.Drawn })
+	status, err := await(func(s quorum.Status) bool { return s.Published > s.Drawn })
 	if err != nil {
 		return err
 	}
@@ -46,11 +48,11 @@ func (c *checker) offerNextDraw(ctx context.Context, replicas *ledger.Client) er
 		return err
 	}
 	a, seal := c.self.Accord(), &published.Seal
-	half, err := audit.NewDraw(a, seal, c.self.Secrets.For(a.At(seal.Epoch)).CheckersDraw())
+	half, err := evidence.NewDraw(a, seal, accord.CheckersDrawKey(accord.SecretsAt(c.self.Secrets, a.At(seal.Epoch))))
 	if err != nil {
 		return err
 	}
 	go replicas.OfferDraw(ctx, half) // A paused replica must not delay the next epoch.
-	_, err = await(func(s ledger.Status) bool { return s.Drawn >= seal.Epoch })
+	_, err = await(func(s quorum.Status) bool { return s.Drawn >= seal.Epoch })
 	return err
 }

@@ -4,18 +4,19 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file checks idle work. An opening of a seed has the results of up to [link.SeedUnits] units, but each sample falls in
 // just one of them, and only that one is computed again. So a checker's cost follows the samples, and not the capacity.
 
 // judgeIdle decides every sample that falls in a seed. The opening must have been verified.
-func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay replayFunc) (rulings, error) {
+func judgeIdle(drawn *quorum.Challenges, opening *link.JointOpening, replay replayFunc) (rulings, error) {
 	named := opening.Prefixes[0].Index
 	lane, record := drawn.Samples[named].Lane, &drawn.Proofs[named].Record
 	results := link.IdleResults(opening.Answer.Metadata)
@@ -24,7 +25,7 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 	job := &inference.Job{Exchange: opening.Exchange, Profile: inference.IdleProfile}
 	unitAt := map[uint64]uint32{} // by a sample's position
 	for _, s := range drawn.Samples {
-		if s.By == audit.ByCredit && s.Lane == lane && s.Holds(record) {
+		if s.By == wire.ByCredit && s.Lane == lane && s.Holds(record) {
 			unitAt[s.Position] = uint32(inference.DrawnUnit(s, record, done))
 			job.Units = append(job.Units, unitAt[s.Position])
 		}
@@ -53,11 +54,11 @@ func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay repl
 	var rs rulings
 	for position, unit := range unitAt {
 		i, _ := slices.BinarySearch(job.Units, unit)
-		d := decision{reason: audit.WorkDiffers}
+		d := decision{reason: evidence.WorkDiffers}
 		if matches(replayed, i) {
-			d = decision{reason: audit.Replayed, trace: &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.hashes[i].Text}}
+			d = decision{reason: evidence.Replayed, trace: &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.hashes[i].Text}}
 		}
-		rs = append(rs, ruling{lane, audit.ByCredit, position, position + 1, d})
+		rs = append(rs, ruling{lane, wire.ByCredit, position, position + 1, d})
 	}
 	return rs, nil
 }

@@ -4,25 +4,26 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // judgeByCredit commits o with ten microseconds of credit for each wanted vote, draws the middle of each ten, and returns
 // the decisions.
-func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (reasons []audit.Reason, traces []*audit.Trace) {
+func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (reasons []evidence.Reason, traces []*evidence.Trace) {
 	const earlier = 500
 	record := b.committed(o)
-	record.Credit, record.Totals = 10*uint64(samples), audit.Totals{Exchanges: 1, Credit: earlier + 10*uint64(samples)}
-	drawn := &ledger.Challenges{Draw: &audit.Draw{Epoch: 1}}
+	record.Credit, record.Totals = 10*uint64(samples), wire.Totals{Exchanges: 1, Credit: earlier + 10*uint64(samples)}
+	drawn := &quorum.Challenges{Draw: &wire.Draw{Epoch: 1}}
 	for i := range samples {
-		drawn.Samples = append(drawn.Samples, audit.Sample{Epoch: 1, Index: uint32(i), By: audit.ByCredit, Position: earlier + 10*uint64(i) + 5})
-		drawn.Proofs = append(drawn.Proofs, audit.Proof{Record: *record})
+		drawn.Samples = append(drawn.Samples, wire.Sample{Epoch: 1, Index: uint32(i), By: wire.ByCredit, Position: earlier + 10*uint64(i) + 5})
+		drawn.Proofs = append(drawn.Proofs, wire.Proof{Record: *record})
 	}
 	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawn, b.blob(drawn.Samples[0], o), replay)
 	if err != nil {
@@ -37,7 +38,7 @@ func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (r
 func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	b := newBench(t)
 	seed := func(salt byte) (*link.Opening, inference.IdleWork) {
-		o := &link.Opening{Exchange: link.Exchange{TextSalt: audit.Salt{salt}, Request: link.SeedRequest(nodetest.Compute().Idle)}}
+		o := &link.Opening{Exchange: link.Exchange{TextSalt: wire.Salt{salt}, Request: link.SeedRequest(nodetest.Compute().Idle)}}
 		work, _ := inference.IdleWorkOf(&o.Exchange)
 		return o, work
 	}
@@ -45,7 +46,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 	_, old := seed(2)
 	var results link.IdleResults
 	results.Set(0, idle.Compute(work.Shape, work.Seed(0)))
-	results.Set(1, audit.Hash{1})                          // made up
+	results.Set(1, wire.Hash{1})                           // made up
 	results.Set(4, idle.Compute(work.Shape, work.Seed(0))) // claimed twice
 	results.Set(5, idle.Compute(work.Shape, old.Seed(5)))  // from an old seed
 	results.Set(900, idle.Compute(work.Shape, work.Seed(900)))
@@ -61,7 +62,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 		}
 		return replayIdle(t.Context(), idle.CPU{}, j)
 	})
-	want := []audit.Reason{audit.Replayed, audit.WorkDiffers, audit.WorkDiffers, audit.WorkDiffers, audit.Replayed}
+	want := []evidence.Reason{evidence.Replayed, evidence.WorkDiffers, evidence.WorkDiffers, evidence.WorkDiffers, evidence.Replayed}
 	if !slices.Equal(reasons, want) || confirmed != 1 {
 		t.Fatalf("the votes are %v, after %d confirmed replays", reasons, confirmed)
 	}
@@ -75,7 +76,7 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 		}
 		return replayIdle(t.Context(), idle.CPU{}, j)
 	})
-	if reasons[0] != audit.WorkDiffers { // the middle one
+	if reasons[0] != evidence.WorkDiffers { // the middle one
 		t.Errorf("the vote is %q", reasons[0])
 	}
 }
@@ -85,12 +86,12 @@ func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
 func TestACachedAnswerDoesNotVerifyItsCredit(t *testing.T) {
 	b, o := newBench(t), served(model.Named("nano"))
 	reasons, _ := b.judgeByCredit(o, 2, b.replay)
-	if !slices.Equal(reasons, []audit.Reason{audit.Replayed, audit.Replayed}) {
+	if !slices.Equal(reasons, []evidence.Reason{evidence.Replayed, evidence.Replayed}) {
 		t.Errorf("a fresh answer gets %v", reasons)
 	}
 	o.Exchange.TextSalt[31]++
 	reasons, _ = b.judgeByCredit(o, 2, b.replay)
-	if !slices.Equal(reasons, []audit.Reason{audit.TextDiffers, audit.TextDiffers}) {
+	if !slices.Equal(reasons, []evidence.Reason{evidence.TextDiffers, evidence.TextDiffers}) {
 		t.Errorf("a cached answer gets %v", reasons)
 	}
 }

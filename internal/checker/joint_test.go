@@ -5,16 +5,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
 // A streamDraw is a draw that falls all over one stream, with the true opening of each sample.
 type streamDraw struct {
-	ledger.Challenges
+	quorum.Challenges
 	openings []*link.Opening
 	distinct map[uint32]*link.Opening // one sample of the stream for each record
 }
@@ -40,11 +41,11 @@ func extentOf(text []byte, tokens uint32) link.Extent {
 
 // drawStream commits an answer in four pieces, and draws the first and last byte of each, a neighbour's byte and the exchange.
 func (b bench) drawStream(whole *link.Opening) *streamDraw {
-	d := &streamDraw{Challenges: ledger.Challenges{Draw: &audit.Draw{Epoch: 1}}, distinct: map[uint32]*link.Opening{}}
-	add := func(by audit.Basis, position uint64, record *audit.Record, o *link.Opening) uint32 {
+	d := &streamDraw{Challenges: quorum.Challenges{Draw: &wire.Draw{Epoch: 1}}, distinct: map[uint32]*link.Opening{}}
+	add := func(by wire.Basis, position uint64, record *wire.Record, o *link.Opening) uint32 {
 		index := uint32(len(d.Samples))
-		d.Samples = append(d.Samples, audit.Sample{Epoch: 1, Index: index, By: by, Position: position})
-		d.Proofs, d.openings = append(d.Proofs, audit.Proof{Record: *record}), append(d.openings, o)
+		d.Samples = append(d.Samples, wire.Sample{Epoch: 1, Index: index, By: by, Position: position})
+		d.Proofs, d.openings = append(d.Proofs, wire.Proof{Record: *record}), append(d.openings, o)
 		return index
 	}
 	var position uint64
@@ -52,22 +53,22 @@ func (b bench) drawStream(whole *link.Opening) *streamDraw {
 	for _, tokens := range []uint32{1, 50, 150, 200} { // The finish reason comes in a piece of its own.
 		o := &link.Opening{Exchange: whole.Exchange, Answer: whole.Answer.Prefix(extentOf(whole.Answer.Text, tokens))}
 		size := uint32(len(o.Answer.Text) - sent)
-		o.Leaves = []audit.Leaf{{Digest: b.committed(o).Digest, Size: size}, {Digest: audit.Hash{9}, Size: 1}}
-		frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: size + 1, Digest: audit.FrameTree(audit.Nonce{}, o.Leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: position + uint64(size) + 1}}
-		d.distinct[add(audit.ByByte, position, frame, o)] = o
-		add(audit.ByByte, position+uint64(size)-1, frame, o)
+		o.Leaves = []wire.Leaf{{Digest: b.committed(o).Digest, Size: size}, {Digest: wire.Hash{9}, Size: 1}}
+		frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: size + 1, Digest: wire.FrameTree(wire.Nonce{}, o.Leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: position + uint64(size) + 1}}
+		d.distinct[add(wire.ByByte, position, frame, o)] = o
+		add(wire.ByByte, position+uint64(size)-1, frame, o)
 		if tokens == 1 {
-			add(audit.ByByte, position+uint64(size), frame, o)
+			add(wire.ByByte, position+uint64(size), frame, o)
 		}
 		position, sent = frame.Totals.Bytes, len(o.Answer.Text)
 	}
-	d.distinct[add(audit.ByRequest, 0, b.committed(whole), whole)] = whole
+	d.distinct[add(wire.ByRequest, 0, b.committed(whole), whole)] = whole
 	return d
 }
 
 // votes returns the reason that a blob gives each sample of the draw, and how many replays that took,
 // apart from any that confirmed a difference.
-func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reason, replays int) {
+func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []evidence.Reason, replays int) {
 	blob, err := o.Encrypt(b.Accord, 1)
 	if err != nil {
 		b.t.Fatal(err)
@@ -89,7 +90,7 @@ func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reaso
 
 func TestOneReplayGivesEachSampleTheVoteThatItWouldGetAlone(t *testing.T) {
 	for name, lie := range lies {
-		if lie.want == audit.ImpossibleMetadata {
+		if lie.want == evidence.ImpossibleMetadata {
 			continue // That condemns every sample of the blob, which the next test checks.
 		}
 		t.Run(name, func(t *testing.T) {
@@ -97,10 +98,10 @@ func TestOneReplayGivesEachSampleTheVoteThatItWouldGetAlone(t *testing.T) {
 			lie.edit(o)
 			d := b.drawStream(o)
 			together, replays := b.votes(d, link.Join(d.distinct))
-			if replays > 1 || together[len(together)-1] != lie.want || together[neighbour] != audit.BadOpening {
+			if replays > 1 || together[len(together)-1] != lie.want || together[neighbour] != evidence.BadOpening {
 				t.Errorf("%d replays gave %v", replays, together)
 			}
-			if name == "one letter" && (together[0] != audit.Replayed || together[len(together)-2] != audit.TextDiffers) {
+			if name == "one letter" && (together[0] != evidence.Replayed || together[len(together)-2] != evidence.TextDiffers) {
 				t.Errorf("only the last piece is false, and the votes are %v", together)
 			}
 			for i, s := range d.Samples {
@@ -118,7 +119,7 @@ func TestImpossibleMetadataIsAMismatchForEverySampleOfItsBlob(t *testing.T) {
 	d := b.drawStream(o)
 	reasons, _ := b.votes(d, link.Join(d.distinct))
 	for i, reason := range reasons {
-		if i != neighbour && reason != audit.ImpossibleMetadata {
+		if i != neighbour && reason != evidence.ImpossibleMetadata {
 			t.Errorf("sample %d got %q", i, reason)
 		}
 	}
@@ -143,7 +144,7 @@ func TestAJointOpeningWithAnythingUncheckedOpensNothing(t *testing.T) {
 		o := link.Join(d.distinct)
 		forge(o)
 		reasons, replays := b.votes(d, o)
-		if replays > 0 || slices.ContainsFunc(reasons, func(r audit.Reason) bool { return r != audit.BadOpening }) {
+		if replays > 0 || slices.ContainsFunc(reasons, func(r evidence.Reason) bool { return r != evidence.BadOpening }) {
 			t.Errorf("%s: %d replays gave %v", name, replays, reasons)
 		}
 	}
@@ -155,7 +156,7 @@ func TestABlobDoesNotOpenTheSamplesThatItLeavesOut(t *testing.T) {
 	d := b.drawStream(served(model.Named("nano")))
 	reasons, _ := b.votes(d, alone(d.Samples[0], d.openings[0]))
 	for i, reason := range reasons {
-		if inFirstPiece := i < neighbour; inFirstPiece && reason != audit.Replayed || !inFirstPiece && reason != audit.BadOpening {
+		if inFirstPiece := i < neighbour; inFirstPiece && reason != evidence.Replayed || !inFirstPiece && reason != evidence.BadOpening {
 			t.Errorf("sample %d got %q", i, reason)
 		}
 	}

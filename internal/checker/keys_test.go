@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -24,7 +26,7 @@ import (
 func TestAReplayersKeyFileCanNeitherSignNorDecrypt(t *testing.T) {
 	b, dir := newBench(t), t.TempDir()
 	checker, checkerFile, file := b.Secrets["checker-0"], filepath.Join(dir, "checker.key"), filepath.Join(dir, "replayer.key")
-	checker.Retired = []audit.Key{accord.NewSecret()}
+	checker.Retired = []wire.Key{accord.NewSecret()}
 	if err := accord.SaveSecrets(checker, checkerFile); err != nil {
 		t.Fatal(err)
 	}
@@ -32,31 +34,31 @@ func TestAReplayersKeyFileCanNeitherSignNorDecrypt(t *testing.T) {
 		t.Fatal(err)
 	}
 	text, _ := os.ReadFile(file)
-	for _, secret := range []audit.Key{checker.Signing, checker.Opening, checker.Retired[0]} {
+	for _, secret := range []wire.Key{checker.Signing, checker.Opening, checker.Retired[0]} {
 		if encoded, _ := secret.MarshalText(); strings.Contains(string(text), string(encoded)) {
 			t.Error("the file holds one of the checker's secrets")
 		}
 	}
-	replayer, err := accord.LoadSecrets(file)
+	replayer, err := config.LoadSecrets(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if n, err := replayer.Identify(b.Accord); err != nil || n.Role != audit.Replayer || n.Name != "checker-0" {
+	if n, err := accord.Identify(replayer, b.Accord); err != nil || n.Role != wire.Replayer || n.Name != "checker-0" {
 		t.Fatalf("the key is of %+v, %v", n, err)
 	}
 
-	for _, s := range []audit.Statement{&audit.Vote{Epoch: 1, Reason: audit.Replayed}, &audit.Attestation{Profile: nano.Digest(), Version: 1, Able: true}} {
+	for _, s := range []wire.Statement{&evidence.Vote{Epoch: 1, Reason: evidence.Replayed}, &wire.Attestation{Profile: nano.Digest(), Version: 1, Able: true}} {
 		b.Sign(s, "checker-0")
 		if err := s.Verify(b.Accord); err != nil {
 			t.Fatal(err)
 		}
-		audit.Sign(b.Accord, s, "checker-0", replayer.SigningKey())
+		wire.Sign(b.Accord, s, "checker-0", replayer.SigningKey())
 		if s.Verify(b.Accord) == nil {
 			t.Errorf("a replayer signed a valid %T", s)
 		}
 	}
 	blob := b.blob(byRequest, served(model.Named("nano")))
-	for _, key := range []audit.Key{replayer.For(b.Accord).Opening, replayer.Signing, replayer.ReplaysFor} {
+	for _, key := range []wire.Key{accord.SecretsAt(replayer, b.Accord).Opening, replayer.Signing, replayer.ReplaysFor} {
 		if _, err := inference.DecryptOpening(b.Accord, key, byRequest.Epoch, blob); err == nil {
 			t.Error("a replayer decrypted an opening")
 		}
@@ -70,11 +72,11 @@ func TestAReplayersKeyIsRefusedEverywhereButAtItsOwnCheckersReplay(t *testing.T)
 		// A thief would not run our program, which refuses to dial anybody but its own checker. So it runs as a tap, which
 		// may dial everybody, under an accord that it has altered to suit.
 		stolen, terms := b.Secrets["checker-0"].Replayer(), b.Accord.Terms
-		terms.Nodes = append([]audit.Node{}, terms.Nodes...)
+		terms.Nodes = append([]wire.Node{}, terms.Nodes...)
 		terms.Nodes[0].Key = stolen.Public()
 		altered := *b.Cluster
-		altered.Accord, _ = audit.NewAccord(terms)
-		altered.Secrets = map[string]accord.Secrets{"tap-0": {Signing: stolen.Signing}}
+		altered.Accord, _ = wire.NewAccord(terms)
+		altered.Secrets = map[string]config.Secrets{"tap-0": {Signing: stolen.Signing}}
 		thief, honest := altered.Self("tap-0"), b.Self("tap-0")
 
 		b.pool()
@@ -102,13 +104,13 @@ func TestAReplayerLearnsOfAmendmentsFromItsCheckerAlone(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b := newBench(t) // no replica is running
 		p, replayer := b.pool(), b.Replayer("checker-0")
-		m := &audit.Amendment{Number: 1, From: 2, Terms: b.Accord.Terms}
+		m := &wire.Amendment{Number: 1, From: 2, Terms: b.Accord.Terms}
 		m.Agree(b.Accord, b.Secrets[accord.OperatorName].SigningKey())
 		b.Sign(m, "office-0")
-		if _, err := p.self.Adopt([]audit.Amendment{*m}); err != nil {
+		if _, err := p.self.Adopt([]wire.Amendment{*m}); err != nil {
 			t.Fatal(err)
 		}
-		b.background(func(ctx context.Context) error { ledger.Follow(ctx, replayer); return nil })
+		b.background(func(ctx context.Context) error { quorum.Follow(ctx, replayer); return nil })
 		nodetest.Eventually(t, "the amendment", func() bool { return len(replayer.Accord().Amendments()) == 1 })
 	})
 }

@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -37,20 +39,20 @@ func (r laggingReplica) Save(context.Context, *pb.Submission) (*pb.Results, erro
 // The liar shows a batch's certificate to the checker, and to no replica (P9).
 func TestAVoteThatComesBeforeItsCertificateIsSentAgain(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		nodes := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 		replica := laggingReplica{certified: time.Now().Add(5 * time.Second), saved: new(atomic.Int64)}
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.Names(audit.Replica) {
+		for _, name := range nodes.Accord.Names(wire.Replica) {
 			self := nodes.Self(name)
-			srv := self.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: {audit.Checker}})
+			srv := self.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: {wire.Checker}})
 			pb.RegisterReplicaServer(srv, replica)
 			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
 		}
 		self := nodes.Self("checker-0")
-		c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *audit.Vote, 10)}
+		c := &checker{self: self, ledger: ledger.New(self), pool: newPool(self), votes: make(chan *evidence.Vote, 10)}
 		c.registerMetrics()
-		c.cast(t.Context(), audit.Reveal{Epoch: 1}, decision{reason: audit.DeadlinePassed})
+		c.cast(t.Context(), wire.Reveal{Epoch: 1}, decision{reason: evidence.DeadlinePassed})
 		running.Go(func() { c.submit(t.Context()) })
 		nodetest.Eventually(t, "the vote is saved", func() bool { return replica.saved.Load() >= 6 })
 	})
@@ -65,7 +67,7 @@ type temptingReplica struct {
 
 func (r temptingReplica) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
 	if req.Known != nil {
-		sleep.For(ctx, ledger.PollHold)
+		sleep.For(ctx, quorum.PollHold)
 	}
 	return &pb.Progress{Sealed: 1, Published: 1}, nil
 }
@@ -82,27 +84,27 @@ func (r temptingReplica) Draw(context.Context, *pb.Data) (*pb.Facts, error) {
 // Until a majority has cosigned a seal, another could take its place. So a half for it would let a liar try seals.
 func TestACheckerGivesNoHalfOfADrawBeforeAMajorityHasCosigned(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
-		seal := &audit.Seal{Epoch: 1, Previous: nodes.Accord.ID(), Length: time.Second}
+		nodes := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
+		seal := &wire.Seal{Epoch: 1, Previous: nodes.Accord.ID(), Length: time.Second}
 		nodes.Justify(seal, nil)
 		nodes.Sign(seal, "replica-0")
 		replica := temptingReplica{seal: new(atomic.Pointer[pb.Facts]), halves: new(atomic.Int64)}
 		cosignedBy := func(names ...string) {
-			reply := &pb.Facts{Facts: [][]byte{audit.Marshal(seal)}}
+			reply := &pb.Facts{Facts: [][]byte{wire.Marshal(seal)}}
 			for _, name := range names {
 				cosignature := seal.Cosignature()
 				nodes.Sign(cosignature, name)
-				reply.Facts = append(reply.Facts, audit.Marshal(cosignature))
+				reply.Facts = append(reply.Facts, wire.Marshal(cosignature))
 			}
 			replica.seal.Store(reply)
 		}
 		cosignedBy("replica-0", "replica-1", "replica-0")
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		for _, name := range nodes.Accord.Names(audit.Replica) {
+		for _, name := range nodes.Accord.Names(wire.Replica) {
 			self := nodes.Self(name)
 			srv := self.RPC.Server(rpc.Access{
-				pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Draw_FullMethodName: audit.Roles,
+				pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Draw_FullMethodName: wire.Roles,
 			})
 			pb.RegisterReplicaServer(srv, replica)
 			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
@@ -137,8 +139,8 @@ func (r linkingReplica) Links(context.Context, *pb.Empty) (*pb.LinkList, error) 
 }
 
 func (r linkingReplica) Save(_ context.Context, req *pb.Submission) (*pb.Results, error) {
-	var probe audit.Probe
-	_ = audit.Unmarshal(req.Facts[0], &probe)
+	var probe evidence.Probe
+	_ = wire.Unmarshal(req.Facts[0], &probe)
 	r.lanes.Store(probe.Lane.Number, nil)
 	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}, Run: 1}, nil
 }
@@ -158,21 +160,21 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	nodes := nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
-		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = "http://" + listener.Addr().String()
+	nodes := nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = "http://" + listener.Addr().String()
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	noReceipt, lanes := new(atomic.Pointer[func(audit.Salt) string]), new(sync.Map)
-	noReceipt.Store(new(func(audit.Salt) string { return "" }))
-	go api.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&nodes.Accord.Models[0]}, noReceipt}, api.Options{})
-	for _, name := range nodes.Accord.Names(audit.Replica)[:3] {
+	noReceipt, lanes := new(atomic.Pointer[func(wire.Salt) string]), new(sync.Map)
+	noReceipt.Store(new(func(wire.Salt) string { return "" }))
+	go api.Serve(t.Context(), listener, scriptedTap{[]*wire.Model{&nodes.Accord.Models[0]}, noReceipt}, api.Options{})
+	for _, name := range nodes.Accord.Names(wire.Replica)[:3] {
 		self, replica := nodes.Self(name), linkingReplica{links: []*pb.Link{{Tap: "tap-0", Lane: 2}}, lanes: lanes}
 		if name == "replica-0" {
 			replica.links = lie
 		}
 		srv := self.RPC.Server(rpc.Access{
-			pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Save_FullMethodName: audit.Roles,
+			pb.Replica_Amendments_FullMethodName: wire.Roles, pb.Replica_Links_FullMethodName: wire.Roles, pb.Replica_Save_FullMethodName: wire.Roles,
 		})
 		pb.RegisterReplicaServer(srv, replica)
 		running.Go(func() { self.RPC.Serve(t.Context(), srv) })
@@ -183,7 +185,7 @@ func wantBypassReported(t *testing.T, lie []*pb.Link) {
 	running.Go(func() { p.watch(t.Context()) })
 	nodetest.Eventually(t, "the checker knows the links", func() bool { return len(p.links.Load().links) > 0 })
 	link := p.links.Load().links[0]
-	if link != (ledger.Link{Tap: "tap-0", Lane: 2}) {
+	if link != (quorum.Link{Tap: "tap-0", Lane: 2}) {
 		t.Fatalf("the checker believes %+v", link)
 	}
 	nodetest.Eventually(t, "a probe names the true lane", func() bool {

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -59,12 +59,12 @@ type pool struct {
 
 // A queueID names the queue of a profile's jobs that are pinned to one replayer, or that of all its other jobs.
 type queueID struct {
-	profile  audit.Hash
+	profile  wire.Hash
 	replayer string // the address from which it calls, or "" for any replayer
 }
 
 type exchangeID struct {
-	salt   audit.Salt
+	salt   wire.Salt
 	number uint64
 }
 
@@ -74,7 +74,7 @@ type pin struct {
 	until    time.Time
 }
 
-var noProfile audit.Hash
+var noProfile wire.Hash
 
 // A queue is where one profile's jobs meet its slots.
 type queue struct {
@@ -94,7 +94,7 @@ func newPool(self *node.Self) *pool {
 }
 
 // queue returns the queue of a profile's jobs that any replayer may take.
-func (p *pool) queue(profile audit.Hash) *queue { return p.queueOf(queueID{profile: profile}) }
+func (p *pool) queue(profile wire.Hash) *queue { return p.queueOf(queueID{profile: profile}) }
 
 func (p *pool) queueOf(id queueID) *queue {
 	p.mu.Lock()
@@ -127,17 +127,17 @@ func (p *pool) pinnedTo(x exchangeID) string {
 }
 
 // offers reports whether some replayer has a slot for the profile, busy or not.
-func (p *pool) offers(profile audit.Hash) bool { return p.queue(profile).slots.Load() > 0 }
+func (p *pool) offers(profile wire.Hash) bool { return p.queue(profile).slots.Load() > 0 }
 
 // connected reports whether any replayer is connected.
 func (p *pool) connected() bool { return p.offers(noProfile) }
 
 // lacks reports whether there are replayers, and yet none has a slot for the profile.
-func (p *pool) lacks(profile audit.Hash) bool { return p.connected() && !p.offers(profile) }
+func (p *pool) lacks(profile wire.Hash) bool { return p.connected() && !p.offers(profile) }
 
-// server returns the server that replayers call. Only this checker's own have the role audit.Replayer here.
+// server returns the server that replayers call. Only this checker's own have the role wire.Replayer here.
 func (p *pool) server() *rpc.Server {
-	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Replayer}})
+	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {wire.Replayer}})
 	checkerpb.RegisterCheckerServer(srv, p)
 	return srv
 }
@@ -192,7 +192,7 @@ func (p *pool) hand(ctx context.Context, id queueID, o offer) error {
 // parseReport reads the report on a job with n extents. An extent is a prefix of the answer that a sample
 // needs checked, and the report has two hashes for each.
 func parseReport(report *checkerpb.Report, n int) (r result, err error) {
-	const size = len(audit.Hash{})
+	const size = len(wire.Hash{})
 	switch {
 	case report == nil:
 		return r, errSlotLost
@@ -201,9 +201,9 @@ func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != n*size || len(report.MetadataHash) != n*size || len(report.Trace) != size:
 		return r, errFailed
 	}
-	r.trace = audit.Hash(report.Trace)
+	r.trace = wire.Hash(report.Trace)
 	for i := range n {
-		r.hashes = append(r.hashes, link.Hashes{Text: audit.Hash(report.TextHash[i*size:]), Metadata: audit.Hash(report.MetadataHash[i*size:])})
+		r.hashes = append(r.hashes, link.Hashes{Text: wire.Hash(report.TextHash[i*size:]), Metadata: wire.Hash(report.MetadataHash[i*size:])})
 	}
 	return r, nil
 }
@@ -216,7 +216,7 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	if err != nil {
 		return err
 	}
-	var profile audit.Hash
+	var profile wire.Hash
 	copy(profile[:], hello.Profile)
 	if profile != noProfile && profile != inference.IdleProfile && p.self.Accord().Profile(profile) == nil {
 		return status.Error(codes.NotFound, "this checker does not know that profile yet")

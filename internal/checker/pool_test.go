@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/proto/checkerpb"
@@ -45,9 +45,9 @@ func (b bench) pool() *pool {
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
 func (b bench) replayer(slots int, work func(context.Context, *inference.Job)) (stop func()) {
-	r := &replayer{self: b.Replayer("checker-0"), engines: only(model.Replayer), slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ inference.Replayer, j *inference.Job) (result, error) {
+	r := &replayer{self: b.Replayer("checker-0"), engines: only(model.Replayer), slots: slots, replay: func(ctx context.Context, _ *wire.Accord, _ inference.Replayer, j *inference.Job) (result, error) {
 		work(ctx, j)
-		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
+		return result{hashes: []link.Hashes{{Text: wire.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
 	return b.run(r)
 }
@@ -99,7 +99,7 @@ func hold(ctx context.Context, until <-chan struct{}) {
 // swappable is an engine whose weights can be changed while it runs.
 type swappable struct{ atomic.Pointer[model.Model] }
 
-func (s *swappable) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (s *swappable) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	return s.Load().Replay(ctx, x, metadata, emit)
 }
 
@@ -108,7 +108,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 		b, engine := newBench(t), new(swappable)
 		engine.Store(model.Named("nano"))
 		p, job := b.pool(), inference.NewJob(alone(byRequest, served(model.Named("nano"))))
-		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *audit.Model) inference.Replayer {
+		r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *wire.Model) inference.Replayer {
 			return map[string]inference.Replayer{"nano": engine}[m.Name]
 		})}
 		b.run(r)
@@ -217,12 +217,12 @@ func TestALostReplayerGivesItsJobBack(t *testing.T) {
 // fragile is nano on an engine that dies, until it is restarted, when it is given the exchange numbered 1.
 type fragile struct{ dead atomic.Bool }
 
-func (f *fragile) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (f *fragile) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	if x.Number == 1 {
 		f.dead.Store(true)
 	}
 	if f.dead.Load() {
-		return audit.Hash{}, errors.New("connection refused")
+		return wire.Hash{}, errors.New("connection refused")
 	}
 	return model.Named("nano").Replay(ctx, x, metadata, emit)
 }
@@ -236,7 +236,7 @@ func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.
 		var engines [2]fragile
 		var stops [2]func()
 		for i := range engines {
-			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *audit.Model) inference.Replayer {
+			stops[i] = b.run(&replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: only(func(m *wire.Model) inference.Replayer {
 				return map[string]inference.Replayer{"nano": &engines[i]}[m.Name]
 			})})
 		}
@@ -320,8 +320,8 @@ func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {
 // Otherwise a checker that lacks a model for good would keep every challenge on it in memory.
 func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, never := asideList{blobs: map[blobID]*failedBlob{}}, func(audit.Hash) bool { return false }
-		l.add(audit.Reveal{}, huge.Digest())
+		l, never := asideList{blobs: map[blobID]*failedBlob{}}, func(wire.Hash) bool { return false }
+		l.add(wire.Reveal{}, huge.Digest())
 		for _, want := range []int{0, 1} {
 			time.Sleep(latestRetry)
 			if due := l.takeDue(false, never); len(due) != want {
@@ -332,8 +332,8 @@ func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
 }
 
 // only gives a replayer the one engine that find returns for a model, if any.
-func only(find func(*audit.Model) inference.Replayer) func(*audit.Model) []inference.Replayer {
-	return func(m *audit.Model) []inference.Replayer {
+func only(find func(*wire.Model) inference.Replayer) func(*wire.Model) []inference.Replayer {
+	return func(m *wire.Model) []inference.Replayer {
 		return slices.DeleteFunc([]inference.Replayer{find(m)}, func(r inference.Replayer) bool { return r == nil })
 	}
 }

@@ -22,13 +22,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a
@@ -74,13 +77,13 @@ type prober struct {
 
 // linkStatus is what the replicas said about the links, and when they were asked.
 type linkStatus struct {
-	links []ledger.Link
+	links []quorum.Link
 	asked time.Time
 }
 
 // live reports whether the replicas said recently that they hear from a link's tap.
 func (n *linkStatus) live(tap string) bool {
-	i := slices.IndexFunc(n.links, func(l ledger.Link) bool { return l.Tap == tap })
+	i := slices.IndexFunc(n.links, func(l quorum.Link) bool { return l.Tap == tap })
 	return i >= 0 && n.links[i].Lane > 0 && !n.links[i].Gap && time.Since(n.asked) < 4*watchEvery
 }
 
@@ -102,7 +105,7 @@ func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *pr
 // err returns an error if the ledger did not answer when last asked.
 func (p *prober) err() error {
 	if !p.heard.Load() {
-		return ledger.ErrUnavailable
+		return quorum.ErrUnavailable
 	}
 	return nil
 }
@@ -124,10 +127,10 @@ func (p *prober) run(ctx context.Context) {
 		// Pick links at the fast rate that applies during a gap. Then skip most picks of healthy links,
 		// which leaves those at the policy's rate.
 		a, epoch := p.self.Accord(), p.self.Epoch()
-		mean := float64(a.At(epoch).Policy.Probe.Duration) / audit.ProbeSpeedup / float64(len(a.NamesSince(audit.Tap, epoch)))
+		mean := float64(a.At(epoch).Policy.Probe.Duration) / standing.ProbeSpeedup / float64(len(a.NamesSince(wire.Tap, epoch)))
 		sleep.For(ctx, time.Duration(rand.ExpFloat64()*mean))
 		if links := p.links.Load().links; len(links) > 0 {
-			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeSpeedup) == 0 {
+			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(standing.ProbeSpeedup) == 0 {
 				wg.Go(func() { p.probe(ctx, link) })
 			}
 		}
@@ -137,7 +140,7 @@ func (p *prober) run(ctx context.Context) {
 // urgent reports whether a link should be probed at the fast rate. That is so during a gap, while a new
 // link has yet to give this process a receipt, and while a failing link (see failingLead) seems to be
 // recovering because its last probe got a receipt.
-func (p *prober) urgent(link ledger.Link) bool {
+func (p *prober) urgent(link quorum.Link) bool {
 	l := p.counters.record(link.Tap)
 	untested := !l.receipted && l.tried < firstProbes
 	recovering := l.failing && !l.missed
@@ -162,16 +165,16 @@ func (p *prober) retired(ctx context.Context, tap string) bool {
 	if _, retiring := p.self.Accord().Retirement(tap); !retiring {
 		return false
 	}
-	var links []ledger.Link
+	var links []quorum.Link
 	p.retry(ctx, keptBypasses, func() (err error) {
 		links, err = p.ledger.AgreedLinks(ctx)
 		return err
 	})
-	return !slices.ContainsFunc(links, func(l ledger.Link) bool { return l.Tap == tap })
+	return !slices.ContainsFunc(links, func(l quorum.Link) bool { return l.Tap == tap })
 }
 
 // probe sends one request to a link, counts the result, and gives the ledger any evidence.
-func (p *prober) probe(ctx context.Context, link ledger.Link) {
+func (p *prober) probe(ctx context.Context, link quorum.Link) {
 	a := p.self.Accord()
 	tap, ok := a.LastListed(link.Tap)
 	if !ok {
@@ -202,7 +205,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		}
 	}
 
-	fact := &audit.Probe{Lane: audit.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
+	fact := &evidence.Probe{Lane: wire.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
 	cryptorand.Read(fact.Nonce[:])
 	report := func() error {
 		p.self.Sign(fact)
@@ -218,14 +221,14 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		fact.Outcome = blame(tap.Public)
 		p.retry(ctx, keptBypasses, report)
 	case link.Gap && p.couldSeeBypass(link.Tap, x):
-		fact.Outcome = audit.ProbeDark
+		fact.Outcome = evidence.ProbeDark
 		report() // dark probes are only counted, so this one is not worth retrying
 	}
 }
 
 // classify says what a probe of a tap's link found, and returns the release of any valid receipt. a is the accord
 // under which the probe was sent. The last result is false if the probe must be dropped.
-func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x probeResult, sent time.Time) (sighting, *audit.Release, bool) {
+func (p *prober) classify(ctx context.Context, a *wire.Accord, tap string, x probeResult, sent time.Time) (sighting, *wire.Release, bool) {
 	found, release := x.examine(a, tap)
 	if found == unreceipted {
 		// Before accusing anyone, fetch the amendments. One may have added a tap or a key, or moved the link.
@@ -239,7 +242,7 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 			return found, nil, false
 		}
 	}
-	if release == nil || audit.VerifyReleaseIn(release, a, math.MaxUint64) == nil {
+	if release == nil || evidence.VerifyReleaseIn(release, a, math.MaxUint64) == nil {
 		return found, release, true
 	}
 
@@ -247,7 +250,7 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 	// been stolen, so the replicas take no complaint about it. The receipt counts only if its record is in the lane.
 	var statuses []ledger.ReleaseStatus
 	lookUp := func() (err error) {
-		statuses, err = p.ledger.Releases(ctx, []audit.Release{*release})
+		statuses, err = p.ledger.Releases(ctx, []wire.Release{*release})
 		return err
 	}
 	if !p.retry(ctx, keptBypasses, lookUp) {
@@ -261,16 +264,16 @@ func (p *prober) classify(ctx context.Context, a *audit.Accord, tap string, x pr
 
 // movedSince reports whether any amendment that now has, and old lacks, took a tap's link from the URL that it has in old.
 // A later amendment may have moved it back.
-func movedSince(old, now *audit.Accord, tap string) bool {
+func movedSince(old, now *wire.Accord, tap string) bool {
 	was, _ := old.LastListed(tap)
-	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m audit.Amendment) bool {
+	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m wire.Amendment) bool {
 		n, _ := now.At(m.From).LastListed(tap)
 		return n.Public != was.Public
 	})
 }
 
 // shortestWindow returns the shortest receipt window that the accord has had. No record is forgotten sooner than that.
-func shortestWindow(a *audit.Accord) time.Duration {
+func shortestWindow(a *wire.Accord) time.Duration {
 	window := a.At(0).Policy.ReceiptWindow.Duration
 	for _, m := range a.Amendments() {
 		window = min(window, m.Terms.Policy.ReceiptWindow.Duration)
@@ -292,11 +295,11 @@ func (p *prober) couldSeeBypass(tap string, x probeResult) bool {
 // Such output is proof against the operator only if nobody else could have altered the answer, which
 // means over HTTPS or loopback. Only the link's own URL counts, even if the probe was redirected to plain
 // HTTP: a tap never redirects, so whoever sent the redirect is responsible for the answer.
-func blame(link string) audit.ProbeOutcome {
+func blame(link string) evidence.ProbeOutcome {
 	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
-		return audit.ProbeBypass
+		return evidence.ProbeBypass
 	}
-	return audit.ProbeUnproven
+	return evidence.ProbeUnproven
 }
 
 // retry calls do, which gives evidence to the ledger, for as long as the ledger is unavailable. It
@@ -307,7 +310,7 @@ func (p *prober) retry(ctx context.Context, maxWaiting int64, do func() error) b
 	defer p.waiting.Add(-1)
 	for {
 		err := do()
-		if !errors.Is(err, ledger.ErrUnavailable) || !keep || !sleep.For(ctx, time.Second) {
+		if !errors.Is(err, quorum.ErrUnavailable) || !keep || !sleep.For(ctx, time.Second) {
 			return err == nil
 		}
 	}
@@ -375,7 +378,7 @@ const (
 
 // examine classifies the result. If the answer has a valid receipt from any tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
-func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
+func (x probeResult) examine(a *wire.Accord, tap string) (sighting, *wire.Release) {
 	whole, streamed := wholeAnswer(x.response)
 	if !whole {
 		return dark, nil
@@ -395,7 +398,7 @@ func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Rele
 
 // models returns the names of the models that a probe may ask for. Taps refuse a declared model that is not attested,
 // and a probe that asked for one would make a healthy link look dark.
-func (p *prober) models(a *audit.Accord) (names []string) {
+func (p *prober) models(a *wire.Accord) (names []string) {
 	if p.servable != nil {
 		names = p.servable()
 	}

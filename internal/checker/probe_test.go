@@ -15,11 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -32,15 +34,15 @@ const completion = `{"id":"chatcmpl-c9379f6727f5ce0dc589d028","object":"chat.com
 
 // receipt returns what the named tap would give for the request and the text.
 func (b bench) receipt(tap string, request []byte, text string) string {
-	return b.saltedReceipt(tap, audit.Salt{1}, request, text)
+	return b.saltedReceipt(tap, wire.Salt{1}, request, text)
 }
 
-func (b bench) saltedReceipt(tap string, salt audit.Salt, request []byte, text string) string {
+func (b bench) saltedReceipt(tap string, salt wire.Salt, request []byte, text string) string {
 	q, _, err := openaiclient.ParseRequest(request, int(b.Accord.Policy.MaxTokens))
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}
-	return string(openaitest.Receipt(b.Cluster, tap, salt, &q, &link.Piece{Text: []byte(text), Finish: audit.Stop}))
+	return string(openaitest.Receipt(b.Cluster, tap, salt, &q, &link.Piece{Text: []byte(text), Finish: wire.Stop}))
 }
 
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
@@ -110,14 +112,14 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 // A witness stands in for the replicas, and keeps the probes that are reported to it.
 type witness struct {
 	pb.UnimplementedReplicaServer
-	probes chan audit.Probe
+	probes chan evidence.Probe
 }
 
 func (witness) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) { return new(pb.Facts), nil }
 
 func (w witness) Save(_ context.Context, s *pb.Submission) (*pb.Results, error) {
-	var p audit.Probe
-	err := audit.Unmarshal(s.Facts[0], &p)
+	var p evidence.Probe
+	err := wire.Unmarshal(s.Facts[0], &p)
 	w.probes <- p
 	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}, Run: 1}, err
 }
@@ -126,21 +128,21 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 	for name, c := range map[string]struct {
 		link      string
 		certified bool // whoever answers has a certificate for the link
-		want      audit.ProbeOutcome
+		want      evidence.ProbeOutcome
 	}{
-		"anybody, over HTTP":       {"http://example.com:80", false, audit.ProbeUnproven},
-		"an impostor, over TLS":    {"https://example.com:443", false, audit.ProbeDark}, // and only once it has gone
-		"the operator, over TLS":   {"https://example.com:443", true, audit.ProbeBypass},
-		"the operator, rehearsing": {"http://127.0.0.1:80", false, audit.ProbeBypass},
+		"anybody, over HTTP":       {"http://example.com:80", false, evidence.ProbeUnproven},
+		"an impostor, over TLS":    {"https://example.com:443", false, evidence.ProbeDark}, // and only once it has gone
+		"the operator, over TLS":   {"https://example.com:443", true, evidence.ProbeBypass},
+		"the operator, rehearsing": {"http://127.0.0.1:80", false, evidence.ProbeBypass},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := nodetest.New(t, nil, func(terms *audit.Terms) {
-				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = c.link
+			nodes := nodetest.New(t, nil, func(terms *wire.Terms) {
+				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = c.link
 			})
-			w := witness{probes: make(chan audit.Probe, 64)}
-			for _, name := range nodes.Accord.Names(audit.Replica) {
+			w := witness{probes: make(chan evidence.Probe, 64)}
+			for _, name := range nodes.Accord.Names(wire.Replica) {
 				replica := nodes.Self(name)
-				srv := replica.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
+				srv := replica.RPC.Server(rpc.Access{pb.Replica_Save_FullMethodName: wire.Roles, pb.Replica_Amendments_FullMethodName: wire.Roles})
 				pb.RegisterReplicaServer(srv, w)
 				go replica.RPC.Serve(t.Context(), srv)
 			}
@@ -163,16 +165,16 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			if c.certified {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
 			}
-			if c.want == audit.ProbeDark {
+			if c.want == evidence.ProbeDark {
 				p.counters.count("tap-0", probeForm{}, true, time.Second, time.Now())
-				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
+				p.probe(t.Context(), quorum.Link{Tap: "tap-0", Gap: true})
 				if len(w.probes) > 0 {
 					t.Errorf("a server that the checker would not talk to was reported as %s", (<-w.probes).Outcome)
 				}
 				stripper.Close() // now the link really is dark
 			}
 			nodetest.Eventually(t, "a report", func() bool {
-				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
+				p.probe(t.Context(), quorum.Link{Tap: "tap-0", Gap: true})
 				return len(w.probes) > 0
 			})
 			if got := (<-w.probes).Outcome; got != c.want {
@@ -183,13 +185,13 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 }
 
 func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
-	p, away := new(prober), func() error { return ledger.ErrUnavailable }
+	p, away := new(prober), func() error { return quorum.ErrUnavailable }
 	var ended atomic.Int64
 	for range 3 * keptReceipts {
 		go func() { p.retry(t.Context(), keptReceipts, away); ended.Add(1) }()
 	}
 	nodetest.Eventually(t, "the surplus to be dropped", func() bool { return ended.Load() == 2*keptReceipts })
-	answers := []error{ledger.ErrUnavailable, nil}
+	answers := []error{quorum.ErrUnavailable, nil}
 	if !p.retry(t.Context(), keptBypasses, func() (err error) { err, answers = answers[0], answers[1:]; return err }) {
 		t.Error("receipts crowded out a bypass")
 	}
@@ -228,7 +230,7 @@ func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) 
 }
 
 func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
-	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.MaxTokens = 100 }), t}
+	b := bench{nodetest.New(t, nil, func(terms *wire.Terms) { terms.Policy.MaxTokens = 100 }), t}
 	request := []byte(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`)
 	if got, _ := (probeResult{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
 		t.Errorf("an honest tap's answer counts as %q", got)

@@ -13,13 +13,14 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/proto/checkerpb"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file is the replayer, a process that runs the model again for one checker. It opens several
@@ -47,7 +48,7 @@ const (
 //
 // engines returns the engines that may be able to replay a declared model, such as one with its old weights and one with
 // its new. Their known answers show which can. worker replays idle work.
-func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) []inference.Replayer, worker idle.Worker) error {
+func RunReplayer(ctx context.Context, self *node.Self, engines func(*wire.Model) []inference.Replayer, worker idle.Worker) error {
 	r := &replayer{self: self, engines: engines, worker: worker, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
 	r.run(ctx)
 	return nil
@@ -56,12 +57,12 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model
 // A replayer offers slots to its checker.
 type replayer struct {
 	self    *node.Self
-	engines func(*audit.Model) []inference.Replayer
+	engines func(*wire.Model) []inference.Replayer
 	worker  idle.Worker
 	slots   int // for each profile
 
 	// replay is a field so that tests can replace it.
-	replay func(context.Context, *audit.Accord, inference.Replayer, *inference.Job) (result, error)
+	replay func(context.Context, *wire.Accord, inference.Replayer, *inference.Job) (result, error)
 
 	connected, busy atomic.Int64
 	failures        sync.Map // from a profile's digest to the error of its known answers, while they fail
@@ -74,7 +75,7 @@ func (r *replayer) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.keepSlot(ctx, noProfile, nil) })
-	for started := map[audit.Hash]bool{}; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
+	for started := map[wire.Hash]bool{}; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
 		for profile, model := range r.self.Accord().Profiles() {
 			if !started[profile] && len(r.engines(model)) > 0 {
 				started[profile] = true
@@ -83,7 +84,7 @@ func (r *replayer) run(ctx context.Context) {
 				})
 			}
 		}
-		if !started[inference.IdleProfile] && audit.AccountsForCompute(r.self.Accord()) {
+		if !started[inference.IdleProfile] && standing.AccountsForCompute(r.self.Accord()) {
 			started[inference.IdleProfile] = true
 			wg.Go(func() {
 				r.serveProfile(ctx, inference.IdleProfile, "idle work", func() (*trustedEngine, error) {
@@ -97,7 +98,7 @@ func (r *replayer) run(ctx context.Context) {
 
 // findEngine returns the first engine that gives a model's known answers. All the model's jobs go to that one. If they
 // were spread, the known answers that are checked after a difference could come from another engine than the one that differed.
-func (r *replayer) findEngine(ctx context.Context, m *audit.Model) (*trustedEngine, error) {
+func (r *replayer) findEngine(ctx context.Context, m *wire.Model) (*trustedEngine, error) {
 	var errs []error
 	for _, engine := range r.engines(m) {
 		e := &trustedEngine{Replayer: engine, check: func(ctx context.Context) error { return inference.CheckKnownAnswers(ctx, engine, m) }}
@@ -129,7 +130,7 @@ func (r *replayer) ready() error {
 }
 
 // serveProfile offers slots for one profile whenever find returns an engine that gives the known answers, until ctx ends.
-func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, find func() (*trustedEngine, error)) {
+func (r *replayer) serveProfile(ctx context.Context, profile wire.Hash, name string, find func() (*trustedEngine, error)) {
 	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile)) {
 		engine, err := find()
 		if err == nil {
@@ -145,10 +146,10 @@ func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name st
 }
 
 // recheckAfter returns how long to wait before trying a profile's known answers again.
-func (r *replayer) recheckAfter(profile audit.Hash) time.Duration {
+func (r *replayer) recheckAfter(profile wire.Hash) time.Duration {
 	recent := slices.Collect(r.self.Accord().Since(0))
 	for _, terms := range recent[:min(len(recent), 2)] { // The latest terms may not apply yet.
-		if profile == inference.IdleProfile || slices.ContainsFunc(terms.Models, func(m audit.Model) bool { return terms.Declares(m.Name, profile) }) {
+		if profile == inference.IdleProfile || slices.ContainsFunc(terms.Models, func(m wire.Model) bool { return terms.Declares(m.Name, profile) }) {
 			return recheckEvery
 		}
 	}
@@ -156,7 +157,7 @@ func (r *replayer) recheckAfter(profile audit.Hash) time.Duration {
 }
 
 // offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
-func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, e *trustedEngine) error {
+func (r *replayer) offerSlots(ctx context.Context, profile wire.Hash, e *trustedEngine) error {
 	ctx, e.withdraw = context.WithCancelCause(ctx)
 	defer e.withdraw(nil)
 	var wg sync.WaitGroup
@@ -198,7 +199,7 @@ func (e *trustedEngine) recheck(ctx context.Context) error {
 }
 
 // keepSlot keeps one slot open until ctx ends.
-func (r *replayer) keepSlot(ctx context.Context, profile audit.Hash, engine *trustedEngine) {
+func (r *replayer) keepSlot(ctx context.Context, profile wire.Hash, engine *trustedEngine) {
 	for ; ctx.Err() == nil; sleep.For(ctx, 100*time.Millisecond) {
 		err := r.serveSlot(ctx, profile, engine)
 		r.self.Log.Debug("a slot ended", "error", err)
@@ -207,7 +208,7 @@ func (r *replayer) keepSlot(ctx context.Context, profile audit.Hash, engine *tru
 
 // serveSlot opens one slot and runs its jobs one after another, sending heartbeats meanwhile, until the
 // stream fails.
-func (r *replayer) serveSlot(ctx context.Context, profile audit.Hash, engine *trustedEngine) error {
+func (r *replayer) serveSlot(ctx context.Context, profile wire.Hash, engine *trustedEngine) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := checkerpb.NewCheckerClient(r.self.RPC.Dial(r.self.Name)).Replay(ctx, grpc.WaitForReady(true))
@@ -298,7 +299,7 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 
 // replay runs a job on an engine. It returns the hashes of each prefix of the answer that the job's extents ask for, and the
 // engine's trace.
-func replay(ctx context.Context, a *audit.Accord, engine inference.Replayer, j *inference.Job) (result, error) {
+func replay(ctx context.Context, a *wire.Accord, engine inference.Replayer, j *inference.Job) (result, error) {
 	hashes, trace, err := j.Run(ctx, a, engine)
 	if errors.Is(err, inference.ErrImpossible) {
 		return result{impossible: true}, nil

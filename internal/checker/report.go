@@ -9,12 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file counts the results of a checker's probes (probe.go), and writes them to the ledger as signed
-// reports ([audit.ProbeReport]). From those reports the office judges whether the checkers would have
+// reports ([evidence.ProbeReport]). From those reports the office judges whether the checkers would have
 // noticed traffic that went around a tap.
 
 const (
@@ -53,9 +54,9 @@ type probeCounters struct {
 
 	mu      sync.Mutex
 	links   map[string]*linkHistory
-	taps    []string             // the links that the open report counts, in its order
-	open    *audit.ProbeReport   // nil until the open epoch is known
-	unsaved []*audit.ProbeReport // reports whose latest version is not in the ledger, oldest first
+	taps    []string                // the links that the open report counts, in its order
+	open    *evidence.ProbeReport   // nil until the open epoch is known
+	unsaved []*evidence.ProbeReport // reports whose latest version is not in the ledger, oldest first
 }
 
 func newProbeCounters() *probeCounters {
@@ -73,7 +74,7 @@ func (c *probeCounters) link(tap string) *linkHistory {
 // changed updates the open report's list of failing links, gives it a new version and marks it unsaved.
 // The caller holds c.mu.
 func (c *probeCounters) changed(now time.Time) {
-	var failures []audit.LinkFailure
+	var failures []evidence.LinkFailure
 	for _, tap := range c.taps {
 		f, l := c.open.Failure(tap), c.link(tap)
 		f.Ongoing = l.failing
@@ -92,7 +93,7 @@ func (c *probeCounters) changed(now time.Time) {
 }
 
 // enter starts a new report if epoch is later than the open report's, and reports whether it did.
-func (c *probeCounters) enter(a *audit.Accord, epoch uint64, now time.Time) bool {
+func (c *probeCounters) enter(a *wire.Accord, epoch uint64, now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open != nil && c.open.Epoch >= epoch {
@@ -101,8 +102,8 @@ func (c *probeCounters) enter(a *audit.Accord, epoch uint64, now time.Time) bool
 	if c.open != nil && !slices.Contains(c.unsaved, c.open) {
 		c.unsaved = append(c.unsaved, c.open) // It is complete now, and so must go to every replica.
 	}
-	c.taps = a.At(epoch).Names(audit.Tap)
-	c.open = &audit.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]audit.LinkProbes, len(c.taps))}
+	c.taps = a.At(epoch).Names(wire.Tap)
+	c.open = &evidence.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]evidence.LinkProbes, len(c.taps))}
 	c.changed(now)
 	return true
 }
@@ -172,7 +173,7 @@ func (c *probeCounters) failingLinks() (n float64) {
 }
 
 // pending returns copies of the unsaved reports.
-func (c *probeCounters) pending() (reports []*audit.ProbeReport) {
+func (c *probeCounters) pending() (reports []*evidence.ProbeReport) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.unsaved {
@@ -184,10 +185,10 @@ func (c *probeCounters) pending() (reports []*audit.ProbeReport) {
 }
 
 // saved notes that a version of a report need not be sent again.
-func (c *probeCounters) saved(version *audit.ProbeReport) {
+func (c *probeCounters) saved(version *evidence.ProbeReport) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unsaved = slices.DeleteFunc(c.unsaved, func(r *audit.ProbeReport) bool {
+	c.unsaved = slices.DeleteFunc(c.unsaved, func(r *evidence.ProbeReport) bool {
 		return r.Epoch == version.Epoch && r.Version == version.Version
 	})
 }
@@ -198,7 +199,7 @@ func (c *probeCounters) saved(version *audit.ProbeReport) {
 func (p *prober) report(ctx context.Context, started func()) {
 	var sent time.Time
 	started = sync.OnceFunc(started)
-	p.ledger.Await(ctx, func(status ledger.Status) bool { // called at least every ledger.PollHold
+	p.ledger.Await(ctx, func(status quorum.Status) bool { // called at least every quorum.PollHold
 		now := time.Now()
 		entered := p.counters.enter(p.self.Accord(), status.Sealed+1, now)
 		if !entered && now.Sub(sent) < reportEvery {
@@ -216,7 +217,7 @@ func (p *prober) report(ctx context.Context, started func()) {
 func (p *prober) save(ctx context.Context) error {
 	for _, r := range p.counters.pending() {
 		p.self.Sign(r)
-		if err := p.ledger.Save(ctx, r); errors.Is(err, ledger.ErrRejected) {
+		if err := p.ledger.Save(ctx, r); errors.Is(err, quorum.ErrRejected) {
 			p.self.Log.Warn("the replicas rejected a probe report", "epoch", r.Epoch, "error", err)
 		} else if err != nil {
 			return err

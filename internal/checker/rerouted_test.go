@@ -11,10 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/openai"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -23,7 +26,7 @@ import (
 // A registry stands in for a replica that has some amendments, and gives every release the same state.
 type registry struct {
 	witness
-	amendments []audit.Amendment
+	amendments []wire.Amendment
 	state      pb.ReleaseStatus_State
 	complained *atomic.Bool
 }
@@ -31,7 +34,7 @@ type registry struct {
 func (r registry) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) {
 	reply := new(pb.Facts)
 	for _, m := range r.amendments {
-		reply.Facts = append(reply.Facts, audit.Marshal(&m))
+		reply.Facts = append(reply.Facts, wire.Marshal(&m))
 	}
 	return reply, nil
 }
@@ -44,10 +47,10 @@ func (r registry) Releases(_ context.Context, q *pb.ReleasesRequest) (*pb.Releas
 }
 
 // amend returns a with the edits applied to its nodes, one amendment for each.
-func (b bench) amend(a *audit.Accord, edits ...func([]audit.Node) []audit.Node) *audit.Accord {
+func (b bench) amend(a *wire.Accord, edits ...func([]wire.Node) []wire.Node) *wire.Accord {
 	for _, edit := range edits {
 		n := uint64(len(a.Amendments())) + 1
-		m := &audit.Amendment{Number: n, From: 10 * n, Terms: a.Terms}
+		m := &wire.Amendment{Number: n, From: 10 * n, Terms: a.Terms}
 		m.Terms.Nodes = edit(slices.Clone(a.Nodes))
 		m.Agree(a, b.Secrets[accord.OperatorName].SigningKey())
 		b.Sign(m, "office-0")
@@ -62,21 +65,21 @@ func (b bench) amend(a *audit.Accord, edits ...func([]audit.Node) []audit.Node) 
 
 // Each case probes tap-0's link once, and gets an answer.
 func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
-	type edits = []func([]audit.Node) []audit.Node
-	named := func(nodes []audit.Node, name string) *audit.Node {
-		return &nodes[slices.IndexFunc(nodes, func(n audit.Node) bool { return n.Name == name })]
+	type edits = []func([]wire.Node) []wire.Node
+	named := func(nodes []wire.Node, name string) *wire.Node {
+		return &nodes[slices.IndexFunc(nodes, func(n wire.Node) bool { return n.Name == name })]
 	}
-	newcomer := accord.Secrets{Signing: accord.NewSecret()}
-	add := func(nodes []audit.Node) []audit.Node {
+	newcomer := config.Secrets{Signing: accord.NewSecret()}
+	add := func(nodes []wire.Node) []wire.Node {
 		n := *named(nodes, "tap-1")
 		n.Name, n.Key, n.Addr, n.Public = "tap-2", newcomer.Public(), "new:1", "http://new:2"
 		return append(nodes, n)
 	}
-	retire := func(nodes []audit.Node) []audit.Node {
-		return slices.DeleteFunc(nodes, func(n audit.Node) bool { return n.Name == "tap-1" })
+	retire := func(nodes []wire.Node) []wire.Node {
+		return slices.DeleteFunc(nodes, func(n wire.Node) bool { return n.Name == "tap-1" })
 	}
-	rekey := func(nodes []audit.Node) []audit.Node { named(nodes, "tap-0").Key = newcomer.Public(); return nodes }
-	swap := func(nodes []audit.Node) []audit.Node {
+	rekey := func(nodes []wire.Node) []wire.Node { named(nodes, "tap-0").Key = newcomer.Public(); return nodes }
+	swap := func(nodes []wire.Node) []wire.Node {
 		x, y := named(nodes, "tap-0"), named(nodes, "tap-1")
 		x.Public, y.Public = y.Public, x.Public
 		return nodes
@@ -109,17 +112,17 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := bench{nodetest.New(t, nodetest.Counts{audit.Tap: 2, audit.Replica: 4}), t}
+			b := bench{nodetest.New(t, nodetest.Counts{wire.Tap: 2, wire.Replica: 4}), t}
 			b.Secrets["tap-2"] = newcomer
 			known := b.amend(b.Accord, c.known...)
-			r := registry{witness{probes: make(chan audit.Probe, 16)}, b.amend(known, c.missed...).Amendments(), c.state, new(atomic.Bool)}
-			for _, name := range b.Accord.Names(audit.Replica) {
+			r := registry{witness{probes: make(chan evidence.Probe, 16)}, b.amend(known, c.missed...).Amendments(), c.state, new(atomic.Bool)}
+			for _, name := range b.Accord.Names(wire.Replica) {
 				replica, own := b.Self(name), r
 				if name == "replica-0" {
 					own.amendments = nil // It hides them.
 				}
 				srv := replica.RPC.Server(rpc.Access{
-					pb.Replica_Save_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles,
+					pb.Replica_Save_FullMethodName: wire.Roles, pb.Replica_Amendments_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles,
 				})
 				pb.RegisterReplicaServer(srv, own)
 				go replica.RPC.Serve(t.Context(), srv)
@@ -145,13 +148,13 @@ func TestOutputThatAnyTapRecordedIsNoBypass(t *testing.T) {
 			p.client.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 				return net.Dial("tcp", link.Listener.Addr().String())
 			}}
-			live := ledger.Link{Tap: "tap-0", Lane: 1}
-			p.links.Store(&linkStatus{[]ledger.Link{live}, time.Now().Add(time.Hour)})
+			live := quorum.Link{Tap: "tap-0", Lane: 1}
+			p.links.Store(&linkStatus{[]quorum.Link{live}, time.Now().Add(time.Hour)})
 			p.probe(t.Context(), live)
 
 			got, history := ignored, p.counters.record("tap-0")
 			switch {
-			case len(r.probes) > 0 && (<-r.probes).Outcome == audit.ProbeBypass && !history.receipted:
+			case len(r.probes) > 0 && (<-r.probes).Outcome == evidence.ProbeBypass && !history.receipted:
 				got = bypass
 			case len(r.probes) > 0:
 				got = "some other report"

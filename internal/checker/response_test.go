@@ -14,38 +14,39 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A scriptedTap answers every request with "hello", and with the receipt that it is given.
 type scriptedTap struct {
-	models  []*audit.Model
-	receipt *atomic.Pointer[func(audit.Salt) string]
+	models  []*wire.Model
+	receipt *atomic.Pointer[func(wire.Salt) string]
 }
 
-func (s scriptedTap) Models() []*audit.Model { return s.models }
+func (s scriptedTap) Models() []*wire.Model { return s.models }
 
-func (s scriptedTap) Start(call *api.Call) (func(audit.FinishReason), error) {
-	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte((*s.receipt.Load())(call.Salt)))
-	return func(audit.FinishReason) {}, nil
+func (s scriptedTap) Start(call *api.Call) (func(wire.FinishReason), error) {
+	call.Release(&link.Piece{Text: []byte("hello"), Finish: wire.Stop}, []byte((*s.receipt.Load())(call.Salt)))
+	return func(wire.FinishReason) {}, nil
 }
 
 // The responses come from the tap's own HTTP server. An honest tap may be killed after any byte of one (P7).
 func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
-	b, receipt := newBench(t), new(atomic.Pointer[func(audit.Salt) string])
+	b, receipt := newBench(t), new(atomic.Pointer[func(wire.Salt) string])
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	go api.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&b.Accord.Models[0]}, receipt}, api.Options{})
+	go api.Serve(t.Context(), listener, scriptedTap{[]*wire.Model{&b.Accord.Models[0]}, receipt}, api.Options{})
 	for _, form := range []probeForm{{}, {stream: true}, {responses: true}, {stream: true, responses: true}} {
 		template := pickTemplate(nil, form, b.Accord, []string{b.Accord.Models[0].Name})
 		ask := func(tap, text string) probeResult {
-			sign := func(salt audit.Salt) string {
+			sign := func(salt wire.Salt) string {
 				if tap == "" {
 					return ""
 				}
@@ -89,13 +90,13 @@ func TestAFormThatIsRefusedIsTriedAgain(t *testing.T) {
 		io.WriteString(w, `{"error":{"code":"rejected_by_engine","message":"The inference server could not handle this request."}}`)
 	}))
 	defer server.Close()
-	self := nodetest.New(t, nil, func(terms *audit.Terms) {
-		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = server.URL
+	self := nodetest.New(t, nil, func(terms *wire.Terms) {
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Role == wire.Tap })].Public = server.URL
 		terms.Policy.Silence.Duration = 1
 	}).Self("checker-0")
-	p, live, forms := newProber(self, ledger.New(self), nil), ledger.Link{Tap: "tap-0", Lane: 1}, map[string]bool{}
+	p, live, forms := newProber(self, ledger.New(self), nil), quorum.Link{Tap: "tap-0", Lane: 1}, map[string]bool{}
 	for range 2 * failingLead {
-		p.links.Store(&linkStatus{[]ledger.Link{live}, time.Now()})
+		p.links.Store(&linkStatus{[]quorum.Link{live}, time.Now()})
 		p.probe(t.Context(), live)
 		forms[fmt.Sprint(p.counters.record("tap-0").form)] = true
 	}

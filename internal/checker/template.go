@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -65,7 +65,7 @@ var probeAgents = []string{"OpenAI/Python 2.8.1", "AsyncOpenAI/Python 2.8.1", "O
 
 // pickTemplate returns one of the templates at random, of the given form if any has it. If there are no templates, it
 // makes up a small request for one of the models, which differs every time so that no old receipt can match it.
-func pickTemplate(templates []probeTemplate, form probeForm, a *audit.Accord, models []string) probeTemplate {
+func pickTemplate(templates []probeTemplate, form probeForm, a *wire.Accord, models []string) probeTemplate {
 	if alike := slices.DeleteFunc(slices.Clone(templates), func(t probeTemplate) bool { return t.form != form }); len(alike) > 0 {
 		templates = alike
 	}

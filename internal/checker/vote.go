@@ -4,10 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file has the rules by which a checker judges. Its input is a blob that the operator posted, which
@@ -19,24 +20,24 @@ import (
 type result struct {
 	impossible bool          // no run of the model could have the job's metadata
 	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
-	trace      audit.Hash    // as inference.Replayer returned it
+	trace      wire.Hash     // as inference.Replayer returned it
 }
 
 // A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
 // those are the samples in one piece of an answer. For samples by request or by credit, they are those that drew one
-// exchange. Positions count from the start of the lane, as in [audit.Sample].
+// exchange. Positions count from the start of the lane, as in [wire.Sample].
 type ruling struct {
-	lane     audit.LaneID
-	by       audit.Basis
+	lane     wire.LaneID
+	by       wire.Basis
 	from, to uint64 // it covers the positions in [from, to)
 	decision
 }
 
 // A decision is what a checker needs to cast a vote.
 type decision struct {
-	reason audit.Reason
-	model  uint16       // as in [audit.Vote]
-	trace  *audit.Trace // for the vote's tags; nil if it gets none
+	reason evidence.Reason
+	model  uint16          // as in [evidence.Vote]
+	trace  *evidence.Trace // for the vote's tags; nil if it gets none
 }
 
 // rulings are everything that one blob decides. They hold no plaintext, so they can be cached.
@@ -45,27 +46,27 @@ type rulings []ruling
 // on returns the decision on a sample whose reveal names the blob. If no ruling covers the sample, then
 // the blob is not an opening of that sample, and the vote is BadOpening. In particular, an invalid blob
 // has no rulings at all.
-func (rs rulings) on(s audit.Sample) decision {
+func (rs rulings) on(s wire.Sample) decision {
 	for _, r := range rs {
 		if r.from <= s.Position && s.Position < r.to && r.by == s.By && r.lane == s.Lane {
 			return r.decision
 		}
 	}
-	return decision{reason: audit.BadOpening}
+	return decision{reason: evidence.BadOpening}
 }
 
 // newRulings returns rulings that cover s and every other sample with the same committed digest. The
 // record is the one that holds s. For a sample by byte, leaves are those of the record's frame, and must
 // have been verified.
-func newRulings(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d decision) rulings {
-	if to := record.Totals; s.By != audit.ByByte {
+func newRulings(s wire.Sample, record *wire.Record, leaves []wire.Leaf, d decision) rulings {
+	if to := record.Totals; s.By != wire.ByByte {
 		request := s.Position
-		if s.By == audit.ByCredit {
+		if s.By == wire.ByCredit {
 			request = to.Exchanges - 1
 		}
 		return rulings{
-			{s.Lane, audit.ByRequest, request, request + 1, d},
-			{s.Lane, audit.ByCredit, to.Credit - record.Credit, to.Credit, d},
+			{s.Lane, wire.ByRequest, request, request + 1, d},
+			{s.Lane, wire.ByCredit, to.Credit - record.Credit, to.Credit, d},
 		}
 	}
 	piece, from := s.Piece(record, leaves), record.Totals.Bytes-uint64(record.Size)
@@ -82,7 +83,7 @@ func newRulings(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d dec
 // run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
 // error: an invalid blob gives no rulings, which means a vote of BadOpening. An error is always the
 // checker's own fault, and never becomes a vote.
-func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay replayFunc) (rulings, error) {
+func judge(a *wire.Accord, secret wire.Key, drawn *quorum.Challenges, blob []byte, replay replayFunc) (rulings, error) {
 	epoch := drawn.Draw.Epoch
 	opening, err := inference.DecryptOpening(a, secret, epoch, blob)
 	if errors.Is(err, inference.ErrBadBlob) {
@@ -96,10 +97,10 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	if !sound {
 		return nil, nil
 	}
-	if opening.Answer.Finish == audit.Worked {
+	if opening.Answer.Finish == wire.Worked {
 		return judgeIdle(drawn, opening, replay)
 	}
-	declared := audit.HasDeclared(a.At(epoch), opening.Exchange.Model, opening.Answer.Profile)
+	declared := evidence.HasDeclared(a.At(epoch), opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
 		replayed, err = replayAndConfirm(inference.NewJob(opening), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
@@ -108,18 +109,18 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		}
 	}
 	var rs rulings
-	model, trace := audit.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
+	model, trace := evidence.ModelNumber(a.At(epoch), opening.Exchange.Model), agreedTrace(opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
-		reason := audit.Replayed
+		reason := evidence.Replayed
 		switch {
 		case !declared:
-			reason = audit.UndeclaredModel
+			reason = evidence.UndeclaredModel
 		case replayed.impossible:
-			reason = audit.ImpossibleMetadata
+			reason = evidence.ImpossibleMetadata
 		case replayed.hashes[i].Text != claimed[i].Text:
-			reason = audit.TextDiffers
+			reason = evidence.TextDiffers
 		case replayed.hashes[i].Metadata != claimed[i].Metadata:
-			reason = audit.MetadataDiffers
+			reason = evidence.MetadataDiffers
 		}
 		rs = append(rs, newRulings(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, model, trace})...)
 	}
@@ -127,7 +128,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 }
 
 // minTracedMetadata is the least metadata that an answer needs for its votes to get tags. It is at least one token's.
-const minTracedMetadata = 2 * audit.MaxMetadataPerToken
+const minTracedMetadata = 2 * wire.MaxMetadataPerToken
 
 // agreedTrace returns a replay's trace if every honest checker is sure to get the same one, and otherwise nil. A checker
 // whose trace differed from the others' would be called lazy.
@@ -135,11 +136,11 @@ const minTracedMetadata = 2 * audit.MaxMetadataPerToken
 // The trace ends where the committed metadata does, however an engine divides its output. So it is the same for all who
 // reproduce the whole opening, with one exception: an answer that was cut after very little metadata, or none. That marks
 // no end, and an engine with other weights could match it by chance.
-func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed result) *audit.Trace {
+func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed result) *evidence.Trace {
 	if !slices.Equal(replayed.hashes, claimed) || len(opening.Answer.Metadata) < minTracedMetadata {
 		return nil
 	}
-	return &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
+	return &evidence.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
 }
 
 // A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and

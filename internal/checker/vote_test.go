@@ -12,13 +12,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/engine"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -34,14 +35,14 @@ type bench struct {
 var nano, huge = model.Named("nano").Declaration(), nodetest.Model("huge")
 
 func newBench(t testing.TB) bench {
-	return bench{nodetest.New(t, nodetest.Counts{audit.Tap: 2}, func(terms *audit.Terms) {
-		terms.Models = []audit.Model{nano, huge}
+	return bench{nodetest.New(t, nodetest.Counts{wire.Tap: 2}, func(terms *wire.Terms) {
+		terms.Models = []wire.Model{nano, huge}
 	}), t}
 }
 
 // served returns an exchange that m answered to its end.
 func served(m *model.Model) *link.Opening {
-	o := &link.Opening{Exchange: link.Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: link.Request{
+	o := &link.Opening{Exchange: link.Exchange{Number: 1, TextSalt: wire.Salt{1}, MetaSalt: wire.Salt{2}, Request: link.Request{
 		Model: "nano", MaxTokens: 200, Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true, Prompt: link.UserPrompt(marker),
 	}}}
 	o.Answer = *model.Answer(m, &o.Exchange, 4)
@@ -49,39 +50,39 @@ func served(m *model.Model) *link.Opening {
 	return o
 }
 
-var byRequest = audit.Sample{Epoch: 1, By: audit.ByRequest}
+var byRequest = wire.Sample{Epoch: 1, By: wire.ByRequest}
 
 // committed returns the record that a tap would have made of o.
-func (b bench) committed(o *link.Opening) *audit.Record {
-	return &audit.Record{Kind: audit.ExchangeRecord, Digest: o.Hashes(b.Accord).Digest(audit.Nonce{})}
+func (b bench) committed(o *link.Opening) *wire.Record {
+	return &wire.Record{Kind: wire.ExchangeRecord, Digest: o.Hashes(b.Accord).Digest(wire.Nonce{})}
 }
 
 // alone returns the opening of one sample as a vault would post it.
-func alone(sample audit.Sample, o *link.Opening) *link.JointOpening {
+func alone(sample wire.Sample, o *link.Opening) *link.JointOpening {
 	return link.Join(map[uint32]*link.Opening{sample.Index: o})
 }
 
 // drawOf returns a draw whose sample of some index is the given one. Those before it are of other records.
-func drawOf(sample audit.Sample, record *audit.Record) *ledger.Challenges {
-	drawn := &ledger.Challenges{Draw: &audit.Draw{Epoch: sample.Epoch}}
+func drawOf(sample wire.Sample, record *wire.Record) *quorum.Challenges {
+	drawn := &quorum.Challenges{Draw: &wire.Draw{Epoch: sample.Epoch}}
 	for i := range sample.Index {
-		drawn.Samples = append(drawn.Samples, audit.Sample{Epoch: sample.Epoch, Index: i, Position: sample.Position + 1})
-		drawn.Proofs = append(drawn.Proofs, audit.Proof{})
+		drawn.Samples = append(drawn.Samples, wire.Sample{Epoch: sample.Epoch, Index: i, Position: sample.Position + 1})
+		drawn.Proofs = append(drawn.Proofs, wire.Proof{})
 	}
-	drawn.Samples, drawn.Proofs = append(drawn.Samples, sample), append(drawn.Proofs, audit.Proof{Record: *record})
+	drawn.Samples, drawn.Proofs = append(drawn.Samples, sample), append(drawn.Proofs, wire.Proof{Record: *record})
 	return drawn
 }
 
 // judgeOne returns a checker's vote on a draw's only interesting sample.
-func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay replayFunc) (audit.Reason, error) {
+func judgeOne(a *wire.Accord, secret wire.Key, sample wire.Sample, record *wire.Record, blob []byte, replay replayFunc) (evidence.Reason, error) {
 	rs, err := judge(a, secret, drawOf(sample, record), blob, replay)
 	if err != nil {
-		return audit.Undecided, err
+		return evidence.Undecided, err
 	}
 	return rs.on(sample).reason, nil
 }
 
-func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
+func (b bench) blob(sample wire.Sample, o *link.Opening) []byte {
 	blob, err := alone(sample, o).Encrypt(b.Accord, sample.Epoch)
 	if err != nil {
 		b.t.Fatal(err)
@@ -89,7 +90,7 @@ func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
 	return blob
 }
 
-func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (audit.Reason, error) {
+func (b bench) judge(sample wire.Sample, record *wire.Record, blob []byte) (evidence.Reason, error) {
 	return judgeOne(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, b.replay)
 }
 
@@ -102,7 +103,7 @@ func (b bench) replay(j *inference.Job, _ bool) (result, error) {
 	return replay(b.t.Context(), b.Accord, engine, j)
 }
 
-func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record, blob []byte) {
+func (b bench) want(want evidence.Reason, sample wire.Sample, record *wire.Record, blob []byte) {
 	b.t.Helper()
 	if got, err := b.judge(sample, record, blob); got != want || err != nil {
 		b.t.Errorf("the vote is %q, with the error %v; want %q", got, err, want)
@@ -111,21 +112,21 @@ func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record
 
 // Each of these lies changes an exchange before the tap commits to it.
 var lies = map[string]struct {
-	want audit.Reason
+	want evidence.Reason
 	edit func(*link.Opening)
 }{
-	"none":                       {audit.Replayed, func(*link.Opening) {}},
-	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{} }},
-	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Reseeded(model.Named("nano"), 1)) }},
-	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
-	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Metadata[len(o.Answer.Metadata)-1]++ }},
-	"other token counts":         {audit.TextDiffers, func(o *link.Opening) { o.Answer.Usage.Prompt++ }},
-	"another finish reason":      {audit.TextDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
-	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Profile[0]++ }},
-	"an undeclared name":         {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
-	"another model's digest":     {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},
-	"more tokens than asked for": {audit.TextDiffers, func(o *link.Opening) { o.Exchange.MaxTokens-- }},
-	"no such batch":              {audit.ImpossibleMetadata, func(o *link.Opening) { o.Answer.Metadata[100] = 0xff }},
+	"none":                       {evidence.Replayed, func(*link.Opening) {}},
+	"cut by a lost connection":   {evidence.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.Usage = wire.Open, wire.Usage{} }},
+	"other weights":              {evidence.TextDiffers, func(o *link.Opening) { *o = *served(model.Reseeded(model.Named("nano"), 1)) }},
+	"one letter":                 {evidence.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
+	"another state":              {evidence.MetadataDiffers, func(o *link.Opening) { o.Answer.Metadata[len(o.Answer.Metadata)-1]++ }},
+	"other token counts":         {evidence.TextDiffers, func(o *link.Opening) { o.Answer.Usage.Prompt++ }},
+	"another finish reason":      {evidence.TextDiffers, func(o *link.Opening) { o.Answer.Finish = wire.Stop }},
+	"an undeclared digest":       {evidence.UndeclaredModel, func(o *link.Opening) { o.Answer.Profile[0]++ }},
+	"an undeclared name":         {evidence.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
+	"another model's digest":     {evidence.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},
+	"more tokens than asked for": {evidence.TextDiffers, func(o *link.Opening) { o.Exchange.MaxTokens-- }},
+	"no such batch":              {evidence.ImpossibleMetadata, func(o *link.Opening) { o.Answer.Metadata[100] = 0xff }},
 }
 
 func TestEachLieGetsItsReason(t *testing.T) {
@@ -142,7 +143,7 @@ func TestEachLieGetsItsReason(t *testing.T) {
 func TestAnAnswerToARequestThatTheAdapterRejectsIsAMismatch(t *testing.T) {
 	outside := nodetest.Model("outside")
 	outside.Engine, outside.Context = engine.LlamaCpp, 100
-	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Models = []audit.Model{outside} }), t}
+	b := bench{nodetest.New(t, nil, func(terms *wire.Terms) { terms.Models = []wire.Model{outside} }), t}
 	rejecting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			w.WriteHeader(http.StatusBadRequest)
@@ -155,15 +156,15 @@ func TestAnAnswerToARequestThatTheAdapterRejectsIsAMismatch(t *testing.T) {
 		return replay(t.Context(), b.Accord, server.Replayer(&outside), j)
 	}
 
-	for schema, want := range map[string]audit.Reason{
-		`{"minLength":2,"maxLength":1}`: audit.ImpossibleMetadata,
-		`{"type":"nothing"}`:            audit.Undecided, // only the server rejects it, and another might not
+	for schema, want := range map[string]evidence.Reason{
+		`{"minLength":2,"maxLength":1}`: evidence.ImpossibleMetadata,
+		`{"type":"nothing"}`:            evidence.Undecided, // only the server rejects it, and another might not
 	} {
 		o := served(model.Named("nano"))
 		o.Exchange.Model, o.Answer.Profile = outside.Name, outside.Digest()
 		o.Exchange.Prompt = []byte(`{"response_format":{"json_schema":{"schema":` + schema + `}},` + string(o.Exchange.Prompt[1:]))
 		got, err := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), onServer)
-		if got != want || (err != nil) != (want == audit.Undecided) {
+		if got != want || (err != nil) != (want == evidence.Undecided) {
 			t.Errorf("%s: the vote is %q, with the error %v", schema, got, err)
 		}
 	}
@@ -174,8 +175,8 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	b, o := newBench(t), served(model.Named("nano"))
 	later := nano
 	later.Flags = "--other"
-	m := &audit.Amendment{Number: 1, From: 5, Terms: b.Accord.Terms}
-	m.Terms.Models = []audit.Model{later}
+	m := &wire.Amendment{Number: 1, From: 5, Terms: b.Accord.Terms}
+	m.Terms.Models = []wire.Model{later}
 	m.Agree(b.Accord, b.Secrets[accord.OperatorName].SigningKey())
 	b.Sign(m, "office-0")
 	amended, err := b.Accord.Amend(m)
@@ -183,30 +184,30 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.Accord, o.Answer.Profile = amended, later.Digest()
-	for epoch, want := range map[uint64]audit.Reason{4: audit.UndeclaredModel, 5: audit.Replayed} {
-		sample := audit.Sample{Epoch: epoch, By: audit.ByRequest}
+	for epoch, want := range map[uint64]evidence.Reason{4: evidence.UndeclaredModel, 5: evidence.Replayed} {
+		sample := wire.Sample{Epoch: epoch, By: wire.ByRequest}
 		b.want(want, sample, b.committed(o), b.blob(sample, o))
 	}
 }
 
 func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
 	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
-	leaves := []audit.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
+	leaves := []wire.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
 	honest.Leaves, forged.Leaves = leaves, leaves
-	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 20, Digest: audit.FrameTree(audit.Nonce{}, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 20}}
-	first, second := audit.Sample{Epoch: 1, By: audit.ByByte, Position: 9}, audit.Sample{Epoch: 1, By: audit.ByByte, Position: 10}
-	b.want(audit.Replayed, first, frame, b.blob(first, honest))
-	b.want(audit.TextDiffers, second, frame, b.blob(second, forged))
-	b.want(audit.BadOpening, second, frame, b.blob(second, honest))
+	frame := &wire.Record{Kind: wire.FrameRecord, Number: 2, Size: 20, Digest: wire.FrameTree(wire.Nonce{}, leaves, wire.Tree{}).Root(), Totals: wire.Totals{Bytes: 20}}
+	first, second := wire.Sample{Epoch: 1, By: wire.ByByte, Position: 9}, wire.Sample{Epoch: 1, By: wire.ByByte, Position: 10}
+	b.want(evidence.Replayed, first, frame, b.blob(first, honest))
+	b.want(evidence.TextDiffers, second, frame, b.blob(second, forged))
+	b.want(evidence.BadOpening, second, frame, b.blob(second, honest))
 }
 
 func TestWhatDoesNotOpenTheCommitmentIsAMissedReveal(t *testing.T) {
 	b, honest := newBench(t), served(model.Named("nano"))
 	record, blob := b.committed(honest), b.blob(byRequest, honest)
-	b.want(audit.BadOpening, byRequest, b.committed(served(model.Reseeded(model.Named("nano"), 1))), blob)
-	b.want(audit.BadOpening, audit.Sample{Epoch: 1, Index: 1}, record, blob)
-	b.want(audit.BadOpening, byRequest, record, blob[:len(blob)-1])
-	b.want(audit.BadOpening, byRequest, record, nil)
+	b.want(evidence.BadOpening, byRequest, b.committed(served(model.Reseeded(model.Named("nano"), 1))), blob)
+	b.want(evidence.BadOpening, wire.Sample{Epoch: 1, Index: 1}, record, blob)
+	b.want(evidence.BadOpening, byRequest, record, blob[:len(blob)-1])
+	b.want(evidence.BadOpening, byRequest, record, nil)
 }
 
 // An opening that cannot be parsed must not be quoted, since its vote goes to the office.
@@ -225,12 +226,12 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 		return blob
 	}
 	plain := canon.Encode(alone(byRequest, honest).Code)
-	b.want(audit.Replayed, byRequest, b.committed(honest), encrypt(plain))
+	b.want(evidence.Replayed, byRequest, b.committed(honest), encrypt(plain))
 	for end := range plain {
-		b.want(audit.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
+		b.want(evidence.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
 	}
-	wire := audit.Marshal(&audit.Vote{Reason: audit.WorkDiffers + 1})
-	if audit.Unmarshal(wire, new(audit.Vote)) == nil {
+	raw := wire.Marshal(&evidence.Vote{Reason: evidence.WorkDiffers + 1})
+	if wire.Unmarshal(raw, new(evidence.Vote)) == nil {
 		t.Error("a vote can hold a reason that is not on the list")
 	}
 }
@@ -239,8 +240,8 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
 	for name, size := range map[string]struct {
 		tokens, fill int
-		want         audit.Reason
-	}{"a million tokens": {1 << 20, 0, audit.TextDiffers}, "no such batch": {200, 0xff, audit.ImpossibleMetadata}} {
+		want         evidence.Reason
+	}{"a million tokens": {1 << 20, 0, evidence.TextDiffers}, "no such batch": {200, 0xff, evidence.ImpossibleMetadata}} {
 		t.Run(name, func(t *testing.T) {
 			b, o := newBench(t), served(model.Named("nano"))
 			o.Exchange.MaxTokens = 1<<32 - 1
@@ -252,8 +253,8 @@ func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
 
 func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 	b, o := newBench(t), served(model.Named("nano"))
-	wantFault := func(fault string, reason audit.Reason, err error) {
-		if reason != audit.Undecided || err == nil || strings.Contains(err.Error(), marker) {
+	wantFault := func(fault string, reason evidence.Reason, err error) {
+		if reason != evidence.Undecided || err == nil || strings.Contains(err.Error(), marker) {
 			t.Errorf("with %s, the vote is %q and the error %v", fault, reason, err)
 		}
 	}
@@ -274,12 +275,12 @@ func TestADifferenceIsBelievedOnlyIfAConfirmedReplayRepeatsIt(t *testing.T) {
 	wrong, otherWrong := model.Reseeded(nano, 1), model.Reseeded(nano, 2)
 	for name, c := range map[string]struct {
 		served, first, second *model.Model // a nil second engine fails the known answers
-		want                  audit.Reason
+		want                  evidence.Reason
 	}{
-		"the operator cheats":         {wrong, nano, nano, audit.TextDiffers},
-		"the engine slips once":       {nano, wrong, nano, audit.Replayed},
-		"the engine has been swapped": {nano, wrong, nil, audit.Undecided},
-		"the engine is never steady":  {nano, wrong, otherWrong, audit.Undecided},
+		"the operator cheats":         {wrong, nano, nano, evidence.TextDiffers},
+		"the engine slips once":       {nano, wrong, nano, evidence.Replayed},
+		"the engine has been swapped": {nano, wrong, nil, evidence.Undecided},
+		"the engine is never steady":  {nano, wrong, otherWrong, evidence.Undecided},
 	} {
 		b, o := newBench(t), served(c.served)
 		reason, _ := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), func(j *inference.Job, confirm bool) (result, error) {
@@ -298,7 +299,7 @@ func TestADifferenceIsBelievedOnlyIfAConfirmedReplayRepeatsIt(t *testing.T) {
 
 func TestAJobHoldsNoneOfTheTextThatWasClaimed(t *testing.T) {
 	one, other := served(model.Named("nano")), served(model.Named("nano"))
-	other.Answer.Text, other.Answer.Usage = bytes.Repeat([]byte("a"), len(one.Answer.Text)), audit.Usage{}
+	other.Answer.Text, other.Answer.Usage = bytes.Repeat([]byte("a"), len(one.Answer.Text)), wire.Usage{}
 	if !bytes.Equal(canon.Encode(inference.NewJob(alone(byRequest, one)).Code), canon.Encode(inference.NewJob(alone(byRequest, other)).Code)) {
 		t.Error("a replayer can tell what the operator claimed")
 	}
@@ -321,7 +322,7 @@ func FuzzJudge(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if reason, err := b.judge(byRequest, b.committed(&link.Opening{Exchange: o.Exchange, Answer: o.Answer}), blob); reason == audit.Undecided || err != nil {
+		if reason, err := b.judge(byRequest, b.committed(&link.Opening{Exchange: o.Exchange, Answer: o.Answer}), blob); reason == evidence.Undecided || err != nil {
 			t.Fatalf("the vote is %q, with the error %v", reason, err)
 		}
 	})
@@ -345,7 +346,7 @@ func FuzzJob(f *testing.F) {
 // A checker whose trace differed from the others' would be called lazy, so there is one only where they must agree.
 func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 	b := newBench(t)
-	traceOf := func(o *link.Opening, want audit.Reason) *audit.Trace {
+	traceOf := func(o *link.Opening, want evidence.Reason) *evidence.Trace {
 		rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
 		if got := rs.on(byRequest).reason; err != nil || got != want {
 			t.Fatalf("the vote is %q, with the error %v", got, err)
@@ -356,7 +357,7 @@ func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 		o := served(model.Named("nano"))
 		lie.edit(o)
 		trace := traceOf(o, lie.want)
-		if (trace != nil) != (lie.want == audit.Replayed) || trace != nil && (trace.State == audit.Hash{} || trace.Salt != o.Exchange.MetaSalt) {
+		if (trace != nil) != (lie.want == evidence.Replayed) || trace != nil && (trace.State == wire.Hash{} || trace.Salt != o.Exchange.MetaSalt) {
 			t.Errorf("%s: the trace is %v", name, trace)
 		}
 	}
@@ -365,7 +366,7 @@ func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
 	for _, p := range model.Generate(model.Named("nano"), &o.Exchange, 4, nil)[:2*minTracedMetadata] {
 		o.Answer.Extend(&p)
 		o.Answer.Profile = nano.Digest()
-		if n := len(o.Answer.Metadata); (traceOf(o, audit.Replayed) != nil) != (n >= minTracedMetadata) {
+		if n := len(o.Answer.Metadata); (traceOf(o, evidence.Replayed) != nil) != (n >= minTracedMetadata) {
 			t.Errorf("an answer that was cut after %d bytes of metadata is traced wrongly", n)
 		}
 	}

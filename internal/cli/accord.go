@@ -10,11 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the commands that set up a new accord: "accord assemble", "accord check" and "genesis". The
@@ -44,7 +46,7 @@ type accordAssembleCmd struct {
 }
 
 func (c accordAssembleCmd) Run() error {
-	var models []audit.Model
+	var models []wire.Model
 	for _, path := range c.Models {
 		m, err := accord.LoadModel(path)
 		if err != nil {
@@ -52,7 +54,7 @@ func (c accordAssembleCmd) Run() error {
 		}
 		models = append(models, m)
 	}
-	var compute audit.Compute
+	var compute wire.Compute
 	if c.Accelerators > 0 {
 		compute = accord.RealCompute(c.Accelerators, c.Rate, c.ComputeBudget)
 	}
@@ -70,7 +72,7 @@ func (c accordAssembleCmd) Run() error {
 	if err := accord.Assemble(&terms, c.Keys); err != nil {
 		return err
 	}
-	a, err := audit.NewAccord(terms)
+	a, err := wire.NewAccord(terms)
 	if err != nil {
 		return err
 	}
@@ -87,7 +89,7 @@ type accordCheckCmd struct {
 }
 
 func (c accordCheckCmd) Run() error {
-	a, err := accord.Load(c.File)
+	a, err := config.LoadAccord(c.File)
 	if errors.As(err, new(*fs.PathError)) {
 		return err
 	} else if err != nil {
@@ -95,15 +97,15 @@ func (c accordCheckCmd) Run() error {
 	}
 	describe(a)
 	for _, path := range c.Key {
-		secrets, err := accord.LoadSecrets(path)
+		secrets, err := config.LoadSecrets(path)
 		if err != nil {
 			return err
 		}
-		n, err := secrets.Identify(a)
+		n, err := accord.Identify(secrets, a)
 		if err != nil {
 			return Failed(fmt.Errorf("%s: %w", path, err))
 		}
-		if n.Role == audit.Replayer {
+		if n.Role == wire.Replayer {
 			n.Name = "the replayers of " + n.Name
 		}
 		fmt.Printf("%s is the key of %s\n", path, n.Name)
@@ -112,7 +114,7 @@ func (c accordCheckCmd) Run() error {
 }
 
 // describe prints a summary of an accord, for the parties to compare.
-func describe(a *audit.Accord) {
+func describe(a *wire.Accord) {
 	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
 	fmt.Printf("policy    %d samples every %v, revealed within %v\n", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)
 	if p := a.Policy; p.DeclaresVolume() {
@@ -125,14 +127,14 @@ func describe(a *audit.Accord) {
 	}
 	if c := a.Policy.Compute; c.Declared() {
 		fmt.Printf("compute   %d %ss of %.4g multiply-adds a second, of which answers may explain %.4g%%, and %.4g%% may stay unexplained\n",
-			c.Accelerators, audit.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
+			c.Accelerators, standing.AcceleratorNoun(c), float64(c.Rate), 100*c.ServedCap, 100*c.Budget)
 		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
 			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
 	} else {
 		fmt.Println("compute   no capacity is declared, so training would not be seen")
 	}
 	fmt.Print("nodes    ")
-	for _, role := range audit.Roles {
+	for _, role := range wire.Roles {
 		fmt.Printf(" %s:%d", role, len(a.Names(role)))
 	}
 	fmt.Println()
@@ -155,7 +157,7 @@ func describe(a *audit.Accord) {
 }
 
 // describeModel prints a model's name and the digest of its profile, and then the profile.
-func describeModel(m *audit.Model) {
+func describeModel(m *wire.Model) {
 	fmt.Printf("model     %s %s\n", m.Name, m.Digest())
 	for _, row := range [][2]string{
 		{"engine", m.Engine},
@@ -176,7 +178,7 @@ func describeModel(m *audit.Model) {
 }
 
 // earnings says what a model's answers are worth if the accord accounts for compute, or nothing if they earn no credit.
-func earnings(m *audit.Model) string {
+func earnings(m *wire.Model) string {
 	if m.TokenWork == 0 {
 		return ""
 	}
@@ -187,11 +189,11 @@ func earnings(m *audit.Model) string {
 type genesisCmd struct{ daemon.Files }
 
 func (c genesisCmd) Run() error {
-	a, err := accord.Load(c.Accord)
+	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
 		return err
 	}
-	secrets, err := accord.LoadSecrets(c.Key)
+	secrets, err := config.LoadSecrets(c.Key)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -24,10 +27,10 @@ import (
 // current is like [ClientFlags.self], but the accord in its result includes every amendment in the ledger. It
 // also returns the ledger's status. The call that asks for the status fetches the amendments as a side
 // effect.
-func (f ClientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
+func (f ClientFlags) current(ctx context.Context) (*node.Self, quorum.Status, error) {
 	self, err := f.anySelf()
 	if err != nil {
-		return nil, ledger.Status{}, err
+		return nil, quorum.Status{}, err
 	}
 	status, err := ledger.New(self).Status(ctx)
 	return self, status, err
@@ -44,13 +47,13 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 	// is too old to name a majority of the current replicas.
 	replicaAnswered := self.RPC.LearnAmendments(ctx)
 	_, err = ledger.New(self).Status(ctx)
-	if errors.Is(err, ledger.ErrUnavailable) && replicaAnswered {
+	if errors.Is(err, quorum.ErrUnavailable) && replicaAnswered {
 		fmt.Fprintln(os.Stderr, "The ledger has no quorum. These are the amendments that the running replicas know, and it may hold later ones.")
 	} else if err != nil {
 		return err
 	}
 	describe(self.Accord())
-	return accord.Update(site.Dir(c.Dir).Accord(), self.Accord())
+	return config.UpdateAccord(site.Dir(c.Dir).Accord(), self.Accord())
 }
 
 type accordTermsCmd struct {
@@ -77,15 +80,15 @@ func (c accordAliasCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(terms.Models, func(m audit.Model) bool { return m.Name == c.Model })
+	i := slices.IndexFunc(terms.Models, func(m wire.Model) bool { return m.Name == c.Model })
 	if i < 0 {
 		return fmt.Errorf("%s declares no model %q: give the alias first, and then the model", c.Terms, c.Model)
 	}
-	return declare(c.Terms, audit.Model{Name: c.Alias, Profile: terms.Models[i].Profile})
+	return declare(c.Terms, wire.Model{Name: c.Alias, Profile: terms.Models[i].Profile})
 }
 
 // declare puts a model into a file of terms, where it replaces any model of the same name.
-func declare(path string, m audit.Model) error {
+func declare(path string, m wire.Model) error {
 	terms, err := accord.LoadTerms(path)
 	if err := errors.Join(err, m.Check()); err != nil {
 		return err
@@ -113,21 +116,21 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	}
 	a := self.Accord()
 	keyFile := site.Dir(c.Dir).Key(accord.OperatorName)
-	operator, err := accord.LoadSecrets(keyFile)
+	operator, err := config.LoadSecrets(keyFile)
 	if err != nil {
 		return err
 	}
 	if operator.Public() != a.Operator {
 		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
 	}
-	m := &audit.Amendment{Number: status.Amendments + 1, From: c.From}
+	m := &wire.Amendment{Number: status.Amendments + 1, From: c.From}
 	if c.In > 0 {
 		m.From = accord.EpochAfter(a, status.Sealed, c.In)
 	}
 	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
 		return err
 	}
-	if err := audit.CheckChange(a, m.Terms); err != nil {
+	if err := evidence.CheckChange(a, m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
 	}
 	if len(accord.Describe(a, m)) == 0 {
@@ -142,12 +145,12 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 		}
 	}
 	m.Agree(a, operator.SigningKey())
-	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
+	return os.WriteFile(c.Out, []byte(config.EncodeAmendment(m)+"\n"), 0o644)
 }
 
 // checkVaults asks the vaults whether they can spare the one that the terms t take out of service, if there is one.
-func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t audit.Terms) error {
-	if len(a.Displaced(t, audit.Vault)) == 0 {
+func (c accordProposeCmd) checkVaults(ctx context.Context, a *wire.Accord, t wire.Terms) error {
+	if len(a.Displaced(t, wire.Vault)) == 0 {
 		return nil
 	}
 	_, inside, _ := ClientFlags{Dir: c.Dir}.selves()
@@ -160,7 +163,7 @@ func (c accordProposeCmd) checkVaults(ctx context.Context, a *audit.Accord, t au
 
 // review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
 // epoch must not have begun, and must come after the one from which the previous amendment applies.
-func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
+func review(a *wire.Accord, m *wire.Amendment, status quorum.Status) error {
 	earliest := accord.Earliest(a, &m.Terms, status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
 		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
@@ -195,7 +198,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m, err := accord.DecodeAmendment(string(text))
+	m, err := config.DecodeAmendment(string(text))
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Proposal, err)
 	}
@@ -203,12 +206,12 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	// Merge accepts only an amendment with both signatures, so sign now. Without --sign, this signature never
 	// leaves the process.
 	self.Sign(m)
-	amended, err := a.Merge([]audit.Amendment{*m})
+	amended, err := a.Merge([]wire.Amendment{*m})
 	if err != nil {
 		return err
 	}
 	if amended != a { // if they are the same, an earlier run has already put m in the ledger
-		if err := audit.CheckChange(a, m.Terms); err != nil {
+		if err := evidence.CheckChange(a, m.Terms); err != nil {
 			return err
 		}
 		if err := review(a, m, status); err != nil {
@@ -229,5 +232,5 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	}
 	path := site.Dir(c.Dir).Accord()
 	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
-	return accord.Update(path, amended)
+	return config.UpdateAccord(path, amended)
 }

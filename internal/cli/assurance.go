@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // confidences are the levels at which assurance is stated.
@@ -35,7 +37,7 @@ type assuranceRow struct {
 	Samples    uint64  `json:"samples"`
 	Failures   uint64  `json:"failures"`
 	Confidence float64 `json:"confidence"`
-	audit.Assurance
+	standing.Assurance
 }
 
 func (c assuranceCmd) Run(ctx context.Context) error {
@@ -60,7 +62,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 		epochs = epochs[:c.To-c.From+1]
 	}
 	if c.To == 0 {
-		epochs = audit.Due(self.Accord(), epochs, time.Now())
+		epochs = standing.Due(self.Accord(), epochs, time.Now())
 	}
 	if len(epochs) == 0 {
 		return fmt.Errorf("no epoch from %d on is closed yet", c.From)
@@ -68,7 +70,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	const header = "EPOCHS\tBY\tOF\tUNENDED\tDELIVERED\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
 	return PrintRows(c.OutputFlags, assure(epochs), header, func(r assuranceRow) string {
 		unended, delivered := fmt.Sprint(r.Unended), "-"
-		if r.By == audit.ByByte.String() {
+		if r.By == wire.ByByte.String() {
 			unended, delivered = "-", fmt.Sprint(r.Delivered)
 		}
 		return fmt.Sprintf("%d to %d\t%s\t%d\t%s\t%s\t%d\t%d\t%s\t%s\t%d",
@@ -78,15 +80,15 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 
 // assure returns the bounds on bad output: a row for each basis of sampling (by request and by byte) at
 // each level of confidence.
-func assure(epochs []*audit.Summary) (rows []assuranceRow) {
-	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
+func assure(epochs []*evidence.Summary) (rows []assuranceRow) {
+	for _, by := range []wire.Basis{wire.ByRequest, wire.ByByte} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
-		if by == audit.ByRequest {
-			row.Unended = audit.Undrawable(epochs...)
+		if by == wire.ByRequest {
+			row.Unended = standing.Undrawable(epochs...)
 		}
 		for _, e := range epochs {
-			h := e.Sampled(by)
-			if by == audit.ByByte {
+			h := standing.SampledIn(e, by)
+			if by == wire.ByByte {
 				row.Delivered += e.Service.Delivered
 			}
 			row.Population += h.Population
@@ -94,9 +96,9 @@ func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 			row.Failures += h.Failures
 		}
 		for _, row.Confidence = range confidences {
-			bounds := audit.Bound(row.Confidence, epochs...)
+			bounds := standing.Bound(row.Confidence, epochs...)
 			row.Assurance = bounds.Requests
-			if by == audit.ByByte {
+			if by == wire.ByByte {
 				row.Assurance = bounds.Bytes
 			}
 			rows = append(rows, row)

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -39,8 +40,8 @@ func (c challengesCmd) Run(ctx context.Context) error {
 	}
 	client := ledger.New(self)
 	bundle, err := client.Bundle(ctx, c.Epoch)
-	if errors.Is(err, ledger.ErrNotYet) { // an epoch that is published but not drawn has no challenges yet
-		bundle = new(audit.Bundle)
+	if errors.Is(err, quorum.ErrNotYet) { // an epoch that is published but not drawn has no challenges yet
+		bundle = new(evidence.Bundle)
 		_, err = client.Seal(ctx, c.Epoch)
 	}
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -20,7 +20,7 @@ type receiptComplainCmd struct {
 }
 
 func (c receiptComplainCmd) Run(ctx context.Context) error {
-	r, err := audit.ParseReceipt(c.Receipt)
+	r, err := evidence.ParseReceipt(c.Receipt)
 	if err != nil {
 		return fmt.Errorf("give the whole receipt, as in the answer's Tapseal-Receipt header or its stream's last comment: %w", err)
 	}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
@@ -81,7 +80,7 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	m.Build, m.Flags, m.Hardware = cmp.Or(c.Build, m.Build), c.Flags, c.Hardware
-	for hash, path := range map[*audit.Hash]string{&m.Weights: c.Weights, &m.Tokenizer: c.Tokenizer, &m.Template: c.Template} {
+	for hash, path := range map[*wire.Hash]string{&m.Weights: c.Weights, &m.Tokenizer: c.Tokenizer, &m.Template: c.Template} {
 		if path == "" {
 			continue
 		}
@@ -99,14 +98,14 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("model     %s %s\nengine    %s %s, with a context of %d tokens\naccepts   %s\n", m.Name, m.Digest(), m.Engine, m.Build, m.Context, m.Accepts)
-	if m.Weights == (audit.Hash{}) || m.Template == (audit.Hash{}) || m.Flags == "" || m.Hardware == "" {
+	if m.Weights == (wire.Hash{}) || m.Template == (wire.Hash{}) || m.Flags == "" || m.Hardware == "" {
 		fmt.Fprintln(os.Stderr, "The profile works, but does not tell checkers all that they must set up. --weights, --template, --flags and --hardware do.")
 	}
 	return nil
 }
 
 // save writes the model to its own file, or into a file of terms.
-func (c engineProfileCmd) save(m *audit.Model) error {
+func (c engineProfileCmd) save(m *wire.Model) error {
 	if c.Out != "" {
 		return accord.SaveModel(c.Out, *m)
 	}
@@ -137,7 +136,7 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	}
 	policy := accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
 	if c.Accord != "" {
-		a, err := config.Load(c.Accord)
+		a, err := config.LoadAccord(c.Accord)
 		if err != nil {
 			return err
 		}
@@ -210,7 +209,7 @@ func cause(report soak.Report) string {
 }
 
 // remainingRisk says what it shows that so many answers replayed, and none differed.
-func remainingRisk(answers int, p *audit.Policy) string {
+func remainingRisk(answers int, p *wire.Policy) string {
 	const doubt = 0.05
 	share := 1 - math.Pow(doubt, 1/float64(answers)) // at which a pass would have had that chance
 	samplesPerSecond := float64(p.Samples) / p.Epoch.Seconds()

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 type epochsCmd struct {
@@ -16,15 +16,15 @@ type epochsCmd struct {
 }
 
 type epochRow struct {
-	Epoch        uint64     `json:"epoch"`
-	Root         audit.Hash `json:"root"`
-	Exchanges    uint64     `json:"exchanges"`
-	Bytes        uint64     `json:"bytes"`
-	State        string     `json:"state"`
-	Challenges   uint32     `json:"challenges"`
-	Match        uint32     `json:"match"`
-	Mismatch     uint32     `json:"mismatch"`
-	RevealMissed uint32     `json:"reveal_missed"`
+	Epoch        uint64    `json:"epoch"`
+	Root         wire.Hash `json:"root"`
+	Exchanges    uint64    `json:"exchanges"`
+	Bytes        uint64    `json:"bytes"`
+	State        string    `json:"state"`
+	Challenges   uint32    `json:"challenges"`
+	Match        uint32    `json:"match"`
+	Mismatch     uint32    `json:"mismatch"`
+	RevealMissed uint32    `json:"reveal_missed"`
 }
 
 func (c epochsCmd) Run(ctx context.Context) error {
@@ -34,7 +34,7 @@ func (c epochsCmd) Run(ctx context.Context) error {
 	}
 	reader := c.Reader(self)
 	if c.Replica != "" {
-		if replicas := self.Accord().Names(audit.Replica); !slices.Contains(replicas, c.Replica) {
+		if replicas := self.Accord().Names(wire.Replica); !slices.Contains(replicas, c.Replica) {
 			return fmt.Errorf("%q is not one of the replicas %v", c.Replica, replicas)
 		}
 		reader = reader.Pinned(c.Replica)

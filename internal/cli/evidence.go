@@ -8,9 +8,11 @@ import (
 	"os"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the commands "export" and "verify". Export writes an epoch's evidence bundle: one file with
@@ -48,28 +50,28 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return audit.Checkpoint(published, self.Accord())
+		return evidence.Checkpoint(published, self.Accord())
 	}
 	if c.Saved {
 		bundle, err := ledger.New(self).SavedBundle(ctx, c.Epoch)
 		if err != nil {
 			return nil, err
 		}
-		return audit.Marshal(bundle), nil
+		return wire.Marshal(bundle), nil
 	}
 	bundle, err := ledger.New(self).Bundle(ctx, c.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	if pending := outcomes(bundle)[audit.Pending]; pending > 0 {
+	if pending := outcomes(bundle)[evidence.Pending]; pending > 0 {
 		return nil, fmt.Errorf("not closed yet: %d challenges have no verdict", pending)
 	}
-	return audit.Marshal(bundle), nil
+	return wire.Marshal(bundle), nil
 }
 
 // outcomes counts a bundle's challenges by their verdicts.
-func outcomes(b *audit.Bundle) map[audit.Outcome]int {
-	counts := map[audit.Outcome]int{}
+func outcomes(b *evidence.Bundle) map[evidence.Outcome]int {
+	counts := map[evidence.Outcome]int{}
 	for _, challenge := range b.Challenges {
 		counts[challenge.Verdict().Outcome()]++
 	}
@@ -85,7 +87,7 @@ type verifyCmd struct {
 // shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
 // FINDING, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
-	a, err := accord.Load(c.Accord)
+	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
 		return err
 	}
@@ -104,12 +106,12 @@ func (c verifyCmd) Run() error {
 	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
 		return fmt.Errorf("%s is a ZIP file: unpack it, and follow its README.txt", c.File)
 	}
-	var finding audit.Finding
+	var finding evidence.Finding
 	if finding.Unmarshal(data) == nil {
 		return c.verifyFinding(a, &finding)
 	}
-	var bundle audit.Bundle
-	if err := audit.Unmarshal(data, &bundle); err != nil {
+	var bundle evidence.Bundle
+	if err := wire.Unmarshal(data, &bundle); err != nil {
 		return c.unsound(err)
 	}
 	return c.verifyBundle(a, &bundle)
@@ -120,7 +122,7 @@ func (c verifyCmd) unsound(err error) error {
 	return Failed(fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err))
 }
 
-func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
+func (c verifyCmd) verifyFinding(a *wire.Accord, f *evidence.Finding) error {
 	if err := f.Verify(a); err != nil {
 		// A finding may have few signatures, so damage cannot be told from another accord.
 		return c.unsound(fmt.Errorf("%w; before you suspect forgery, check that it is from the inspection %q, and that this accord file has the latest amendments", err, a.Name))
@@ -135,7 +137,7 @@ func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
 
 // ofOtherAccord reports whether a bundle has nothing to do with an accord. Every signature covers its accord's identity.
 // So under another accord they all fail, whereas damage or tampering leaves some that are valid.
-func ofOtherAccord(a *audit.Accord, b *audit.Bundle) bool {
+func ofOtherAccord(a *wire.Accord, b *evidence.Bundle) bool {
 	if len(b.Amendments) > 0 {
 		_, err := a.Merge(b.Amendments[:1])
 		if err == nil {
@@ -143,13 +145,13 @@ func ofOtherAccord(a *audit.Accord, b *audit.Bundle) bool {
 		}
 	}
 	cosignatures := b.Published.Cosignatures
-	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, func(co audit.Cosignature) bool { return co.Verify(a) == nil })
+	return len(cosignatures) > 0 && !slices.ContainsFunc(cosignatures, func(co wire.Cosignature) bool { return co.Verify(a) == nil })
 }
 
-func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure error) {
+func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failure error) {
 	seal, counts := &bundle.Published.Seal, outcomes(bundle)
 	verify := bundle.Verify
-	if counts[audit.Mismatch]+counts[audit.RevealMissed] > 0 {
+	if counts[evidence.Mismatch]+counts[evidence.RevealMissed] > 0 {
 		verify = bundle.VerifySoFar // One failed verdict is a violation, even if other challenges never got theirs.
 	}
 	err := verify(a)
@@ -160,12 +162,12 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	if err != nil {
 		return c.unsound(err)
 	}
-	account, err := bundle.ComputeAccount(a)
+	account, err := standing.ComputeAccountOf(bundle, a)
 	if err != nil {
 		return c.unsound(err)
 	}
 	overBudget := account != nil && account.Closed && account.OverBudget()
-	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {
+	switch mismatch, missed := counts[evidence.Mismatch], counts[evidence.RevealMissed]; {
 	case mismatch+missed > 0:
 		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",
 			mismatch, missed, len(bundle.Challenges), seal.Epoch, a.Name)
@@ -179,7 +181,7 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	}
 	if overBudget {
 		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
-			audit.FormatShare(account.Unexplained), seal.Epoch, a.Name)
+			standing.FormatShare(account.Unexplained), seal.Epoch, a.Name)
 	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
@@ -189,6 +191,6 @@ func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure 
 	}
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
-		counts[audit.Match], counts[audit.Mismatch], counts[audit.RevealMissed])
+		counts[evidence.Match], counts[evidence.Mismatch], counts[evidence.RevealMissed])
 	return failure
 }

@@ -10,15 +10,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/explain"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
 // BuiltIn returns the replayer of a model that is built into this program, or nil. It is itself nil in a release.
-type BuiltIn func(*audit.Model) inference.Replayer
+type BuiltIn func(*wire.Model) inference.Replayer
 
 type explainCmd struct {
 	Dir           string        `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml, and a vault's key in keys/."`
@@ -31,11 +31,11 @@ type explainCmd struct {
 }
 
 func (c explainCmd) Run(ctx context.Context, builtIn BuiltIn) error {
-	a, err := accord.Load(site.Dir(c.Dir).Accord())
+	a, err := config.LoadAccord(site.Dir(c.Dir).Accord())
 	if err != nil {
 		return err
 	}
-	vaults, keys := a.Names(audit.Vault), site.Dir(c.Dir).KeyNames()
+	vaults, keys := a.Names(wire.Vault), site.Dir(c.Dir).KeyNames()
 	i := slices.IndexFunc(vaults, func(name string) bool { return slices.Contains(keys, name) })
 	if i < 0 {
 		return errors.New("only the operator can read what was drawn: run this inside its site, with the key of a vault in keys/")
@@ -44,7 +44,7 @@ func (c explainCmd) Run(ctx context.Context, builtIn BuiltIn) error {
 	if err != nil {
 		return err
 	}
-	e, err := explain.Challenge(ctx, self, c.Epoch, c.Index, func(m *audit.Model, url string) (inference.Replayer, error) {
+	e, err := explain.Challenge(ctx, self, c.Epoch, c.Index, func(m *wire.Model, url string) (inference.Replayer, error) {
 		if builtIn != nil && builtIn(m) != nil {
 			return builtIn(m), nil
 		}

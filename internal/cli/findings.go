@@ -8,7 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // findingsCmd lists the findings: things such as outages and concealment, which it derives from signed facts (see
@@ -43,8 +44,8 @@ func (c findingsCmd) Run(ctx context.Context) error {
 		}
 	}
 	rows := failedVerdicts(reading.Epochs)
-	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
-		rows = append(rows, findingRow{audit.UnexplainedCompute, "operator", over.Detail(), audit.UnexplainedCompute, over.LastEpoch, over.Through, over.LastEpoch, 0, 0})
+	for _, over := range standing.ComputeFindings(a, reading.Epochs) {
+		rows = append(rows, findingRow{standing.UnexplainedCompute, "operator", over.Detail(), standing.UnexplainedCompute, over.LastEpoch, over.Through, over.LastEpoch, 0, 0})
 	}
 	for _, f := range reading.Findings {
 		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, f.Number(), f.Length.Seconds(), 0})
@@ -67,22 +68,22 @@ func (c findingsCmd) Run(ctx context.Context) error {
 // failedVerdicts returns a row for each epoch that has mismatches, and a row for each that has missed
 // reveals. The count has a field of its own, so that a row's detail does not change as further verdicts
 // arrive.
-func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
+func failedVerdicts(epochs []*evidence.Summary) (rows []findingRow) {
 	for _, e := range epochs {
-		add := func(outcome audit.Outcome, n uint32, what string) {
+		add := func(outcome evidence.Outcome, n uint32, what string) {
 			if n > 0 {
 				detail := fmt.Sprintf("challenges of epoch %d %s", e.Epoch, what)
 				rows = append(rows, findingRow{outcome.String(), "operator", detail, outcome.String(), e.Epoch, e.Time, e.Epoch, 0, n})
 			}
 		}
-		add(audit.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
-		add(audit.RevealMissed, e.Verdicts().Missed, "were not revealed")
+		add(evidence.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
+		add(evidence.RevealMissed, e.Verdicts().Missed, "were not revealed")
 	}
 	return rows
 }
 
 // writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER.
-func writeFindings(dir string, findings []*audit.Finding) error {
+func writeFindings(dir string, findings []*evidence.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/process"
@@ -32,7 +32,7 @@ type fsckRow struct {
 }
 
 func (c fsckCmd) Run() error {
-	a, err := accord.Load(c.Accord)
+	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (c fsckCmd) Run() error {
 }
 
 // check checks the folder as a vault's if it holds shards, and otherwise as a replica's.
-func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
+func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 	if err := process.CheckFormat(c.Data); err != nil {
 		return nil, err
 	}

@@ -12,11 +12,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -28,18 +29,18 @@ type ClientFlags struct {
 
 // Reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
 // replica's own counts. It caches its counts under cache/ in the folder given by --dir.
-func (f ClientFlags) Reader(self *node.Self) *evidence.Reader {
-	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v3"))
+func (f ClientFlags) Reader(self *node.Self) *recount.Reader {
+	return recount.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v3"))
 }
 
 // read reads the verdicts, findings and coverage of the inspection's whole life. It also returns the accord,
 // with any amendments that it learned of on the way.
-func (f ClientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
+func (f ClientFlags) read(ctx context.Context) (*wire.Accord, *recount.Reading, error) {
 	self, err := f.Self()
 	if err != nil {
 		return nil, nil, err
 	}
-	reading, err := f.Reader(self).Next(ctx, new(evidence.Reading))
+	reading, err := f.Reader(self).Next(ctx, new(recount.Reading))
 	return self.Accord(), reading, err
 }
 
@@ -51,7 +52,7 @@ func (f ClientFlags) Self() (*node.Self, error) {
 		return nil, fmt.Errorf("the replicas do not answer the operator's keys, such as that of %s: ask the office, or use its console", inside.Name)
 	}
 	if err == nil && stopped(outside) {
-		return nil, fmt.Errorf("%w: every replica and checker refuses connections", ledger.ErrUnavailable)
+		return nil, fmt.Errorf("%w: every replica and checker refuses connections", quorum.ErrUnavailable)
 	}
 	return outside, err
 }
@@ -61,8 +62,8 @@ func (f ClientFlags) Self() (*node.Self, error) {
 func stopped(self *node.Self) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	return !slices.ContainsFunc(self.Accord().Nodes, func(n audit.Node) bool {
-		if n.Role != audit.Replica && n.Role != audit.Checker {
+	return !slices.ContainsFunc(self.Accord().Nodes, func(n wire.Node) bool {
+		if n.Role != wire.Replica && n.Role != wire.Checker {
 			return false
 		}
 		conn, err := self.Machine.Dial(ctx, n.Addr)
@@ -83,7 +84,7 @@ func (f ClientFlags) anySelf() (*node.Self, error) {
 // the folder has no such key, but not both.
 func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	dir := site.Dir(f.Dir)
-	a, err := accord.Load(dir.Accord())
+	a, err := config.LoadAccord(dir.Accord())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf(`%s has no accord.toml: give --dir the folder that holds it and keys/, such as that of "tapseal up"`, f.Dir)
 	} else if err != nil {
@@ -91,14 +92,14 @@ func (f ClientFlags) selves() (outside, inside *node.Self, _ error) {
 	}
 	names := []string{f.As}
 	if f.As == "" {
-		names = append(a.Names(audit.Office), dir.KeyNames()...)
+		names = append(a.Names(wire.Office), dir.KeyNames()...)
 	}
 	for _, name := range names {
 		var self *node.Self
-		self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
+		self, err = process.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
 		switch {
 		case err != nil:
-		case self.Node().Role == audit.Replayer:
+		case self.Node().Role == wire.Replayer:
 			err = fmt.Errorf("%s is a replayer's key, which only its checker answers", dir.Key(name))
 		case !self.Admits(self.Name):
 			err = fmt.Errorf("%s is the key of a retired node", dir.Key(name))

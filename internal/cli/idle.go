@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/accord"
 )
@@ -78,7 +78,7 @@ func (c idleMeasureCmd) Run(ctx context.Context) error {
 	for range cores {
 		busy.Go(func() {
 			for time.Since(began) < c.Duration && ctx.Err() == nil {
-				var seed audit.Hash
+				var seed wire.Hash
 				rand.Read(seed[:])
 				idle.Compute(accord.CoreShape, seed)
 				done.Add(accord.CoreShape.Operations())

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -31,10 +32,10 @@ func (c keysNewCmd) Run() error {
 		return err
 	}
 	for _, name := range c.Names {
-		var previous accord.Secrets
+		var previous config.Secrets
 		if c.Replacing != "" {
 			var err error
-			if previous, err = accord.LoadSecrets(filepath.Join(c.Replacing, name+".key")); err != nil {
+			if previous, err = config.LoadSecrets(filepath.Join(c.Replacing, name+".key")); err != nil {
 				return err
 			}
 		}

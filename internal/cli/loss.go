@@ -9,11 +9,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -44,25 +48,25 @@ func (f lossFlags) data(name string) string {
 
 // accord returns the accord with every amendment that any of this host's nodes has saved. The ledger cannot
 // be asked for them, because its history is lost.
-func (f lossFlags) accord() (*audit.Accord, error) {
+func (f lossFlags) accord() (*wire.Accord, error) {
 	dir := site.Dir(f.Dir)
-	a, err := accord.Load(dir.Accord())
+	a, err := config.LoadAccord(dir.Accord())
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range dir.KeyNames() {
-		a = ledger.WithSavedAmendments(a, f.data(name))
+		a = quorum.WithSavedAmendments(a, f.data(name))
 	}
 	return a, nil
 }
 
-func (f lossFlags) identify(a *audit.Accord, name string) (*node.Self, error) {
-	return node.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
+func (f lossFlags) identify(a *wire.Accord, name string) (*node.Self, error) {
+	return process.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 
 // lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros if there is
 // none. The office keeps that seal on its own disk, so it survives the loss of the replicas' disks.
-func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
+func lastAccepted(self *node.Self) (epoch uint64, root wire.Hash, err error) {
 	seal, err := office.LastAccepted(self)
 	if seal == nil {
 		return 0, root, err
@@ -73,18 +77,18 @@ func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
 // checkLost returns nil only if some replica reports that the history is lost. Replicas that are merely
 // unreachable are no reason to end an accord.
 func checkLost(ctx context.Context, self *node.Self) error {
-	for _, name := range self.Accord().Names(audit.Replica) {
+	for _, name := range self.Accord().Names(wire.Replica) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		_, err := ledger.New(self).Pinned(name).Status(ctx)
 		cancel()
-		if errors.Is(err, ledger.ErrHistoryLost) {
+		if errors.Is(err, quorum.ErrHistoryLost) {
 			return nil
 		}
 	}
 	return errors.New("no replica says that the history is lost, so nothing was signed; start every replica first, with an empty data folder if its disk is gone")
 }
 
-func describeLoss(l *audit.Loss) {
+func describeLoss(l *wire.Loss) {
 	fmt.Printf("succeeds  %s, whose replicas lost its history\n", l.Predecessor)
 	fmt.Printf("          the office had accepted it up to epoch %d, with the root %s\n", l.Epoch, l.Root)
 }
@@ -99,7 +103,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := c.identify(a, a.Names(audit.Office)[0])
+	self, err := c.identify(a, a.Names(wire.Office)[0])
 	if err != nil {
 		return err
 	}
@@ -107,13 +111,13 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 	if err := checkLost(ctx, self); err != nil {
 		return err
 	}
-	loss := &audit.Loss{Predecessor: a.ID()}
+	loss := &wire.Loss{Predecessor: a.ID()}
 	if loss.Epoch, loss.Root, err = lastAccepted(self); err != nil {
 		return err
 	}
 	terms := a.Terms
-	terms.Nonce = audit.Hash(accord.NewSecret()) // gives the successor a new identity
-	successor, err := audit.NewAccord(terms)
+	terms.Nonce = wire.Hash(accord.NewSecret()) // gives the successor a new identity
+	successor, err := wire.NewAccord(terms)
 	if err != nil {
 		return err
 	}
@@ -142,7 +146,7 @@ func (c lossAcceptCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(audit.CheckSuccessor(a, successor, loss), loss.VerifyOffice(successor)); err != nil {
+	if err := errors.Join(evidence.CheckSuccessor(a, successor, loss), loss.VerifyOffice(successor)); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	describe(successor)
@@ -151,7 +155,7 @@ func (c lossAcceptCmd) Run() error {
 		fmt.Println("Nothing was signed. To agree, run this again with --sign.")
 		return nil
 	}
-	operator, err := accord.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
+	operator, err := config.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
 	if err != nil {
 		return err
 	}
@@ -180,7 +184,7 @@ func (c lossResumeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err = audit.CheckSuccessor(a, successor, loss); err == nil {
+	if err = evidence.CheckSuccessor(a, successor, loss); err == nil {
 		successor, err = successor.WithLoss(loss)
 	}
 	if err == nil {
@@ -201,8 +205,8 @@ func (c lossResumeCmd) Run() error {
 // checkCurrent refuses a declaration of loss that is out of date. That happens if the disks were found
 // after all, and the office went on to accept later epochs. Only the office's host can tell, so elsewhere
 // it returns nil.
-func (c lossResumeCmd) checkCurrent(a *audit.Accord, loss *audit.Loss) error {
-	name := a.Names(audit.Office)[0]
+func (c lossResumeCmd) checkCurrent(a *wire.Accord, loss *wire.Loss) error {
+	name := a.Names(wire.Office)[0]
 	if !slices.Contains(site.Dir(c.Dir).KeyNames(), name) {
 		return nil
 	}

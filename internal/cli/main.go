@@ -14,7 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
 )
 
 // Commands are the subcommands of tapseal that every build has.
@@ -72,7 +72,7 @@ func Main(commands any, builtIn BuiltIn) {
 	} else {
 		err = command.Run()
 	}
-	if errors.Is(err, ledger.ErrUnavailable) {
+	if errors.Is(err, quorum.ErrUnavailable) {
 		fmt.Fprintln(os.Stderr, `tapseal: is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	if err != nil {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/standing"
 )
 
 type oddsCmd struct {
@@ -36,12 +36,12 @@ func (c oddsCmd) Run() error {
 		}
 		both, one := c.Samples, c.Samples
 		if c.Samples == 0 {
-			both = audit.SamplesFor(share, c.Confidence)
+			both = standing.SamplesFor(share, c.Confidence)
 			one = 2 * both
 		}
 		rows = append(rows,
-			oddsRow{share, "requests and bytes", both, audit.Odds(share, both)},
-			oddsRow{share, "only one of them", one, audit.Odds(share, one/2)})
+			oddsRow{share, "requests and bytes", both, standing.Odds(share, both)},
+			oddsRow{share, "only one of them", one, standing.Odds(share, one/2)})
 	}
 	return PrintRows(c.OutputFlags, rows, "BAD SHARE\tOF\tSAMPLES\tCHANCE OF A CATCH", func(r oddsRow) string {
 		chance := percent(r.Odds)

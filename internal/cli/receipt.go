@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/receipt"
 )
@@ -72,7 +72,7 @@ func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 }
 
 // A lookUp returns the status of each release.
-type lookUp func(context.Context, []audit.Release) ([]receipt.Status, error)
+type lookUp func(context.Context, []wire.Release) ([]receipt.Status, error)
 
 func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	switch {
@@ -116,15 +116,15 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 
 // asUser returns the means to check receipts without a key: through the console, or else offline.
 func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lookUp, err error) {
-	config := receipt.Config{Console: c.Console}
-	if new(audit.Hash).UnmarshalText([]byte(c.Accord)) == nil {
-		config.AccordID = c.Accord
+	settings := receipt.Config{Console: c.Console}
+	if new(wire.Hash).UnmarshalText([]byte(c.Accord)) == nil {
+		settings.AccordID = c.Accord
 	} else if c.Accord != "" {
-		if config.Accord, err = accord.Load(c.Accord); err != nil {
+		if settings.Accord, err = config.LoadAccord(c.Accord); err != nil {
 			return nil, nil, fmt.Errorf("--accord takes an identity of 64 hexadecimal digits, or an accord's file: %w", err)
 		}
 	}
-	if v, err = receipt.NewVerifier(ctx, config); err != nil {
+	if v, err = receipt.NewVerifier(ctx, settings); err != nil {
 		return nil, nil, err
 	}
 	if c.Accord == "" && !c.JSON {
@@ -139,7 +139,7 @@ func (c receiptVerifyCmd) asUser(ctx context.Context) (v *receipt.Verifier, _ lo
 	return v, askNobody, nil
 }
 
-func askNobody(_ context.Context, releases []audit.Release) (statuses []receipt.Status, _ error) {
+func askNobody(_ context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
 	for range releases {
 		statuses = append(statuses, receipt.Status{State: unproven})
 	}
@@ -157,7 +157,7 @@ func (c receiptVerifyCmd) withKey(ctx context.Context) (*receipt.Verifier, lookU
 		return nil, nil, err
 	}
 	v, err := receipt.NewVerifier(ctx, receipt.Config{Accord: self.Accord()})
-	return v, func(ctx context.Context, releases []audit.Release) (statuses []receipt.Status, _ error) {
+	return v, func(ctx context.Context, releases []wire.Release) (statuses []receipt.Status, _ error) {
 		found, err := client.Releases(ctx, releases)
 		for _, s := range found {
 			statuses = append(statuses, receipt.Status{State: receipt.State(s.State.String()), Epoch: s.Epoch})

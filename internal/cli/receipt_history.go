@@ -10,16 +10,17 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
 // A history is what "receipt verify" has read from a file of saved exchanges.
 type history struct {
-	rows     []receiptRow    // one for each line that is not blank
-	releases []audit.Release // the distinct releases of the rows that have no status yet
-	lines    [][]byte        // the rows' lines, only if they are to be saved again
-	proofs   map[int][]byte  // the proofs that have just been fetched, by row
+	rows     []receiptRow   // one for each line that is not blank
+	releases []wire.Release // the distinct releases of the rows that have no status yet
+	lines    [][]byte       // the rows' lines, only if they are to be saved again
+	proofs   map[int][]byte // the proofs that have just been fetched, by row
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -40,7 +41,7 @@ func openHistory(name string) (*os.File, error) {
 // readHistory checks, without the network, that each line's receipt covers its exchange. Only the rows that are invalid,
 // cannot be checked, or have a proof get a status.
 func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*history, error) {
-	h, seen := &history{proofs: map[int][]byte{}}, map[audit.Release]int{}
+	h, seen := &history{proofs: map[int][]byte{}}, map[wire.Release]int{}
 	lines := bufio.NewScanner(file)
 	lines.Buffer(nil, maxHistoryLine)
 	for number := 1; lines.Scan(); number++ {
@@ -86,7 +87,7 @@ func checkLine(verifier *receipt.Verifier, line []byte) (*receipt.Result, error)
 }
 
 // describeProof says what the proof of a release's inclusion rests on.
-func describeProof(r *audit.Release) string {
+func describeProof(r *wire.Release) string {
 	if r.Masked() {
 		return "signed by the office; a release schedule allows no Merkle proof"
 	}
@@ -117,13 +118,13 @@ func (h *history) fillIn(statuses []receipt.Status) {
 
 // save writes every line to a file that only its owner can read, and adds the new proofs. It replaces the file
 // atomically, because that may be the one that was read.
-func (h *history) save(path string, a *audit.Accord) error {
+func (h *history) save(path string, a *wire.Accord) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err := errors.Join(h.write(file, a.Marshal()), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -28,22 +30,22 @@ type retentionFlags struct {
 }
 
 // A rotationCheck returns nil if a step is safe. self is a vault, and operator is what operator.key holds.
-type rotationCheck func(ctx context.Context, self *node.Self, operator accord.Secrets) error
+type rotationCheck func(ctx context.Context, self *node.Self, operator config.Secrets) error
 
 // rotate takes one step if check, which may be nil, allows it. It then says which nodes to restart.
-func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step func(*accord.Secrets), restart audit.Role) error {
+func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step func(*config.Secrets), restart wire.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	dir := site.Dir(f.Dir)
-	operator, err := accord.LoadSecrets(dir.Key(accord.OperatorName))
+	operator, err := config.LoadSecrets(dir.Key(accord.OperatorName))
 	if err != nil {
 		return err
 	}
-	a, err := accord.Load(dir.Accord())
+	a, err := config.LoadAccord(dir.Accord())
 	if err != nil {
 		return err
 	}
-	self, err := dir.As(a.Names(audit.Vault)[0])
+	self, err := dir.As(a.Names(wire.Vault)[0])
 	if err != nil {
 		return err
 	}
@@ -52,7 +54,7 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 	// with the replicas does not answer.
 	asking, stop := context.WithTimeout(ctx, time.Minute)
 	defer stop()
-	if _, err := ledger.New(self).Await(asking, func(ledger.Status) bool { return true }); err != nil {
+	if _, err := ledger.New(self).Await(asking, func(quorum.Status) bool { return true }); err != nil {
 		return fmt.Errorf("cannot learn from the taps which nodes the accord has now: %w", err)
 	}
 	if check != nil {
@@ -61,7 +63,7 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 		}
 	}
 	keys := filepath.Dir(dir.Key(accord.OperatorName))
-	nodes := slices.Concat(self.Accord().Names(audit.Vault), self.Accord().Names(audit.Gateway))
+	nodes := slices.Concat(self.Accord().Names(wire.Vault), self.Accord().Names(wire.Gateway))
 	if err := accord.ChangeRetentionKeys(keys, nodes, step); err != nil {
 		return err
 	}
@@ -72,30 +74,30 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 type retentionAddCmd struct{ retentionFlags }
 
 func (c retentionAddCmd) Run(ctx context.Context) error {
-	return c.rotate(ctx, nil, accord.AddRetentionKey, audit.Vault)
+	return c.rotate(ctx, nil, accord.AddRetentionKey, wire.Vault)
 }
 
 type retentionUseCmd struct{ retentionFlags }
 
 func (c retentionUseCmd) Run(ctx context.Context) error {
-	check := func(ctx context.Context, self *node.Self, operator accord.Secrets) error {
+	check := func(ctx context.Context, self *node.Self, operator config.Secrets) error {
 		if len(accord.RetentionKeys(operator)) == 1 {
 			return errors.New(`there is no new key: run "tapseal keys retention add" first`)
 		}
 		accord.UseNextRetentionKey(&operator)
 		return retention.CheckVaultsHave(ctx, self, operator.Retention)
 	}
-	return c.rotate(ctx, check, accord.UseNextRetentionKey, audit.Gateway)
+	return c.rotate(ctx, check, accord.UseNextRetentionKey, wire.Gateway)
 }
 
 type retentionDropCmd struct{ retentionFlags }
 
 func (c retentionDropCmd) Run(ctx context.Context) error {
-	check := func(ctx context.Context, self *node.Self, operator accord.Secrets) error {
-		if operator.NextRetention != (audit.Key{}) {
+	check := func(ctx context.Context, self *node.Self, operator config.Secrets) error {
+		if operator.NextRetention != (wire.Key{}) {
 			return errors.New(`the new key is not in use yet: run "tapseal keys retention use" first`)
 		}
 		return retention.CheckOnlyKey(ctx, self, operator.Retention)
 	}
-	return c.rotate(ctx, check, accord.DropOldRetentionKeys, audit.Vault)
+	return c.rotate(ctx, check, accord.DropOldRetentionKeys, wire.Vault)
 }

@@ -9,9 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/office/console"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // standingCmd prints the standing, which is the office's overall judgement of the operator, and the four
@@ -65,10 +66,10 @@ func (c standingCmd) Run(ctx context.Context) error {
 
 // A judgement is the standing for a period, with what it was made from.
 type judgement struct {
-	standing audit.Standing
+	standing standing.Standing
 	from, to time.Time
-	accord   *audit.Accord
-	reading  *evidence.Reading
+	accord   *wire.Accord
+	reading  *recount.Reading
 }
 
 // judge reads the ledger and judges the period.

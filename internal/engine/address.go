@@ -7,7 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // An Address says where a model runs. Its text form, for flags and files, is NAME=URL.
@@ -32,9 +33,9 @@ type Servers []*Server
 
 // For returns the servers that may have a model's profile: those given for any name that has stood for it. So an alias
 // needs no servers of its own, and a name's servers may have its old weights or its new. Known answers tell which.
-func (all Servers) For(a *audit.Accord, m *audit.Model) Servers {
+func (all Servers) For(a *wire.Accord, m *wire.Model) Servers {
 	profile := m.Digest()
-	return slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return !Serves(&m.Profile) || !audit.HasDeclared(a, s.model, profile) })
+	return slices.DeleteFunc(slices.Clone(all), func(s *Server) bool { return !Serves(&m.Profile) || !evidence.HasDeclared(a, s.model, profile) })
 }
 
 // Connect returns clients of the servers at some addresses, in the same order. keyFile holds the servers' API key,

@@ -8,8 +8,8 @@ import (
 	"hash"
 	"math"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A chunk is one event of an engine's stream. It has only the members that a replay gives again. Whatever the
@@ -60,7 +60,7 @@ type token struct {
 // engine sends can make a tap hang up on the gateway.
 type answer struct {
 	x         *link.Exchange
-	digest    audit.Hash // of the profile
+	digest    wire.Hash // of the profile
 	emit      func(*link.Piece) (more bool)
 	validator link.Validator
 	encoder   link.Encoder
@@ -75,11 +75,11 @@ type answer struct {
 	callName  string
 	callBegun bool
 
-	finish audit.FinishReason
-	usage  *audit.Usage
+	finish wire.FinishReason
+	usage  *wire.Usage
 }
 
-func newAnswer(x *link.Exchange, m *audit.Model, digest audit.Hash, emit func(*link.Piece) bool) *answer {
+func newAnswer(x *link.Exchange, m *wire.Model, digest wire.Hash, emit func(*link.Piece) bool) *answer {
 	return &answer{
 		x: x, digest: digest, emit: emit,
 		validator: link.NewValidator(&x.Request, m.MetadataPerToken), state: state{perToken: int(m.MetadataPerToken)},
@@ -87,12 +87,12 @@ func newAnswer(x *link.Exchange, m *audit.Model, digest audit.Hash, emit func(*l
 }
 
 // errUnfit ends an answer that the link cannot carry. A model can be led to give one, so it is not a failure.
-var errUnfit = &refusal{reason: audit.Rejected, what: "the engine's answer cannot be written as events within max_tokens"}
+var errUnfit = &refusal{reason: wire.Rejected, what: "the engine's answer cannot be written as events within max_tokens"}
 
 // add takes in a chunk, and emits a piece if the answer is streamed and has new text.
 func (a *answer) add(c *chunk) error {
 	if u := c.Usage; u != nil {
-		a.usage = &audit.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
+		a.usage = &wire.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
 	}
 	if len(c.Choices) == 0 {
 		return nil
@@ -101,9 +101,9 @@ func (a *answer) add(c *chunk) error {
 	switch choice.FinishReason {
 	case "":
 	case "stop", "tool_calls":
-		a.finish = audit.Stop
+		a.finish = wire.Stop
 	case "length":
-		a.finish = audit.Length
+		a.finish = wire.Length
 	default:
 		return errors.New("the engine gave up on the answer")
 	}
@@ -114,7 +114,7 @@ func (a *answer) add(c *chunk) error {
 	for _, call := range delta.ToolCalls {
 		ok = ok && a.writeCall(call)
 	}
-	if !ok || len(a.next.Text) > audit.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
+	if !ok || len(a.next.Text) > wire.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
 		return errUnfit
 	}
 	if a.x.Stream && len(a.next.Text) > 0 {
@@ -161,7 +161,7 @@ func (a *answer) writeCall(call toolCall) bool {
 
 // complete emits the last piece, once the stream has ended properly.
 func (a *answer) complete() error {
-	if a.finish == audit.Open || a.usage == nil {
+	if a.finish == wire.Open || a.usage == nil {
 		return errors.New("the engine's stream has no finish reason or no usage")
 	}
 	if !a.beginCall() {
@@ -197,7 +197,7 @@ func (a *answer) flush() error {
 type state struct {
 	perToken int // bytes of metadata
 	tokens   int
-	sum      audit.Hash // the hash of the previous sum and the latest token
+	sum      wire.Hash // the hash of the previous sum and the latest token
 	scratch  []byte
 
 	// withRunnerUp makes the sum cover the log-probability of the second likeliest token too, as it must if the answer earns
@@ -205,7 +205,7 @@ type state struct {
 	// then exactly 0, which takes no work to know.
 	withRunnerUp bool
 
-	// The trace is what a vote's tags are made from (see [audit.Trace]). It hashes whole log-probabilities, which
+	// The trace is what a vote's tags are made from (see [evidence.Trace]). It hashes whole log-probabilities, which
 	// cannot be worked out from the metadata. Only replayers compute it.
 	trace       hash.Hash
 	traceTokens int // how many tokens it covers at most
@@ -241,4 +241,4 @@ func (s *state) traceFor(metadata []byte) {
 	s.traceTokens = cmp.Or(len(metadata)/max(s.perToken, 1), math.MaxInt)
 }
 
-func (s *state) traceSum() audit.Hash { return audit.Hash(s.trace.Sum(nil)) }
+func (s *state) traceSum() wire.Hash { return wire.Hash(s.trace.Sum(nil)) }

@@ -13,12 +13,11 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// The values of [audit.Profile.Engine] that this package serves.
+// The values of [wire.Profile.Engine] that this package serves.
 const (
 	LlamaCpp = "llama.cpp"
 	VLLM     = "vllm"
@@ -26,7 +25,7 @@ const (
 )
 
 // Serves reports whether a profile's engine is one that this package speaks to.
-func Serves(p *audit.Profile) bool { return dialects[p.Engine] != nil }
+func Serves(p *wire.Profile) bool { return dialects[p.Engine] != nil }
 
 // A dialect is what differs between the engines. It has nothing to do with the two APIs that a tap serves to clients.
 //
@@ -214,7 +213,7 @@ func (e *apiError) status() int {
 }
 
 var (
-	errUnauthorized = &refusal{reason: audit.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
+	errUnauthorized = &refusal{reason: wire.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
 
 	// Only llama.cpp has a type for this error. The others must be known by their wording.
 	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length|max_tokens must be at least 1, got`)
@@ -245,13 +244,13 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	case status == http.StatusTooManyRequests && retryAfter != "":
 		return &refusal{reason: overQuota(retryAfter), what: "the engine says that this API key is over its quota", detail: detail}
 	case status == http.StatusTooManyRequests:
-		return &refusal{reason: audit.Overloaded, what: "the engine is overloaded", detail: detail}
+		return &refusal{reason: wire.Overloaded, what: "the engine is overloaded", detail: detail}
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
-		return &refusal{reason: audit.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
+		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
 		status == http.StatusInternalServerError && d.rejectsWith500 && !engineDead.MatchString(detail):
 		return &refusal{
-			reason: audit.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
+			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
 			local: overLimit,
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -41,8 +40,8 @@ func exchange(stream bool) *link.Exchange {
 	}}
 }
 
-func declared(engine string) *audit.Model {
-	return &audit.Model{Name: "m", Profile: audit.Profile{Engine: engine, Context: 100, MetadataPerToken: metadataPerToken}}
+func declared(engine string) *wire.Model {
+	return &wire.Model{Name: "m", Profile: wire.Profile{Engine: engine, Context: 100, MetadataPerToken: metadataPerToken}}
 }
 
 // scripted returns a server that says that it has the model, and leaves completions to a handler.
@@ -83,12 +82,12 @@ func ending(reason string, tokens int) string {
 }
 
 // serve runs an exchange on a pool, checks its pieces as a tap would, and returns them joined.
-func serve(t *testing.T, m *audit.Model, x *link.Exchange, each func(cancel func()), servers ...*Server) *link.Piece {
+func serve(t *testing.T, m *wire.Model, x *link.Exchange, each func(cancel func()), servers ...*Server) *link.Piece {
 	t.Helper()
 	return serveOn(t, newPool(t, m, 0, servers...), x, each)
 }
 
-func newPool(t *testing.T, m *audit.Model, restartTime time.Duration, servers ...*Server) *Pool {
+func newPool(t *testing.T, m *wire.Model, restartTime time.Duration, servers ...*Server) *Pool {
 	return NewPool(t.Context(), PoolConfig{
 		Servers: servers, RestartTime: restartTime, Log: slog.New(slog.DiscardHandler),
 		Model: m,
@@ -105,7 +104,7 @@ func serveOn(t *testing.T, pool *Pool, x *link.Exchange, each func(cancel func()
 	})
 	validator := link.NewValidator(&x.Request, metadataPerToken)
 	var whole link.Piece
-	for whole.Finish == audit.Open {
+	for whole.Finish == wire.Open {
 		p := <-pieces
 		if err := validator.Check(p); err != nil || p.Exchange != x.Number {
 			t.Errorf("a tap would hang up on %+v: %v", p, err)
@@ -124,47 +123,47 @@ var responses = []struct {
 	name, engine string
 	status       int
 	body         string
-	text         string             // of the streamed answer
-	finish       audit.FinishReason // if the server then fails its own check too
+	text         string            // of the streamed answer
+	finish       wire.FinishReason // if the server then fails its own check too
 }{
-	{"content", VLLM, 200, ": ping\n\n" + hello + event(`"content":" 世界"`, 2) + ending("stop", 3), "Hello 世界", audit.Stop},
-	{"no text", LlamaCpp, 200, event(`"role":"assistant","content":null`, 1) + ending("stop", 1), "", audit.Stop},
-	{"reasoning", VLLM, 200, event(`"reasoning":"a","reasoning_content":"a"`, 1) + event(`"reasoning":"b","content":"c"`, 2) + ending("length", 16), "\xf9ab\xf8c", audit.Length},
-	{"two calls", SGLang, 200, call(0, "f", "") + call(0, "", "{}") + call(1, "g", "{") + ending("tool_calls", 3), "\xfaf\xfb{}\xfag\xfb{", audit.Stop},
-	{"a name that grows, and is cut", LlamaCpp, 200, call(0, "get", "") + call(0, "get_w", "") + ending("length", 16), "\xfaget_w\xfb", audit.Length},
-	{"text that is not UTF-8", SGLang, 200, event("\"content\":\"a\xfa\"", 1) + ending("stop", 1), "a\uFFFD", audit.Stop},
+	{"content", VLLM, 200, ": ping\n\n" + hello + event(`"content":" 世界"`, 2) + ending("stop", 3), "Hello 世界", wire.Stop},
+	{"no text", LlamaCpp, 200, event(`"role":"assistant","content":null`, 1) + ending("stop", 1), "", wire.Stop},
+	{"reasoning", VLLM, 200, event(`"reasoning":"a","reasoning_content":"a"`, 1) + event(`"reasoning":"b","content":"c"`, 2) + ending("length", 16), "\xf9ab\xf8c", wire.Length},
+	{"two calls", SGLang, 200, call(0, "f", "") + call(0, "", "{}") + call(1, "g", "{") + ending("tool_calls", 3), "\xfaf\xfb{}\xfag\xfb{", wire.Stop},
+	{"a name that grows, and is cut", LlamaCpp, 200, call(0, "get", "") + call(0, "get_w", "") + ending("length", 16), "\xfaget_w\xfb", wire.Length},
+	{"text that is not UTF-8", SGLang, 200, event("\"content\":\"a\xfa\"", 1) + ending("stop", 1), "a\uFFFD", wire.Stop},
 
-	{"interleaved calls", VLLM, 200, call(0, "f", "{") + call(1, "g", "{") + call(0, "", "}") + ending("stop", 3), "\xfaf\xfb{\xfag\xfb{", audit.Rejected},
-	{"arguments without a name", VLLM, 200, call(0, "f", "{}") + call(1, "", "{}") + ending("stop", 3), "\xfaf\xfb{}", audit.Rejected},
-	{"too long a name", VLLM, 200, call(0, strings.Repeat("f", 200), "{}") + ending("stop", 1), "", audit.Rejected},
-	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", audit.Rejected},
-	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Rejected},
+	{"interleaved calls", VLLM, 200, call(0, "f", "{") + call(1, "g", "{") + call(0, "", "}") + ending("stop", 3), "\xfaf\xfb{\xfag\xfb{", wire.Rejected},
+	{"arguments without a name", VLLM, 200, call(0, "f", "{}") + call(1, "", "{}") + ending("stop", 3), "\xfaf\xfb{}", wire.Rejected},
+	{"too long a name", VLLM, 200, call(0, strings.Repeat("f", 200), "{}") + ending("stop", 1), "", wire.Rejected},
+	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", wire.Rejected},
+	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", wire.Rejected},
 
-	{"a grammar that leads nowhere", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", audit.Rejected},
+	{"a grammar that leads nowhere", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Rejected},
 
-	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", audit.Aborted},
-	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", audit.Rejected},
-	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", audit.Aborted},
-	{"no end", LlamaCpp, 200, hello, "Hello", audit.Aborted},
-	{"no usage", LlamaCpp, 200, hello + "data: [DONE]\n\n", "Hello", audit.Aborted},
-	{"half an event", LlamaCpp, 200, hello + `data: {"choices":[{"delta":{"content":"SECRET`, "Hello", audit.Aborted},
-	{"no stream", LlamaCpp, 200, "<html>", "", audit.Unavailable},
+	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", wire.Aborted},
+	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", wire.Rejected},
+	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", wire.Aborted},
+	{"no end", LlamaCpp, 200, hello, "Hello", wire.Aborted},
+	{"no usage", LlamaCpp, 200, hello + "data: [DONE]\n\n", "Hello", wire.Aborted},
+	{"half an event", LlamaCpp, 200, hello + `data: {"choices":[{"delta":{"content":"SECRET`, "Hello", wire.Aborted},
+	{"no stream", LlamaCpp, 200, "<html>", "", wire.Unavailable},
 
-	{"a wrong key", LlamaCpp, 401, "", "", audit.Unauthorized},
+	{"a wrong key", LlamaCpp, 401, "", "", wire.Unauthorized},
 	{"an unpaid account", LlamaCpp, 402, "", "", wire.Unpaid},
 	{"no permission", LlamaCpp, 403, "", "", wire.Forbidden},
 	{"a hidden model", VLLM, 404, "", "", wire.Forbidden},
 	{"long headers", VLLM, 431, "", "", wire.Rejected},
-	{"a full queue", SGLang, 429, "", "", audit.Overloaded},
-	{"loading", LlamaCpp, 503, "", "", audit.Unavailable},
-	{"a redirect", LlamaCpp, 307, "", "", audit.Unavailable},
-	{"a bad schema", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", audit.Rejected},
-	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", audit.ContextTooLong},
-	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", audit.ContextTooLong},
-	{"a proxy's limit", VLLM, 413, "", "", audit.Rejected},
-	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", audit.ContextTooLong},
-	{"an error after joined tokens", VLLM, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":500}}` + "\n\n", "Hello", audit.Rejected},
-	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", audit.ContextTooLong},
+	{"a full queue", SGLang, 429, "", "", wire.Overloaded},
+	{"loading", LlamaCpp, 503, "", "", wire.Unavailable},
+	{"a redirect", LlamaCpp, 307, "", "", wire.Unavailable},
+	{"a bad schema", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", wire.Rejected},
+	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", wire.ContextTooLong},
+	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", wire.ContextTooLong},
+	{"a proxy's limit", VLLM, 413, "", "", wire.Rejected},
+	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", wire.ContextTooLong},
+	{"an error after joined tokens", VLLM, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":500}}` + "\n\n", "Hello", wire.Rejected},
+	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", wire.ContextTooLong},
 }
 
 func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
@@ -177,8 +176,8 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 
 			s, m := scripted(t, Options{}, respond(r.status, r.body)), declared(r.engine)
 			served, want := serve(t, m, exchange(true), nil, s), r.finish
-			if want == audit.Aborted || want == audit.Unavailable {
-				want = audit.Rejected
+			if want == wire.Aborted || want == wire.Unavailable {
+				want = wire.Rejected
 			}
 			if string(served.Text) != r.text || served.Finish != want {
 				t.Errorf("from a server that passes its check, got %q and %v, want %q and %v", served.Text, served.Finish, r.text, want)
@@ -196,7 +195,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 				t.Errorf("the replay must fail, and without quoting the engine: %v", err)
 			}
 			// Only what every server of the profile would make of the input may count against an operator that answered it.
-			inputsFault := r.finish == audit.Rejected || r.finish == audit.ContextTooLong
+			inputsFault := r.finish == wire.Rejected || r.finish == wire.ContextTooLong
 			thisServers := slices.Contains([]string{"a late refusal", "a proxy's limit", "long headers", "an error after joined tokens"}, r.name)
 			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
 				t.Errorf("the replay's error is of the wrong kind: %v", err)
@@ -213,7 +212,7 @@ func TestOutputBeyondARejectionIsImpossible(t *testing.T) {
 	for s, want := range map[*Server]error{declaredEngine: nil, otherEngine: inference.ErrImpossible} {
 		answer := serve(t, m, x, nil, s)
 		job := inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
-		if _, _, err := job.Run(t.Context(), new(audit.Accord), declaredEngine.Replayer(m)); !errors.Is(err, want) {
+		if _, _, err := job.Run(t.Context(), new(wire.Accord), declaredEngine.Replayer(m)); !errors.Is(err, want) {
 			t.Errorf("%q gives %v, want %v", answer.Text, err, want)
 		}
 	}
@@ -236,7 +235,7 @@ func TestAPromptThatFitsIsAnsweredWhateverItsMaxTokens(t *testing.T) {
 	for maxTokens, want := range map[uint32]uint32{39: 39, 40: 40, 41: 40, 100: 40, 4096: 40} {
 		x := exchange(true)
 		x.MaxTokens = maxTokens
-		if got := serve(t, declared(VLLM), x, nil, s); got.Finish != audit.Length || got.Usage.Completion != want {
+		if got := serve(t, declared(VLLM), x, nil, s); got.Finish != wire.Length || got.Usage.Completion != want {
 			t.Errorf("with max_tokens %d, got %v after %d tokens", maxTokens, got.Finish, got.Usage.Completion)
 		}
 	}
@@ -258,16 +257,16 @@ func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
 		servers = append(servers, scripted(t, Options{}, respond(200, stream+ending("stop", 4))))
 	}
 	whole := serve(t, m, x, nil, servers[0])
-	if len(whole.Metadata) != 4*metadataPerToken+len(audit.Hash{}) {
+	if len(whole.Metadata) != 4*metadataPerToken+len(wire.Hash{}) {
 		t.Fatalf("%d bytes of metadata", len(whole.Metadata))
 	}
-	cut := &link.Piece{Profile: whole.Profile, Text: []byte("ab"), Metadata: whole.Metadata[:3*metadataPerToken], Finish: audit.Cancelled}
-	traces := map[*link.Piece]audit.Hash{}
+	cut := &link.Piece{Profile: whole.Profile, Text: []byte("ab"), Metadata: whole.Metadata[:3*metadataPerToken], Finish: wire.Cancelled}
+	traces := map[*link.Piece]wire.Hash{}
 	for _, answer := range []*link.Piece{whole, cut} {
 		job := inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
 		for i, s := range servers {
-			hashes, trace, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m))
-			if err != nil || hashes[0] != link.HashPrefixes(new(audit.Accord), x, answer, job.Extents)[0] {
+			hashes, trace, err := job.Run(t.Context(), new(wire.Accord), s.Replayer(m))
+			if err != nil || hashes[0] != link.HashPrefixes(new(wire.Accord), x, answer, job.Extents)[0] {
 				t.Errorf("%q does not replay on server %d: %v", answer.Text, i, err)
 			}
 			if i > 0 && trace != traces[answer] {
@@ -305,13 +304,13 @@ func stalling(w http.ResponseWriter, r *http.Request) {
 
 func TestAStalledStreamIsAborted(t *testing.T) {
 	s, m := withKnownAnswer(t, LlamaCpp, Options{Timeout: time.Second}, stalling, respond(503, ""))
-	if got := serve(t, m, exchange(true), nil, s); got.Finish != audit.Aborted {
+	if got := serve(t, m, exchange(true), nil, s); got.Finish != wire.Aborted {
 		t.Errorf("got %v", got.Finish)
 	}
 }
 
 func TestACancelledExchangeEndsAsCancelled(t *testing.T) {
-	if got := serve(t, declared(LlamaCpp), exchange(true), func(cancel func()) { cancel() }, scripted(t, Options{}, stalling)); got.Finish != audit.Cancelled {
+	if got := serve(t, declared(LlamaCpp), exchange(true), func(cancel func()) { cancel() }, scripted(t, Options{}, stalling)); got.Finish != wire.Cancelled {
 		t.Errorf("got %v", got.Finish)
 	}
 }
@@ -334,7 +333,7 @@ func TestOnlyReplaysUseOurKey(t *testing.T) {
 		t.Errorf("replayed with %q", sent)
 	}
 	x.Headers[link.Authorization] = "Bearer a\r\nX: y"
-	if got := serve(t, m, x, nil, s); got.Finish != audit.Unauthorized {
+	if got := serve(t, m, x, nil, s); got.Finish != wire.Unauthorized {
 		t.Errorf("a header with a line break gives %v", got.Finish)
 	}
 }
@@ -405,9 +404,9 @@ func FuzzStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte, streamed bool) {
 		m, x := declared(LlamaCpp), exchange(streamed)
 		validator := link.NewValidator(&x.Request, m.MetadataPerToken)
-		var last audit.FinishReason
-		a := newAnswer(x, m, audit.Hash{1}, func(p *link.Piece) bool {
-			if err := validator.Check(p); err != nil || last != audit.Open {
+		var last wire.FinishReason
+		a := newAnswer(x, m, wire.Hash{1}, func(p *link.Piece) bool {
+			if err := validator.Check(p); err != nil || last != wire.Open {
 				t.Errorf("%+v after %v: %v", p, last, err)
 			}
 			last = p.Finish
@@ -416,7 +415,7 @@ func FuzzStream(f *testing.F) {
 		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
 		if (err == nil) != last.Complete() {
 			t.Fatalf("it ended as %v, with %v", last, err)
-		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(cmp.Or(refusalIn(err), audit.Unavailable), a.hasOutput)}) != nil {
+		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(cmp.Or(refusalIn(err), wire.Unavailable), a.hasOutput)}) != nil {
 			t.Errorf("a tap would not accept the ending after %v", err)
 		}
 	})

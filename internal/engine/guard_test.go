@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
@@ -41,11 +41,11 @@ func TestWhatTheRulesRejectReachesNoServerAndCannotHaveBeenAnswered(t *testing.T
 	m, x := declared(LlamaCpp), exchange(true)
 	for name, prompt := range fatalPrompts {
 		x.Prompt = []byte(prompt)
-		if got := serve(t, m, x, nil, s); got.Finish != audit.Rejected || got.Size() > 0 {
+		if got := serve(t, m, x, nil, s); got.Finish != wire.Rejected || got.Size() > 0 {
 			t.Errorf("%s: a gateway ends it as %v, with %q", name, got.Finish, got.Text)
 		}
-		job := inference.Job{Exchange: *x, Profile: m.Digest(), Finish: audit.Stop, Extents: []link.Extent{{Text: 6}}}
-		if _, _, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m)); !errors.Is(err, inference.ErrImpossible) {
+		job := inference.Job{Exchange: *x, Profile: m.Digest(), Finish: wire.Stop, Extents: []link.Extent{{Text: 6}}}
+		if _, _, err := job.Run(t.Context(), new(wire.Accord), s.Replayer(m)); !errors.Is(err, inference.ErrImpossible) {
 			t.Errorf("%s: the replay of an answer gives %v", name, err)
 		}
 	}
@@ -85,7 +85,7 @@ func TestARequestThatEndsALlamaServerEndsOnlyOneAndIsNotTheOperatorsFault(t *tes
 		t.Run(name, func(t *testing.T) {
 			x.Prompt = []byte(prompt)
 			pool := newPool(t, m, DefaultTimeout, first, second)
-			if got := serveOn(t, pool, x, nil); got.Finish.By() != audit.ByInput || pool.InService() != 1 {
+			if got := serveOn(t, pool, x, nil); got.Finish.By() != wire.ByInput || pool.InService() != 1 {
 				t.Errorf("it ends as %v, with %d servers in service", got.Finish, pool.InService())
 			}
 		})
@@ -104,7 +104,7 @@ func TestNoKeyOrPromptIsTheOperatorsFault(t *testing.T) {
 	for range 10 {
 		for _, key := range []string{strings.Repeat("a", 9000), strings.Repeat("é", 8000), "a\x00"} {
 			x.Headers[link.Authorization] = "Bearer " + key
-			if got := serveOn(t, pool, x, nil); got.Finish.By() != audit.ByInput {
+			if got := serveOn(t, pool, x, nil); got.Finish.By() != wire.ByInput {
 				t.Fatalf("with a key of %d bytes, it ends as %v", len(key), got.Finish)
 			}
 		}

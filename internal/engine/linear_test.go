@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/lineartest"
 )
 
@@ -28,7 +28,7 @@ var schemaExamples = []string{
 func writeRequest(prompt []byte) {
 	x := exchange(true)
 	x.Prompt = prompt
-	if x, err := withNonce(x, &audit.Profile{TokenWork: 1}); err == nil {
+	if x, err := withNonce(x, &wire.Profile{TokenWork: 1}); err == nil {
 		_, _ = dialects[LlamaCpp].request(x, "m", 1, 16)
 	} else {
 		_ = guard(prompt)
@@ -41,7 +41,7 @@ func readAnswer(stream []byte) {
 	for _, streamed := range []bool{false, true} {
 		x := exchange(streamed)
 		x.MaxTokens = 32768
-		a := newAnswer(x, declared(LlamaCpp), audit.Hash{1}, func(*link.Piece) bool { return true })
+		a := newAnswer(x, declared(LlamaCpp), wire.Hash{1}, func(*link.Piece) bool { return true })
 		_ = readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func(int) {})
 	}
 }

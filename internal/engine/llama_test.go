@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
@@ -22,7 +22,7 @@ func startLlama(t *testing.T, c enginetest.Config) *Server {
 	return mustServer(t, enginetest.Start(t, c).URL, Options{})
 }
 
-func describe(t *testing.T, s *Server) *audit.Model {
+func describe(t *testing.T, s *Server) *wire.Model {
 	t.Helper()
 	m, err := s.Describe(t.Context(), "wordnet")
 	if err != nil {
@@ -31,7 +31,7 @@ func describe(t *testing.T, s *Server) *audit.Model {
 	return m
 }
 
-func replay(t *testing.T, s *Server, m *audit.Model, x *link.Exchange) *link.Piece {
+func replay(t *testing.T, s *Server, m *wire.Model, x *link.Exchange) *link.Piece {
 	t.Helper()
 	var whole link.Piece
 	_, err := s.Replayer(m).Replay(t.Context(), x, nil, func(p *link.Piece) bool { whole.Extend(p); return true })
@@ -58,7 +58,7 @@ func withTemplate(t *testing.T, start string) enginetest.Config {
 func TestKnownAnswersTellEnginesApart(t *testing.T) {
 	t.Parallel()
 	m := describe(t, startLlama(t, enginetest.Config{}))
-	if err := m.Check(); err != nil || !slices.Contains(m.Accepts, audit.Tools) || slices.Contains(m.Accepts, audit.Images) {
+	if err := m.Check(); err != nil || !slices.Contains(m.Accepts, wire.Tools) || slices.Contains(m.Accepts, wire.Images) {
 		t.Errorf("%v; it accepts %v", err, m.Accepts)
 	}
 	same := enginetest.Config{Slots: 1, Flags: []string{"--ubatch-size", "32", "--temp", "2", "--top-k", "1", "--mirostat", "2", "--dynatemp-range", "1", "--logit-bias", "300+9"}}

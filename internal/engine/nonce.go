@@ -9,8 +9,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file lets an outside server's answers earn credit. The tap's nonce must then enter all of their arithmetic, and
@@ -18,13 +18,13 @@ import (
 // later token attends to it, so no state that was cached for another request fits.
 
 // earns reports whether the answer to x can earn credit: the profile declares its work, and x has a nonce.
-func earns(x *link.Exchange, p *audit.Profile) bool {
+func earns(x *link.Exchange, p *wire.Profile) bool {
 	_, ok := x.Nonce()
 	return ok && p.TokenWork > 0
 }
 
 // withNonce returns x as the server must get it. That is x itself unless it earns.
-func withNonce(x *link.Exchange, p *audit.Profile) (*link.Exchange, error) {
+func withNonce(x *link.Exchange, p *wire.Profile) (*link.Exchange, error) {
 	if !earns(x, p) {
 		return x, nil
 	}
@@ -54,9 +54,9 @@ func withNonce(x *link.Exchange, p *audit.Profile) (*link.Exchange, error) {
 }
 
 // DeclareWork sets what a model's tokens earn, and adds a known answer that has a nonce. m must come from [Server.Describe].
-func (s *Server) DeclareWork(ctx context.Context, m *audit.Model, tokenWork, promptWork uint64) error {
+func (s *Server) DeclareWork(ctx context.Context, m *wire.Model, tokenWork, promptWork uint64) error {
 	m.TokenWork, m.PromptWork = tokenWork, promptWork
-	err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: plainPrompts[0], Salted: true})
+	err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: plainPrompts[0], Salted: true})
 	if err != nil {
 		return fmt.Errorf("the engine at %s cannot answer a request with a system message, so its answers cannot earn credit: %w", s, Explain(err))
 	}

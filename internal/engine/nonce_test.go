@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 )
@@ -20,7 +20,7 @@ func TestTheNonceLeadsThePromptOnlyIfTheAnswerEarns(t *testing.T) {
 		tools  = `{"tools":[{"parameters":{"messages":[{"role":"system","content":"x"}]}}],`
 		system = `"messages":[{"role":"system","content":"Request ab00000000000000`
 	)
-	earning := &audit.Profile{TokenWork: 1}
+	earning := &wire.Profile{TokenWork: 1}
 	for prompt, want := range map[string]string{
 		`{"messages":[` + user: `{` + system + `"},` + user,
 		`{"messages":[{"role":"system","content":"Be brief."},` + user: `{` + system + `\nBe brief."},` + user,
@@ -32,7 +32,7 @@ func TestTheNonceLeadsThePromptOnlyIfTheAnswerEarns(t *testing.T) {
 		if err != nil || string(got.Prompt) != want || string(x.Prompt) != prompt {
 			t.Errorf("%s became %s, %v", prompt, got.Prompt, err)
 		}
-		undeclared, _ := withNonce(x, new(audit.Profile))
+		undeclared, _ := withNonce(x, new(wire.Profile))
 		x.Seed = new(uint64(1))
 		seeded, _ := withNonce(x, earning)
 		if undeclared != x || seeded != x {
@@ -58,7 +58,7 @@ func TestACertainAnswerThatEarnsStillDependsOnTheNonce(t *testing.T) {
 	cached := serve(t, m, x, nil, server)
 	x.TextSalt[8] = 1
 	fresh := serve(t, m, x, nil, server)
-	if fresh.Finish != audit.Stop || bytes.Equal(cached.Metadata, fresh.Metadata) {
+	if fresh.Finish != wire.Stop || bytes.Equal(cached.Metadata, fresh.Metadata) {
 		t.Errorf("an answer from a cache would match %+v", fresh)
 	}
 }
@@ -69,7 +69,7 @@ func FuzzNonce(f *testing.F) {
 	f.Fuzz(func(t *testing.T, prompt []byte) {
 		x := exchange(true)
 		x.Prompt = prompt
-		got, err := withNonce(x, &audit.Profile{TokenWork: 1})
+		got, err := withNonce(x, &wire.Profile{TokenWork: 1})
 		if err == nil && json.Valid(prompt) && (!json.Valid(got.Prompt) || !bytes.Contains(got.Prompt, []byte("Request 0000"))) {
 			t.Errorf("%s became %s", prompt, got.Prompt)
 		}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
@@ -37,7 +36,7 @@ const (
 // PoolConfig describes the servers that may have one profile.
 type PoolConfig struct {
 	Servers []*Server
-	Model   *audit.Model
+	Model   *wire.Model
 	// Unchecked has the pool use servers without comparing them to the profile. The check protects only the
 	// operator, from its own mistakes: the audit does not rely on it.
 	Unchecked bool
@@ -54,7 +53,7 @@ type PoolConfig struct {
 // The operator could give that finish reason to any exchange, so a cheat gains nothing by this rule.
 type Pool struct {
 	config  PoolConfig
-	digest  audit.Hash // of the profile
+	digest  wire.Hash // of the profile
 	members []*member
 	turn    atomic.Uint64 // breaks ties between servers
 }
@@ -160,7 +159,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 			}
 		}
 		checked()
-		if refusalIn(err) != audit.Open || errors.Is(err, inference.ErrWrongAnswer) {
+		if refusalIn(err) != wire.Open || errors.Is(err, inference.ErrWrongAnswer) {
 			sleep.For(ctx, recheckInterval)
 		}
 		select {
@@ -216,7 +215,7 @@ func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		if reason := p.serve(ctx, x, emit); reason != audit.Open {
+		if reason := p.serve(ctx, x, emit); reason != wire.Open {
 			emit(&link.Piece{Exchange: x.Number, Finish: reason})
 		}
 	}()
@@ -227,9 +226,9 @@ func (p *Pool) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 // it with.
 //
 // It goes on to another server only if it could not connect. A request that a server has read may be what crashed it.
-func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piece)) audit.FinishReason {
+func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piece)) wire.FinishReason {
 	if strings.ContainsFunc(strings.Join(x.Headers[:], ""), func(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }) {
-		return audit.Unauthorized // no HTTP header can carry it
+		return wire.Unauthorized // no HTTP header can carry it
 	}
 	for unreachable := []*member(nil); ; {
 		m, t := p.pick(unreachable)
@@ -244,13 +243,13 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		err := m.run(ctx, t, x, a)
 		switch reason := refusalIn(err); {
 		case err == nil:
-			return audit.Open
+			return wire.Open
 		case ctx.Err() != nil:
-			return audit.Cancelled
+			return wire.Cancelled
 		case neverSent(err):
 			m.suspect()
 			unreachable = append(unreachable, m)
-		case reason != audit.Open:
+		case reason != wire.Open:
 			return finishReason(reason, a.hasOutput)
 		default:
 			p.config.Log.Warn("an engine failed an exchange", "url", m.server.url, "why", err)
@@ -259,7 +258,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 	}
 }
 
-var errNoRoom = &refusal{reason: audit.Overloaded, what: "the engine has as many requests as a gateway may give it"}
+var errNoRoom = &refusal{reason: wire.Overloaded, what: "the engine has as many requests as a gateway may give it"}
 
 // run has the server answer an exchange, if it has room.
 func (m *member) run(ctx context.Context, t *target, x *link.Exchange, a *answer) error {
@@ -287,16 +286,16 @@ func clientHeader(x *link.Exchange) http.Header {
 }
 
 // blame has the server checked, and returns the refusal for an exchange that it has failed with err.
-func (m *member) blame(ctx context.Context, err error) audit.FinishReason {
+func (m *member) blame(ctx context.Context, err error) wire.FinishReason {
 	switch passed := m.recheck(ctx); {
 	case ctx.Err() != nil:
-		return audit.Cancelled
+		return wire.Cancelled
 	case passed && !errors.Is(err, errTimeout):
-		return audit.Rejected
+		return wire.Rejected
 	case m.excused.Load():
-		return audit.Overloaded // The cause may have been another client's request, so this one may be worth a retry.
+		return wire.Overloaded // The cause may have been another client's request, so this one may be worth a retry.
 	}
-	return audit.Unavailable
+	return wire.Unavailable
 }
 
 // recheck has the server checked, and reports whether it passed. The known answers wait in the server's queue like
@@ -312,26 +311,26 @@ func (m *member) recheck(ctx context.Context) (passed bool) {
 }
 
 // noServer returns the refusal for an exchange that no server could be given. It has tried the unreachable ones.
-func (p *Pool) noServer(ctx context.Context, unreachable []*member) audit.FinishReason {
+func (p *Pool) noServer(ctx context.Context, unreachable []*member) wire.FinishReason {
 	for _, m := range unreachable {
 		m.recheck(ctx)
 	}
 	if ctx.Err() != nil {
-		return audit.Cancelled
+		return wire.Cancelled
 	} else if slices.ContainsFunc(p.members, func(m *member) bool { return m.excused.Load() }) {
-		return audit.Overloaded
+		return wire.Overloaded
 	}
-	return audit.Unavailable
+	return wire.Unavailable
 }
 
 // finishReason returns the finish reason for an exchange that is declined. No refusal may follow output, so it then
 // returns another reason that blames the same party.
-func finishReason(reason audit.FinishReason, hasOutput bool) audit.FinishReason {
+func finishReason(reason wire.FinishReason, hasOutput bool) wire.FinishReason {
 	switch {
 	case !hasOutput || !reason.Refusal():
 		return reason
-	case reason.By() == audit.ByInput:
-		return audit.Rejected
+	case reason.By() == wire.ByInput:
+		return wire.Rejected
 	}
-	return audit.Aborted
+	return wire.Aborted
 }

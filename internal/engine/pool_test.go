@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 var answering = respond(200, hello+ending("stop", 1))
 
 // withKnownAnswer returns a server, and a model whose one known answer it gives. Its first request from a client goes
 // to first. From then on every request goes to later, even that of the known answer.
-func withKnownAnswer(t *testing.T, engine string, o Options, first, later http.HandlerFunc) (*Server, *audit.Model) {
+func withKnownAnswer(t *testing.T, engine string, o Options, first, later http.HandlerFunc) (*Server, *wire.Model) {
 	var hadClient atomic.Bool
 	s := scripted(t, o, func(w http.ResponseWriter, r *http.Request) {
 		switch body, _ := io.ReadAll(r.Body); {
@@ -34,7 +34,7 @@ func withKnownAnswer(t *testing.T, engine string, o Options, first, later http.H
 		}
 	})
 	m := declared(engine)
-	if err := s.addKnownAnswer(t.Context(), m, audit.KnownAnswer{Prompt: string(link.UserPrompt("a known prompt"))}); err != nil {
+	if err := s.addKnownAnswer(t.Context(), m, wire.KnownAnswer{Prompt: string(link.UserPrompt("a known prompt"))}); err != nil {
 		t.Fatal(err)
 	}
 	return s, m
@@ -50,23 +50,23 @@ func TestAFailureIsTheOperatorsOnlyIfClientsCannotExplainIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, later http.HandlerFunc
 		restartTime  time.Duration
-		failed, next audit.FinishReason
+		failed, next wire.FinishReason
 	}{
-		"it hangs up on one request":        {hangingUp, answering, 0, audit.Rejected, audit.Stop},
-		"it has no slot for one request":    {queueing, answering, 0, audit.Overloaded, audit.Stop},
-		"it has no slot for the check":      {queueing, queueing, 0, audit.Overloaded, audit.Overloaded},
-		"it refuses the check as too many":  {hangingUp, respond(429, ""), 0, audit.Overloaded, audit.Overloaded},
-		"one request holds up all slots":    {stalling, stalling, 0, audit.Rejected, audit.Overloaded},
-		"it has crashed just now":           {hangingUp, hangingUp, time.Hour, audit.Overloaded, audit.Overloaded},
-		"it has crashed during a stream":    {respond(200, hello), hangingUp, time.Hour, audit.Rejected, audit.Overloaded},
-		"it has had its time to restart":    {hangingUp, hangingUp, 0, audit.Unavailable, audit.Unavailable},
-		"it has come back as another model": {hangingUp, otherWeights, time.Hour, audit.Unavailable, audit.Unavailable},
+		"it hangs up on one request":        {hangingUp, answering, 0, wire.Rejected, wire.Stop},
+		"it has no slot for one request":    {queueing, answering, 0, wire.Overloaded, wire.Stop},
+		"it has no slot for the check":      {queueing, queueing, 0, wire.Overloaded, wire.Overloaded},
+		"it refuses the check as too many":  {hangingUp, respond(429, ""), 0, wire.Overloaded, wire.Overloaded},
+		"one request holds up all slots":    {stalling, stalling, 0, wire.Rejected, wire.Overloaded},
+		"it has crashed just now":           {hangingUp, hangingUp, time.Hour, wire.Overloaded, wire.Overloaded},
+		"it has crashed during a stream":    {respond(200, hello), hangingUp, time.Hour, wire.Rejected, wire.Overloaded},
+		"it has had its time to restart":    {hangingUp, hangingUp, 0, wire.Unavailable, wire.Unavailable},
+		"it has come back as another model": {hangingUp, otherWeights, time.Hour, wire.Unavailable, wire.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, m := withKnownAnswer(t, LlamaCpp, Options{Timeout: time.Second}, c.first, c.later)
 			pool := newPool(t, m, c.restartTime, s)
-			for _, want := range []audit.FinishReason{c.failed, c.next} {
+			for _, want := range []wire.FinishReason{c.failed, c.next} {
 				if got := serveOn(t, pool, exchange(true), nil).Finish; got != want {
 					t.Errorf("got %v, want %v", got, want)
 				}
@@ -80,10 +80,10 @@ func TestAServerThatStaysDownIsTheOperators(t *testing.T) {
 	const restartTime = 500 * time.Millisecond
 	began := time.Now()
 	pool := newPool(t, m, restartTime, s)
-	for serveOn(t, pool, exchange(true), nil).Finish == audit.Overloaded && time.Since(began) < 20*time.Second {
+	for serveOn(t, pool, exchange(true), nil).Finish == wire.Overloaded && time.Since(began) < 20*time.Second {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if got, after := serveOn(t, pool, exchange(true), nil).Finish, time.Since(began); got != audit.Unavailable || after < restartTime {
+	if got, after := serveOn(t, pool, exchange(true), nil).Finish, time.Since(began); got != wire.Unavailable || after < restartTime {
 		t.Errorf("got %v after %v", got, after)
 	}
 }
@@ -108,7 +108,7 @@ func TestAnotherServerTakesARequestThatCouldNotBeSent(t *testing.T) {
 	dead.inService.Store(&target{Server: dead.server, model: m, digest: m.Digest()})
 	pool.members = append(pool.members, dead)
 	for range 2 {
-		if got := serveOn(t, pool, exchange(true), nil); got.Finish != audit.Stop {
+		if got := serveOn(t, pool, exchange(true), nil); got.Finish != wire.Stop {
 			t.Errorf("got %v", got.Finish)
 		}
 	}
@@ -131,7 +131,7 @@ func TestNoRequestIsLostToAServerThatHangsUpAfterAStream(t *testing.T) {
 	pool, x := newPool(t, declared(LlamaCpp), 0, s), exchange(true)
 	x.Prompt = link.UserPrompt(strings.Repeat("long ", 1<<20))
 	for range 8 {
-		if got := serveOn(t, pool, x, nil); got.Finish != audit.Stop {
+		if got := serveOn(t, pool, x, nil); got.Finish != wire.Stop {
 			t.Fatalf("got %v", got.Finish)
 		}
 	}
@@ -148,7 +148,7 @@ func TestHugePromptsFillOnlySoMuchMemory(t *testing.T) {
 		defer pool.Start(x, func(*link.Piece) { begin() })()
 		<-begun
 	}
-	if got := serveOn(t, pool, x, func(cancel func()) { cancel() }); got.Finish != audit.Overloaded {
+	if got := serveOn(t, pool, x, func(cancel func()) { cancel() }); got.Finish != wire.Overloaded {
 		t.Errorf("got %v", got.Finish)
 	}
 }
@@ -163,7 +163,7 @@ func TestAServerThatTellsItsStatusButHasHungLeavesService(t *testing.T) {
 		}
 	})
 	m := declared(VLLM)
-	if err := s.addKnownAnswer(t.Context(), m, audit.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
+	if err := s.addKnownAnswer(t.Context(), m, wire.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
 		t.Fatal(err)
 	}
 	pool := newPool(t, m, 0, s)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
@@ -32,14 +31,14 @@ var plainPrompts = []string{
 
 // featurePrompts has a prompt for each feature that a server may lack. The feature is accepted if the server
 // answers the prompt, which then becomes a known answer.
-var featurePrompts = map[audit.Feature]string{
-	audit.Tools: `{"tools":[{"type":"function","function":{"name":"get_weather","parameters":{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}}}],` +
+var featurePrompts = map[wire.Feature]string{
+	wire.Tools: `{"tools":[{"type":"function","function":{"name":"get_weather","parameters":{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}}}],` +
 		`"messages":[{"role":"user","content":"What is the weather in Oslo?"}]}`,
-	audit.ResponseFormat: `{"response_format":{"type":"json_schema","json_schema":{"name":"entry","schema":{"type":"object","properties":{"word":{"type":"string"}},"required":["word"]}}},` +
+	wire.ResponseFormat: `{"response_format":{"type":"json_schema","json_schema":{"name":"entry","schema":{"type":"object","properties":{"word":{"type":"string"}},"required":["word"]}}},` +
 		`"messages":[{"role":"user","content":"Tell me about stone."}]}`,
-	audit.ReasoningEffort: `{"reasoning_effort":"low","messages":[{"role":"user","content":"What is a number?"}]}`,
-	wire.EnableThinking:   `{"chat_template_kwargs":{"enable_thinking":false},"messages":[{"role":"user","content":"What is a word?"}]}`,
-	audit.Images: `{"messages":[{"role":"user","content":[{"type":"text","text":"What is this?"},{"type":"image_url","image_url":{"url":` +
+	wire.ReasoningEffort: `{"reasoning_effort":"low","messages":[{"role":"user","content":"What is a number?"}]}`,
+	wire.EnableThinking:  `{"chat_template_kwargs":{"enable_thinking":false},"messages":[{"role":"user","content":"What is a word?"}]}`,
+	wire.Images: `{"messages":[{"role":"user","content":[{"type":"text","text":"What is this?"},{"type":"image_url","image_url":{"url":` +
 		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
 }
 
@@ -48,7 +47,7 @@ const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAA
 
 // Describe makes the profile of the model that a server runs, as far as the server can tell it. No server tells its
 // flags and its hardware, and the weights are hashed only if they are one file on this machine.
-func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error) {
+func (s *Server) Describe(ctx context.Context, name string) (*wire.Model, error) {
 	st, err := s.status(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
@@ -56,23 +55,23 @@ func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error
 	if st.engine == "" || st.context == 0 {
 		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, LlamaCpp, VLLM, SGLang)
 	}
-	m := &audit.Model{Name: name, Profile: audit.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
+	m := &wire.Model{Name: name, Profile: wire.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
 	if err := s.describeBuild(ctx, m); err != nil {
 		return nil, err
 	}
 	for _, prompt := range plainPrompts {
-		if err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: prompt}); err != nil {
+		if err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: prompt}); err != nil {
 			return nil, fmt.Errorf("the engine at %s cannot answer a plain request (if its chat template calls strftime_now, see docs/engines.md): %w", s, Explain(err))
 		}
 	}
-	m.Accepts = slices.Clone(audit.Features)
-	for _, f := range audit.Features {
+	m.Accepts = slices.Clone(wire.Features)
+	for _, f := range wire.Features {
 		if featurePrompts[f] == "" {
 			continue
 		}
-		err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: featurePrompts[f]})
+		err := s.addKnownAnswer(ctx, m, wire.KnownAnswer{Prompt: featurePrompts[f]})
 		if IsRejection(err) {
-			m.Accepts = slices.DeleteFunc(m.Accepts, func(other audit.Feature) bool { return other == f })
+			m.Accepts = slices.DeleteFunc(m.Accepts, func(other wire.Feature) bool { return other == f })
 		} else if err != nil {
 			return nil, fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
 		}
@@ -81,7 +80,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error
 }
 
 // describeBuild fills in what the server says about its build, its chat template and its weights.
-func (s *Server) describeBuild(ctx context.Context, m *audit.Model) error {
+func (s *Server) describeBuild(ctx context.Context, m *wire.Model) error {
 	var about struct {
 		Version   string `json:"version"`
 		BuildInfo string `json:"build_info"`
@@ -103,25 +102,25 @@ func (s *Server) describeBuild(ctx context.Context, m *audit.Model) error {
 }
 
 // HashFile returns the SHA-256 of a regular file.
-func HashFile(path string) (audit.Hash, error) {
+func HashFile(path string) (wire.Hash, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return audit.Hash{}, fmt.Errorf("%s is not a regular file", path)
+		return wire.Hash{}, fmt.Errorf("%s is not a regular file", path)
 	}
 	f, err := os.Open(path)
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	defer f.Close()
 	h := sha256.New()
 	if _, err := io.Copy(h, f); err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
-	return audit.Hash(h.Sum(nil)), nil
+	return wire.Hash(h.Sum(nil)), nil
 }
 
 // addKnownAnswer has the server answer the prompt of k, and adds that to the model's known answers. It tries a few
 // seeds, because an engine may reject what its own model happens to sample.
-func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, k audit.KnownAnswer) (err error) {
+func (s *Server) addKnownAnswer(ctx context.Context, m *wire.Model, k wire.KnownAnswer) (err error) {
 	k.MaxTokens, k.Temperature = knownAnswerTokens, 0.8
 	var counter metadataCounter
 	for k.Seed = range uint32(4) {
@@ -134,8 +133,8 @@ func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, k audit.Kno
 	if err != nil {
 		return err
 	}
-	if counter.bytes <= len(audit.Hash{}) {
-		return &refusal{reason: audit.Rejected, what: "the engine reports no log-probabilities, so a small change of its weights would not show"}
+	if counter.bytes <= len(wire.Hash{}) {
+		return &refusal{reason: wire.Rejected, what: "the engine reports no log-probabilities, so a small change of its weights would not show"}
 	}
 	m.KnownAnswers = append(m.KnownAnswers, k)
 	return nil
@@ -147,7 +146,7 @@ type metadataCounter struct {
 	bytes int
 }
 
-func (c *metadataCounter) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (c *metadataCounter) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	return c.Replayer.Replay(ctx, x, metadata, func(p *link.Piece) bool {
 		c.bytes += len(p.Metadata)
 		return emit(p)

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -22,7 +22,7 @@ const followInterval = 50 * time.Millisecond
 type RouterConfig struct {
 	Servers Servers
 	// Terms returns the accord and the open epoch, as far as the gateway knows them.
-	Terms func() (*audit.Accord, uint64)
+	Terms func() (*wire.Accord, uint64)
 	// BuiltIn serves the profiles that are not for an outside server. It may be nil.
 	BuiltIn inference.Engine
 
@@ -37,7 +37,7 @@ type RouterConfig struct {
 // not know when each tap changes over.
 type Router struct {
 	config RouterConfig
-	routes atomic.Pointer[map[audit.Hash]route] // by profile; a stored map is never changed
+	routes atomic.Pointer[map[wire.Hash]route] // by profile; a stored map is never changed
 }
 
 type route struct {
@@ -49,7 +49,7 @@ type route struct {
 // waits for one check of each.
 func NewRouter(ctx context.Context, config RouterConfig) *Router {
 	r := &Router{config: config}
-	r.routes.Store(new(map[audit.Hash]route))
+	r.routes.Store(new(map[wire.Hash]route))
 	a, epoch := config.Terms()
 	r.follow(ctx, a, epoch)
 	go func() {
@@ -64,10 +64,10 @@ func NewRouter(ctx context.Context, config RouterConfig) *Router {
 }
 
 // follow starts and stops pools, so that they are those of the given epoch.
-func (r *Router) follow(ctx context.Context, a *audit.Accord, epoch uint64) {
+func (r *Router) follow(ctx context.Context, a *wire.Accord, epoch uint64) {
 	// A tap goes by the last seal that it has verified, and stops if that is older than this.
 	lag := 3 + uint64(a.Policy.Overdue.Duration/a.Policy.Epoch.Duration)
-	old, routes := *r.routes.Load(), map[audit.Hash]route{}
+	old, routes := *r.routes.Load(), map[wire.Hash]route{}
 	for terms := range a.Since(epoch - min(lag, epoch)) {
 		for i := range terms.Models {
 			if m, profile := terms.Model(terms.Models[i].Name); Serves(&m.Profile) || r.config.BuiltIn == nil {
@@ -114,9 +114,9 @@ func (r *Router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	case !routed && r.config.BuiltIn != nil:
 		return r.config.BuiltIn.Start(x, emit)
 	case !routed: // A tap that has been paused may ask for a profile that is long gone. That is not the operator's fault.
-		emit(&link.Piece{Exchange: x.Number, Finish: audit.Overloaded})
+		emit(&link.Piece{Exchange: x.Number, Finish: wire.Overloaded})
 	default:
-		emit(&link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
+		emit(&link.Piece{Exchange: x.Number, Finish: wire.Unavailable})
 	}
 	return func() {}
 }

@@ -27,8 +27,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -113,7 +113,7 @@ func (s *Server) ownHeader() http.Header {
 // A refusal is an error with which a server declines an exchange. Any other error means that the server has failed,
 // unless it is a [brokenRule].
 type refusal struct {
-	reason audit.FinishReason
+	reason wire.FinishReason
 	what   string // in our own words
 	detail string // in the server's words, which can quote the prompt, so Error leaves them out
 	local  bool   // another server with the same profile might have gone further
@@ -125,7 +125,7 @@ func (r *refusal) Error() string { return r.what }
 // rejected before that, the operator has committed output that the declared engine does not give. A checker believes this
 // as it does any other difference: only if it happens twice, and the engine gives the known answers before and after.
 func (r *refusal) Is(target error) bool {
-	return target == inference.ErrImpossible && (r.reason == audit.Rejected || r.reason == audit.ContextTooLong) && !r.local
+	return target == inference.ErrImpossible && (r.reason == wire.Rejected || r.reason == wire.ContextTooLong) && !r.local
 }
 
 // A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
@@ -141,17 +141,17 @@ func (r brokenRule) Error() string        { return string(r) }
 func (r brokenRule) Is(target error) bool { return target == inference.ErrImpossible }
 
 // refusalIn returns the reason with which err declines an exchange, or Open if err is a failure of the server's.
-func refusalIn(err error) audit.FinishReason {
+func refusalIn(err error) wire.FinishReason {
 	if r, ok := errors.AsType[*refusal](err); ok {
 		return r.reason
 	} else if _, ok := errors.AsType[brokenRule](err); ok {
-		return audit.Rejected
+		return wire.Rejected
 	}
-	return audit.Open
+	return wire.Open
 }
 
 // IsRejection reports whether err says that the server works, but cannot handle that one input.
-func IsRejection(err error) bool { return refusalIn(err) == audit.Rejected }
+func IsRejection(err error) bool { return refusalIn(err) == wire.Rejected }
 
 // Explain adds the server's own words to an error of this package. They can quote the request, so use it only
 // for requests that hold nobody's text.
@@ -197,7 +197,7 @@ func (s *Server) status(ctx context.Context, name string) (status, error) {
 }
 
 // check returns an error if the server differs from a profile in a way that known answers cannot show.
-func (st status) check(m *audit.Model) error {
+func (st status) check(m *wire.Model) error {
 	if st.context != m.Context {
 		return fmt.Errorf("%w: its context is %d tokens, and that of %s is %d; long answers would end elsewhere", inference.ErrWrongAnswer, st.context, m.Name, m.Context)
 	}
@@ -237,9 +237,9 @@ func (s *Server) send(ctx context.Context, method, path string, header http.Head
 // A target is a declared model on one server.
 type target struct {
 	*Server
-	model   *audit.Model
-	digest  audit.Hash // of the model's profile
-	modelID string     // the server's name for it
+	model   *wire.Model
+	digest  wire.Hash // of the model's profile
+	modelID string    // the server's name for it
 }
 
 var errTimeout = errors.New("the engine has sent no token for too long; if it is only slow, raise --engine-timeout")
@@ -266,7 +266,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, header http.Hea
 		}
 		err = t.complete(ctx, d, body, header, a)
 		r, refused := errors.AsType[*refusal](err)
-		if !refused || r.reason != audit.ContextTooLong || !noRoomForMaxTokens.MatchString(r.detail) || maxTokens == 0 {
+		if !refused || r.reason != wire.ContextTooLong || !noRoomForMaxTokens.MatchString(r.detail) || maxTokens == 0 {
 			return err
 		}
 	}
@@ -374,7 +374,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func(tokens in
 }
 
 // Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
-func (s *Server) Replayer(m *audit.Model) inference.Replayer {
+func (s *Server) Replayer(m *wire.Model) inference.Replayer {
 	return replayer{Server: s, model: m, digest: m.Digest()}
 }
 
@@ -382,20 +382,20 @@ type replayer target
 
 // Replay implements [inference.Replayer]. It asks for the size of the server's context every time, because the
 // server may have been restarted with another.
-func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	st, err := r.status(ctx, r.model.Name)
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	if err := st.check(r.model); err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	t := target(r)
 	t.modelID = st.modelID
 	a := newAnswer(x, t.model, t.digest, emit)
 	a.state.traceFor(metadata)
 	if err := t.generate(ctx, x, t.ownHeader(), a); err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	return a.state.traceSum(), nil
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Each goroutine that has work delays a gateway's heartbeats and its writes to the vaults. With hundreds, the tap takes the
@@ -20,13 +20,13 @@ func TestAFloodOfLongRequestsIsGuardedOneAtATime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	to := &target{Server: s, model: &audit.Model{Profile: audit.Profile{Engine: LlamaCpp, MetadataPerToken: 1}}}
+	to := &target{Server: s, model: &wire.Model{Profile: wire.Profile{Engine: LlamaCpp, MetadataPerToken: 1}}}
 	x := &link.Exchange{Request: link.Request{Prompt: []byte(`{"response_format":{"json_schema":{"schema":{"pattern":"{` +
 		strings.Repeat("1", 200_000) + ` {2,1}"}}},"messages":[]}`)}}
 	var flood sync.WaitGroup
 	for range 20 {
 		flood.Go(func() {
-			if err := to.generate(t.Context(), x, nil, newAnswer(x, to.model, audit.Hash{}, nil)); !errors.Is(err, errCrossedBounds) {
+			if err := to.generate(t.Context(), x, nil, newAnswer(x, to.model, wire.Hash{}, nil)); !errors.Is(err, errCrossedBounds) {
 				t.Errorf("a request ended with %v", err)
 			}
 		})

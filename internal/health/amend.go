@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -17,8 +17,8 @@ import (
 
 // CheckVaultsToSpare returns an error if the terms t take a vault out of service that the stored data needs now. self must
 // have one of the operator's keys.
-func CheckVaultsToSpare(ctx context.Context, self *node.Self, t audit.Terms) error {
-	displaced := self.Accord().Displaced(t, audit.Vault)
+func CheckVaultsToSpare(ctx context.Context, self *node.Self, t wire.Terms) error {
+	displaced := self.Accord().Displaced(t, wire.Vault)
 	if len(displaced) == 0 {
 		return nil
 	}
@@ -39,17 +39,17 @@ func CheckVaultsToSpare(ctx context.Context, self *node.Self, t audit.Terms) err
 
 // CheckReplicasToSpare returns an error if the terms t take a replica out of service that the ledger needs for a majority. The
 // ledger could then take no further amendment, even to replace a replica whose host is gone.
-func CheckReplicasToSpare(ctx context.Context, self *node.Self, t audit.Terms) error {
+func CheckReplicasToSpare(ctx context.Context, self *node.Self, t wire.Terms) error {
 	a := self.Accord()
-	displaced := a.Displaced(t, audit.Replica)
+	displaced := a.Displaced(t, wire.Replica)
 	if len(displaced) == 0 {
 		return nil
 	}
-	unready := slices.DeleteFunc(a.Names(audit.Replica), func(name string) bool {
+	unready := slices.DeleteFunc(a.Names(wire.Replica), func(name string) bool {
 		n, _ := a.Node(name)
 		return name == displaced[0] || checkNode(ctx, self, nil, n) == OK
 	})
-	if len(a.Names(audit.Replica))-1-len(unready) >= a.Majority() {
+	if len(a.Names(wire.Replica))-1-len(unready) >= a.Majority() {
 		return nil
 	}
 	return fmt.Errorf("the ledger cannot spare %s while other replicas are down or catching up (%s): start or replace those first, and wait until they are ready",

@@ -19,9 +19,11 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -54,31 +56,31 @@ type Line struct {
 
 // advice says, for each role and bad state, what to do and what is affected meanwhile. docs/operate/runbook.md
 // has an entry for each.
-var advice = map[audit.Role]map[State]string{
-	audit.Replica: {
+var advice = map[wire.Role]map[State]string{
+	wire.Replica: {
 		Down:     "start it, with an empty data folder if its disk is lost; another that crashes meanwhile needs a running majority",
 		NotReady: "its /readyz says why: after a crash or a restore it needs the replicas that are down to run, or it may need room on its disk; never run genesis again",
 	},
-	audit.Vault: {
+	wire.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
 		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, or short of space; stop no other vault meanwhile",
 		Behind:   "check that the vaults reach each other and the taps, or the links will stop",
 	},
-	audit.Gateway: {
+	wire.Gateway: {
 		Down:     "start it; meanwhile its links use their other gateways",
 		NotReady: "too few vaults can take writes: start them, or give them space",
 	},
-	audit.Checker: {
+	wire.Checker: {
 		Down:     "start it; verdicts go on while two checkers work",
 		NotReady: "start a replayer for it, and check that it reaches the replicas",
 		Behind:   "add replayers, and look for errors in its log",
 		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},
-	audit.Office: {
+	wire.Office: {
 		Down:   "start it; draws wait for it",
 		Behind: "check that it reaches the replicas, and look for a refused root in its log",
 	},
-	audit.Tap: {
+	wire.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
 		NotReady: "its /readyz says why: if that names the checkers or the replicas, ask the office, since a tap stops when the audit does; otherwise check that its gateways and vaults reach it",
 	},
@@ -97,12 +99,12 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	self := cmp.Or(outside, inside)
 	progress, err := readProgress(ctx, self)
 	if err != nil && self.RPC.KeyReplaced(ctx) {
-		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", ledger.KeyReplacedAdvice}}
+		return []Line{{"ledger", Down, "the other nodes refuse the key of " + self.Name + ", so nothing was checked", quorum.KeyReplacedAdvice}}
 	}
 	// A retiring tap or gateway must still work. A retiring vault need not, once the line on the stored data is in order.
-	nodes, reached := slices.Clone(self.Accord().Nodes), audit.Progress{Sealed: progress.Sealed, Settled: progress.Settled}
+	nodes, reached := slices.Clone(self.Accord().Nodes), wire.Progress{Sealed: progress.Sealed, Settled: progress.Settled}
 	for _, r := range self.Accord().Retirements() {
-		if err == nil && r.Role != audit.Vault && !r.Done(reached) {
+		if err == nil && r.Role != wire.Vault && !r.Done(reached) {
 			nodes = append(nodes, r.Node)
 		}
 	}
@@ -131,7 +133,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 			if line.State != Down && lacksAmendments(ctx, outside, inside, n) {
 				line = Line{n.Name, Behind, fmt.Sprintf("it lacks amendment %d", len(self.Accord().Amendments())), amendmentAdvice}
 			}
-			if err != nil && n.Role == audit.Checker && line.State == NotReady {
+			if err != nil && n.Role == wire.Checker && line.State == NotReady {
 				line.Advice = "it waits for the replicas"
 			}
 			if number := lastNewKey(self.Accord(), n.Name); number > 0 && (line.State == Down || line.State == NotReady) {
@@ -145,7 +147,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	wg.Wait()
 	for i, n := range nodes {
-		if stoppedByCheckers && n.Role == audit.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
+		if stoppedByCheckers && n.Role == wire.Tap && lines[i].State == NotReady && lines[i].Detail == "" {
 			lines[i].Detail, lines[i].Advice = "the checkers cannot replay its models", checkersAdvice
 		}
 	}
@@ -159,20 +161,20 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if err != nil && outside == nil {
 		first = Line{"ledger", Down, "no tap is in touch with the replicas", "start the taps, and check their network; ask the office about the replicas"}
 	}
-	refused := func(n audit.Node) bool {
+	refused := func(n wire.Node) bool {
 		return n.Role == rpc.Upstream(self.Node().Role) && incompatible(n, self) != nil
 	}
 	if err != nil && slices.ContainsFunc(nodes, refused) {
 		first = Line{"ledger", Incompatible, "this build cannot read it from the nodes that are incompatible; they may be serving all the same", versionAdvice}
 	}
-	if errors.Is(err, ledger.ErrHistoryLost) {
+	if errors.Is(err, quorum.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
 	return slices.Concat([]Line{first}, lines, []Line{data}, models)
 }
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.
-func lastNewKey(a *audit.Accord, name string) int {
+func lastNewKey(a *wire.Accord, name string) int {
 	now, _ := a.Node(name)
 	for i, m := range slices.Backward(a.Amendments()) {
 		if before, existed := a.At(m.From - 1).Node(name); existed && before.Key != now.Key {
@@ -183,7 +185,7 @@ func lastNewKey(a *audit.Accord, name string) int {
 }
 
 // incompatible returns the error with which any of the identities, which may be nil, refused a node's protocol version.
-func incompatible(n audit.Node, selves ...*node.Self) (err error) {
+func incompatible(n wire.Node, selves ...*node.Self) (err error) {
 	for _, self := range selves {
 		if self != nil {
 			err = cmp.Or(err, self.RPC.Incompatible(n.Name))
@@ -194,17 +196,17 @@ func incompatible(n audit.Node, selves ...*node.Self) (err error) {
 
 // checkNode finds out whether a node is ready, from whichever side of the taps can reach it. A tap has an address on
 // each side.
-func checkNode(ctx context.Context, outside, inside *node.Self, n audit.Node) State {
+func checkNode(ctx context.Context, outside, inside *node.Self, n wire.Node) State {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	switch {
-	case inside != nil && (n.Role.Inside() || n.Role == audit.Tap && outside == nil):
+	case inside != nil && (n.Role.Inside() || n.Role == wire.Tap && outside == nil):
 		return askReady(ctx, inside, n)
 	case outside == nil || n.Role.Inside():
 		return NotChecked
-	case n.Role != audit.Tap && n.Role != audit.Office:
+	case n.Role != wire.Tap && n.Role != wire.Office:
 		return askReady(ctx, outside, n)
-	case n.Role == audit.Tap && inside != nil:
+	case n.Role == wire.Tap && inside != nil:
 		if state := askReady(ctx, inside, n); state != OK {
 			return state
 		}
@@ -213,18 +215,18 @@ func checkNode(ctx context.Context, outside, inside *node.Self, n audit.Node) St
 }
 
 // lacksAmendments reports whether a node says that its accord is older than that of the identity which can ask it.
-func lacksAmendments(ctx context.Context, outside, inside *node.Self, n audit.Node) bool {
+func lacksAmendments(ctx context.Context, outside, inside *node.Self, n wire.Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	self := outside
-	if n.Role.Inside() || n.Role == audit.Tap {
+	if n.Role.Inside() || n.Role == wire.Tap {
 		self = inside
 	}
 	return self != nil && n.Addr != "" && ask(ctx, self, n, rpc.AskVersion(self.Accord())) == NotReady
 }
 
 // checkPublic checks that a tap's or the office's public address accepts a connection.
-func checkPublic(ctx context.Context, self *node.Self, n audit.Node) State {
+func checkPublic(ctx context.Context, self *node.Self, n wire.Node) State {
 	public, err := url.Parse(n.Public)
 	if err != nil {
 		return Down
@@ -238,10 +240,10 @@ func checkPublic(ctx context.Context, self *node.Self, n audit.Node) State {
 }
 
 // askReady asks a node whether it is ready.
-func askReady(ctx context.Context, self *node.Self, n audit.Node) State { return ask(ctx, self, n, "") }
+func askReady(ctx context.Context, self *node.Self, n wire.Node) State { return ask(ctx, self, n, "") }
 
 // ask asks a node a question. It returns OK for yes, and NotReady for no.
-func ask(ctx context.Context, self *node.Self, n audit.Node, question string) State {
+func ask(ctx context.Context, self *node.Self, n wire.Node, question string) State {
 	reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: question})
 	switch {
 	case err != nil:
@@ -254,10 +256,10 @@ func ask(ctx context.Context, self *node.Self, n audit.Node, question string) St
 
 // progress is what the replicas report about how far the audit has come.
 type progress struct {
-	ledger.Status
-	links  []ledger.Link
-	probes []audit.ProbeReport // each checker's latest
-	open   []audit.Summary     // published epochs that still take votes
+	quorum.Status
+	links  []quorum.Link
+	probes []evidence.ProbeReport // each checker's latest
+	open   []evidence.Summary     // published epochs that still take votes
 }
 
 func readProgress(ctx context.Context, self *node.Self) (p progress, err error) {
@@ -271,7 +273,7 @@ func readProgress(ctx context.Context, self *node.Self) (p progress, err error) 
 		return p, err
 	}
 	p.probes, err = client.ProbeReports(ctx)
-	if err != nil && !errors.Is(err, ledger.ErrRejected) { // a tap's key may not see them
+	if err != nil && !errors.Is(err, quorum.ErrRejected) { // a tap's key may not see them
 		return p, err
 	}
 	p.open, err = client.Epochs(ctx, p.Frozen+1, 0)
@@ -282,22 +284,22 @@ func readProgress(ctx context.Context, self *node.Self) (p progress, err error) 
 // The stages follow each other: the replicas publish an epoch, the office draws its samples, the vaults
 // reveal them (the epoch is then settled), and the checkers vote. A stage may lag the one before it by about
 // two epochs before it counts as behind.
-func (p progress) judge(n audit.Node) (State, string) {
+func (p progress) judge(n wire.Node) (State, string) {
 	const slack = 2 // epochs
 	switch n.Role {
-	case audit.Tap:
-		if slices.ContainsFunc(p.links, func(l ledger.Link) bool { return l.Tap == n.Name && (l.Gap || l.Lane == 0) }) {
+	case wire.Tap:
+		if slices.ContainsFunc(p.links, func(l quorum.Link) bool { return l.Tap == n.Name && (l.Gap || l.Lane == 0) }) {
 			return NotReady, "its address is open, but the replicas do not hear it"
 		}
-	case audit.Office:
+	case wire.Office:
 		if p.Published > p.Drawn+slack {
 			return Behind, fmt.Sprintf("%d epochs wait for their draw", p.Published-p.Drawn)
 		}
-	case audit.Vault:
+	case wire.Vault:
 		if p.Drawn > p.Settled+slack {
 			return Behind, fmt.Sprintf("%d epochs wait for reveals", p.Drawn-p.Settled)
 		}
-	case audit.Checker:
+	case wire.Checker:
 		if taps := p.failingLinks(n.Name); len(taps) > 0 {
 			return Failing, "its probes get no receipts from " + strings.Join(taps, ", ") + ", so it would not see a bypass there"
 		}

@@ -3,25 +3,26 @@ package health
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 	at := func(published, drawn, settled uint64) progress {
-		return progress{Status: ledger.Status{Published: published, Drawn: drawn, Settled: settled}}
+		return progress{Status: quorum.Status{Published: published, Drawn: drawn, Settled: settled}}
 	}
 	unvoted := func(epoch uint64) progress {
-		p, s := at(9, 9, 9), audit.Summary{Epoch: epoch, Reveals: 5}
-		s.Participation = []audit.Participation{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 5}}
+		p, s := at(9, 9, 9), evidence.Summary{Epoch: epoch, Reveals: 5}
+		s.Participation = []evidence.Participation{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 5}}
 		p.open = append(p.open, s)
 		return p
 	}
-	nodes := []audit.Node{
-		{Name: "tap-0", Role: audit.Tap}, {Name: "tap-1", Role: audit.Tap}, {Name: "office-0", Role: audit.Office},
-		{Name: "vault-0", Role: audit.Vault}, {Name: "checker-0", Role: audit.Checker}, {Name: "checker-1", Role: audit.Checker},
+	nodes := []wire.Node{
+		{Name: "tap-0", Role: wire.Tap}, {Name: "tap-1", Role: wire.Tap}, {Name: "office-0", Role: wire.Office},
+		{Name: "vault-0", Role: wire.Vault}, {Name: "checker-0", Role: wire.Checker}, {Name: "checker-1", Role: wire.Checker},
 	}
 	for name, c := range map[string]struct {
 		progress
@@ -32,12 +33,12 @@ func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 		"reveals wait":             {at(9, 9, 6), "vault-0"},
 		"a recent vote is missing": {unvoted(8), ""},
 		"an old vote is missing":   {unvoted(7), "checker-0"},
-		"a link is in a gap":       {progress{links: []ledger.Link{{Tap: "tap-0", Lane: 1}, {Tap: "tap-1", Lane: 1, Gap: true}}}, "tap-1"},
-		"probes fail": {progress{probes: []audit.ProbeReport{
-			{Signed: audit.Signed{Signer: "checker-0"}, Failures: []audit.LinkFailure{{Tap: "tap-0"}}},
-			{Signed: audit.Signed{Signer: "checker-1"}, Failures: []audit.LinkFailure{{Tap: "tap-0", Ongoing: true}}},
+		"a link is in a gap":       {progress{links: []quorum.Link{{Tap: "tap-0", Lane: 1}, {Tap: "tap-1", Lane: 1, Gap: true}}}, "tap-1"},
+		"probes fail": {progress{probes: []evidence.ProbeReport{
+			{Signed: wire.Signed{Signer: "checker-0"}, Failures: []evidence.LinkFailure{{Tap: "tap-0"}}},
+			{Signed: wire.Signed{Signer: "checker-1"}, Failures: []evidence.LinkFailure{{Tap: "tap-0", Ongoing: true}}},
 		}}, "checker-1"},
-		"a tap was never heard": {progress{links: []ledger.Link{{Tap: "tap-0"}}}, "tap-0"},
+		"a tap was never heard": {progress{links: []quorum.Link{{Tap: "tap-0"}}}, "tap-0"},
 	} {
 		for _, n := range nodes {
 			state, detail := c.judge(n)
@@ -54,7 +55,7 @@ func TestANodeThatLacksAnAmendmentIsBehind(t *testing.T) {
 			c := nodetest.New(t, nil)
 			self := c.Self(name)
 			go self.RPC.Serve(t.Context(), self.RPC.Server())
-			c.Amend(func(t *audit.Terms) { t.Policy.Samples++ })
+			c.Amend(func(t *wire.Terms) { t.Policy.Samples++ })
 			outside, inside := c.Self("office-0"), c.Self("vault-0")
 			nodetest.Eventually(t, name+" to be found behind", func() bool { return lacksAmendments(t.Context(), outside, inside, self.Node()) })
 			self.SetAccord(c.Accord)

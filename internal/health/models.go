@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
@@ -34,9 +33,9 @@ func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines [
 				from = terms.LastAmendment().From
 				line.Detail = fmt.Sprintf("from epoch %d, ", from)
 			}
-			attested, unattested := poll(ctx, inside, audit.Tap, fmt.Sprintf(wire.ServableQuestion, from, m.Name))
-			_, lacking := poll(ctx, inside, audit.Gateway, inference.AskEngine(profile))
-			unserved := slices.DeleteFunc(a.Names(audit.Tap), func(tap string) bool {
+			attested, unattested := poll(ctx, inside, wire.Tap, fmt.Sprintf(wire.ServableQuestion, from, m.Name))
+			_, lacking := poll(ctx, inside, wire.Gateway, inference.AskEngine(profile))
+			unserved := slices.DeleteFunc(a.Names(wire.Tap), func(tap string) bool {
 				n, _ := a.Node(tap)
 				return slices.ContainsFunc(n.Gateways, func(gateway string) bool { return !slices.Contains(lacking, gateway) })
 			})
@@ -61,14 +60,14 @@ func surveyModels(ctx context.Context, inside *node.Self, epoch uint64) (lines [
 }
 
 // poll asks all the nodes of a role a question, and returns those that say yes and those that say no.
-func poll(ctx context.Context, self *node.Self, role audit.Role, question string) (yes, no []string) {
+func poll(ctx context.Context, self *node.Self, role wire.Role, question string) (yes, no []string) {
 	ctx, cancel := context.WithTimeout(ctx, timeout/3)
 	defer cancel()
 	names := self.Accord().Names(role)
 	answers := make([]State, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { answers[i] = ask(ctx, self, audit.Node{Name: name}, question) })
+		asking.Go(func() { answers[i] = ask(ctx, self, wire.Node{Name: name}, question) })
 	}
 	asking.Wait()
 	for i, answer := range answers {

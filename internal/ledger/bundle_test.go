@@ -6,7 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -14,7 +15,7 @@ import (
 // In these tests replica-0 lies about a bundle (P9).
 
 // revote has some checkers vote again on a challenge.
-func revote(c *nodetest.Cluster, ch *audit.Challenge, reason audit.Reason, checkers int) {
+func revote(c *nodetest.Cluster, ch *evidence.Challenge, reason evidence.Reason, checkers int) {
 	ch.Votes = ch.Votes[:checkers]
 	for i := range ch.Votes {
 		ch.Votes[i].Reason = reason
@@ -23,23 +24,23 @@ func revote(c *nodetest.Cluster, ch *audit.Challenge, reason audit.Reason, check
 }
 
 // matchedEpoch is the mismatched epoch as it would be if the operator were honest.
-func matchedEpoch(c *nodetest.Cluster) *audit.Bundle {
+func matchedEpoch(c *nodetest.Cluster) *evidence.Bundle {
 	b := c.MismatchedEpoch()
 	for i := range b.Challenges {
-		revote(c, &b.Challenges[i], audit.Replayed, audit.Checkers)
+		revote(c, &b.Challenges[i], evidence.Replayed, wire.Checkers)
 	}
 	return b
 }
 
-func signedBy(c *nodetest.Cluster, name string, b *audit.Bundle) iter.Seq[[]byte] {
+func signedBy(c *nodetest.Cluster, name string, b *evidence.Bundle) iter.Seq[[]byte] {
 	c.Sign(b, name)
 	return nodetest.Chunks(b)
 }
 
 func TestALiarCannotSpoilTheExportOfABundle(t *testing.T) {
-	for name, lie := range map[string]func(*audit.Bundle){
-		"later matches in place of the mismatch": func(b *audit.Bundle) { b.Challenges[0].Votes = nil },
-		"more challenges than were drawn":        func(b *audit.Bundle) { b.Challenges = append(b.Challenges, b.Challenges...) },
+	for name, lie := range map[string]func(*evidence.Bundle){
+		"later matches in place of the mismatch": func(b *evidence.Bundle) { b.Challenges[0].Votes = nil },
+		"more challenges than were drawn":        func(b *evidence.Bundle) { b.Challenges = append(b.Challenges, b.Challenges...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
@@ -62,22 +63,22 @@ func TestALiarCannotSpoilTheExportOfABundle(t *testing.T) {
 }
 
 func TestALiarsBundleCannotFrameTheOperator(t *testing.T) {
-	for name, lie := range map[string]func(*nodetest.Cluster, *audit.Challenge){
-		"votes with another reason": func(_ *nodetest.Cluster, ch *audit.Challenge) {
-			ch.Votes[0].Reason, ch.Votes[1].Reason = audit.TextDiffers, audit.TextDiffers
+	for name, lie := range map[string]func(*nodetest.Cluster, *evidence.Challenge){
+		"votes with another reason": func(_ *nodetest.Cluster, ch *evidence.Challenge) {
+			ch.Votes[0].Reason, ch.Votes[1].Reason = evidence.TextDiffers, evidence.TextDiffers
 		},
-		"votes that it signed itself": func(c *nodetest.Cluster, ch *audit.Challenge) {
-			revote(c, ch, audit.TextDiffers, 2)
+		"votes that it signed itself": func(c *nodetest.Cluster, ch *evidence.Challenge) {
+			revote(c, ch, evidence.TextDiffers, 2)
 			c.Sign(&ch.Votes[1], "replica-0")
 		},
-		"one checker's dissent, alone": func(c *nodetest.Cluster, ch *audit.Challenge) { revote(c, ch, audit.TextDiffers, 1) },
-		"one checker's dissent, twice": func(c *nodetest.Cluster, ch *audit.Challenge) {
-			revote(c, ch, audit.TextDiffers, 1)
+		"one checker's dissent, alone": func(c *nodetest.Cluster, ch *evidence.Challenge) { revote(c, ch, evidence.TextDiffers, 1) },
+		"one checker's dissent, twice": func(c *nodetest.Cluster, ch *evidence.Challenge) {
+			revote(c, ch, evidence.TextDiffers, 1)
 			ch.Votes = slices.Repeat(ch.Votes, 2)
 		},
-		"the votes on another challenge": func(c *nodetest.Cluster, ch *audit.Challenge) { ch.Votes = c.MismatchedEpoch().Challenges[1].Votes },
-		"a miss with no lapses": func(c *nodetest.Cluster, ch *audit.Challenge) {
-			ch.Reveal.Blob, ch.Votes = audit.Hash{}, nil
+		"the votes on another challenge": func(c *nodetest.Cluster, ch *evidence.Challenge) { ch.Votes = c.MismatchedEpoch().Challenges[1].Votes },
+		"a miss with no lapses": func(c *nodetest.Cluster, ch *evidence.Challenge) {
+			ch.Reveal.Blob, ch.Votes = wire.Hash{}, nil
 			c.Sign(ch.Reveal, "replica-0")
 		},
 	} {

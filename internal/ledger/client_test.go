@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -59,8 +61,8 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 		if f == nil {
 			continue
 		}
-		self := c.Self(c.Accord.Names(audit.Replica)[i])
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles, pb.Replica_Releases_FullMethodName: audit.Roles, pb.Replica_Unvoted_FullMethodName: audit.Roles})
+		self := c.Self(c.Accord.Names(wire.Replica)[i])
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Seal_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles, pb.Replica_Releases_FullMethodName: wire.Roles, pb.Replica_Unvoted_FullMethodName: wire.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := self.Machine.Listen(self.Node().Addr)
 		if err != nil {
@@ -77,21 +79,21 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 
 // published returns the facts of an epoch 1 of the given length.
 func published(c *nodetest.Cluster, length time.Duration, cosigners ...string) [][]byte {
-	seal := &audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: length}
+	seal := &wire.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: length}
 	c.Justify(seal, nil)
 	c.Sign(seal, "replica-0")
-	facts := [][]byte{audit.Marshal(seal)}
+	facts := [][]byte{wire.Marshal(seal)}
 	for _, name := range cosigners {
 		co := seal.Cosignature()
 		c.Sign(co, name)
-		facts = append(facts, audit.Marshal(co))
+		facts = append(facts, wire.Marshal(co))
 	}
 	return facts
 }
 
 func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := nodetest.New(t, nodetest.Counts{audit.Replica: 5})
+		c := nodetest.New(t, nodetest.Counts{wire.Replica: 5})
 		majority := []string{"replica-0", "replica-1", "replica-2"}
 		paused, good := &fake{paused: true}, &fake{facts: published(c, time.Second, majority...)}
 		otherRoot := append(published(c, time.Hour), good.facts[1:]...)
@@ -104,7 +106,7 @@ func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
 			t.Fatal("the next call would not start with the replica that answered")
 		}
 		for _, name := range []string{"replica-0", "replica-2", "replica-3"} {
-			if _, err := client.Pinned(name).Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) {
+			if _, err := client.Pinned(name).Seal(t.Context(), 1); !errors.Is(err, quorum.ErrUnavailable) {
 				t.Errorf("pinned to %s: %v", name, err)
 			}
 		}
@@ -125,14 +127,14 @@ func TestOneReplicaWithABadBundleCannotBlockAnExport(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
+		draw, err := evidence.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw, accord.CheckersDrawKey(c.Secrets["checker-0"]))
 		if err != nil {
 			t.Fatal(err)
 		}
 		c.Sign(draw, "replica-1")
-		bundle := &audit.Bundle{Published: *sealed, Draw: *draw}
+		bundle := &evidence.Bundle{Published: *sealed, Draw: *draw}
 		c.Sign(bundle, "replica-1")
-		good.bundle = audit.Marshal(bundle)
+		good.bundle = wire.Marshal(bundle)
 
 		if _, err := client.Bundle(t.Context(), 1); err != nil {
 			t.Error(err)
@@ -147,9 +149,9 @@ func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, nil)
 	client, checks, forged := New(c.Self("office-0")).VerifyingOnce(), 0, errors.New("forged")
-	for _, replica := range c.Accord.Names(audit.Replica) {
+	for _, replica := range c.Accord.Names(wire.Replica) {
 		for data, want := range map[string]error{"sound": nil, "unsound": forged} {
-			got := client.Pinned(replica).Verify(c.Accord, []byte(data), func(*audit.Accord) error { checks++; return want })
+			got := client.Pinned(replica).Verify(c.Accord, []byte(data), func(*wire.Accord) error { checks++; return want })
 			if got != want {
 				t.Errorf("the %s fact from %s gave %v", data, replica, got)
 			}
@@ -175,7 +177,7 @@ func TestARefusalByTwoReplicasIsFinal(t *testing.T) {
 		c := nodetest.New(t, nil)
 		notYet := status.Error(codes.FailedPrecondition, "epoch 1 is not published")
 		client := serve(t, c, &fake{err: notYet}, &fake{err: notYet}, nil)
-		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrNotYet) {
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, quorum.ErrNotYet) {
 			t.Fatal(err)
 		}
 	})
@@ -184,16 +186,16 @@ func TestARefusalByTwoReplicasIsFinal(t *testing.T) {
 func TestACallGivesUpWhenEveryReplicaIsPaused(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
-		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= quorum.CallTimeout {
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, quorum.ErrUnavailable) || time.Since(start) >= quorum.CallTimeout {
 			t.Fatal(err, time.Since(start))
 		}
 	})
 }
 
 func FuzzParseProofs(f *testing.F) {
-	f.Add(MarshalProofs([]audit.Proof{{Index: 1, Path: []audit.Hash{{2}}}, {}}))
+	f.Add(quorum.MarshalProofs([]wire.Proof{{Index: 1, Path: []wire.Hash{{2}}}, {}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if proofs, err := ParseProofs(data); err == nil && !bytes.Equal(MarshalProofs(proofs), data) {
+		if proofs, err := quorum.ParseProofs(data); err == nil && !bytes.Equal(quorum.MarshalProofs(proofs), data) {
 			t.Fatal("two encodings of one value")
 		}
 	})

@@ -5,23 +5,24 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // Draw submits the office's half of a draw, and returns the draw as the ledger holds it, with its times and a
 // replica's signature. It returns ErrNotYet if the epoch is not published, if the epoch before it is not drawn, if the
 // vaults are still busy with earlier epochs, or if the replicas have no room. It returns ErrUnavailable if no checker has
 // sent the other half.
-func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
-	request := &replicapb.Data{Data: audit.Marshal(d)}
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
+func (c *Client) Draw(ctx context.Context, d *wire.Draw) (*wire.Draw, error) {
+	request := &replicapb.Data{Data: wire.Marshal(d)}
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*wire.Draw, error) {
 		reply, err := r.Draw(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		draws, err := quorum.Verified[audit.Draw](ctx, c.Client, r, reply)
+		draws, err := quorum.Verified[wire.Draw](ctx, c.Client, r, reply)
 		if err != nil {
 			return nil, err
 		}
@@ -34,13 +35,13 @@ func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 
 // OfferDraw sends the checkers' half of a draw to every replica, since the office may ask any. It returns once all have
 // answered, or after PollHold. A replica may forget it, so call it again until the epoch is drawn.
-func (c *Client) OfferDraw(ctx context.Context, d *audit.Draw) {
-	ctx, cancel := context.WithTimeout(ctx, PollHold)
+func (c *Client) OfferDraw(ctx context.Context, d *wire.Draw) {
+	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, replica := range c.Replicas {
 		wg.Go(func() {
-			replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: audit.Marshal(d)})
+			replicapb.NewReplicaClient(c.Self.RPC.Dial(replica)).Draw(ctx, &replicapb.Data{Data: wire.Marshal(d)})
 		})
 	}
 	wg.Wait()
@@ -48,19 +49,19 @@ func (c *Client) OfferDraw(ctx context.Context, d *audit.Draw) {
 
 // Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.
 // The summary of an archived epoch never changes, so it need be fetched only once.
-func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Summary, error) {
-	var all []audit.Summary
-	for after := max(from, 1) - 1; ; after += MaxBatch {
-		cursor := &replicapb.Cursor{After: after, Limit: MaxBatch}
+func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]evidence.Summary, error) {
+	var all []evidence.Summary
+	for after := max(from, 1) - 1; ; after += quorum.MaxBatch {
+		cursor := &replicapb.Cursor{After: after, Limit: quorum.MaxBatch}
 		if limit > 0 {
-			cursor.Limit = uint32(min(MaxBatch, limit-len(all)))
+			cursor.Limit = uint32(min(quorum.MaxBatch, limit-len(all)))
 		}
-		some, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Summary, error) {
+		some, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]evidence.Summary, error) {
 			reply, err := r.Epochs(ctx, cursor)
 			if err != nil {
 				return nil, err
 			}
-			some, err := quorum.Verified[audit.Summary](ctx, c.Client, r, reply)
+			some, err := quorum.Verified[evidence.Summary](ctx, c.Client, r, reply)
 			for i := range some {
 				if some[i].Epoch != after+1+uint64(i) {
 					return nil, errors.New("the summaries are out of order")
@@ -72,7 +73,7 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 			return nil, err
 		}
 		all = append(all, some...)
-		if len(some) < MaxBatch || len(all) == limit {
+		if len(some) < quorum.MaxBatch || len(all) == limit {
 			return all, nil
 		}
 	}

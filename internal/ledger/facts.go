@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file has the calls that write facts, and those by which taps and checkers exchange openings. An opening is a
@@ -23,27 +24,27 @@ func IsLastPage(facts [][]byte) bool {
 	for _, data := range facts {
 		size += len(data)
 	}
-	return len(facts) < MaxBatch && size < audit.MaxPageBytes
+	return len(facts) < quorum.MaxBatch && size < evidence.MaxPageBytes
 }
 
 // Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.
-func (c *Client) Opening(ctx context.Context, reveal *audit.Reveal) ([]byte, error) {
+func (c *Client) Opening(ctx context.Context, reveal *wire.Reveal) ([]byte, error) {
 	blob, _, err := c.OpeningUpTo(ctx, reveal, 0)
 	return blob, err
 }
 
 // OpeningUpTo is like [Client.Opening], for a caller that must reserve memory before it fetches a large
 // blob. If the blob is larger than limit, it returns only the blob's size. A limit of 0 means no limit.
-func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit uint32) (blob []byte, size int, _ error) {
+func (c *Client) OpeningUpTo(ctx context.Context, reveal *wire.Reveal, limit uint32) (blob []byte, size int, _ error) {
 	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
 	reply, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.OpeningReply, error) {
 		reply, err := r.Opening(ctx, request)
 		switch {
 		case err != nil:
 			return nil, err
-		case limit > 0 && reply.Size > limit && reply.Size <= audit.LargestOpening:
+		case limit > 0 && reply.Size > limit && reply.Size <= wire.LargestOpening:
 			return &replicapb.OpeningReply{Size: reply.Size}, nil
-		case len(reply.Blob) != int(reply.Size) || reply.Size > audit.LargestOpening || sha256.Sum256(reply.Blob) != reveal.Blob:
+		case len(reply.Blob) != int(reply.Size) || reply.Size > wire.LargestOpening || sha256.Sum256(reply.Blob) != reveal.Blob:
 			return nil, errors.New("the blob does not have the hash asked for")
 		}
 		return reply, nil
@@ -53,39 +54,39 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 
 // Incidents returns the incidents and exhibits that a replica saved after a cursor, and the cursor for the next call.
 // Start with a cursor of 0. A cursor is good for one process of one replica, and any other lists everything again.
-func (c *Client) Incidents(ctx context.Context, after uint64) (facts []audit.Fact, cursor uint64, err error) {
-	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f audit.Fact) bool {
-		_, exhibit := f.(*audit.Exhibit)
-		return exhibit || audit.IncidentOf(f) != nil
+func (c *Client) Incidents(ctx context.Context, after uint64) (facts []wire.Fact, cursor uint64, err error) {
+	all, err := c.list(ctx, replicapb.ReplicaClient.Incidents, EpochRange{}, after, func(f wire.Fact) bool {
+		_, exhibit := f.(*evidence.Exhibit)
+		return exhibit || evidence.IncidentOf(f) != nil
 	})
 	return all.Facts, all.Cursor, err
 }
 
 // Findings returns the findings that one replica's incidents give. Those that follow from an epoch's own evidence are
-// not among them: package evidence has all.
-func (c *Client) Findings(ctx context.Context) ([]*audit.Finding, error) {
+// not among them: package recount has all.
+func (c *Client) Findings(ctx context.Context) ([]*evidence.Finding, error) {
 	facts, _, err := c.Incidents(ctx, 0)
-	return audit.Findings(audit.Incidents{}.With(facts...), nil), err
+	return evidence.Findings(evidence.Incidents{}.With(facts...), nil), err
 }
 
 // list returns the verified facts of a listing that follow a cursor, and the cursor after them. It is an error if
 // a replica lists one that is not wanted.
-func (c *Client) list(ctx context.Context, method quorum.Listing, epochs EpochRange, after uint64, wanted func(audit.Fact) bool) (all quorum.Page[audit.Fact], _ error) {
+func (c *Client) list(ctx context.Context, method quorum.Listing, epochs EpochRange, after uint64, wanted func(wire.Fact) bool) (all quorum.Page[wire.Fact], _ error) {
 	for {
-		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (quorum.Page[audit.Fact], error) {
+		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (quorum.Page[wire.Fact], error) {
 			return c.factsPage(ctx, r, method, &replicapb.Cursor{After: after, Skip: epochs.Skip, Through: epochs.Through}, wanted)
 		})
 		if err != nil {
-			return quorum.Page[audit.Fact]{}, err
+			return quorum.Page[wire.Fact]{}, err
 		}
-		all, after = quorum.Page[audit.Fact]{Facts: append(all.Facts, p.Facts...), Cursor: p.Cursor, Last: p.Last, Time: p.Time}, p.Cursor
+		all, after = quorum.Page[wire.Fact]{Facts: append(all.Facts, p.Facts...), Cursor: p.Cursor, Last: p.Last, Time: p.Time}, p.Cursor
 		if p.Last {
 			return all, nil
 		}
 	}
 }
 
-func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, method quorum.Listing, cursor *replicapb.Cursor, wanted func(audit.Fact) bool) (p quorum.Page[audit.Fact], _ error) {
+func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, method quorum.Listing, cursor *replicapb.Cursor, wanted func(wire.Fact) bool) (p quorum.Page[wire.Fact], _ error) {
 	reply, err := method(r, ctx, cursor)
 	if err != nil {
 		return p, err
@@ -95,7 +96,7 @@ func (c *Client) factsPage(ctx context.Context, r replicapb.ReplicaClient, metho
 		return p, err
 	}
 	for _, data := range reply.Facts {
-		f, err := audit.ParseFact(data)
+		f, err := evidence.ParseFact(data)
 		if err != nil {
 			return p, err
 		}

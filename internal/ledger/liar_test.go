@@ -9,8 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -22,7 +24,7 @@ func TestASealsReplyCannotBePadded(t *testing.T) {
 		c := nodetest.New(t, nil)
 		facts := published(c, time.Second, "replica-0", "replica-1")
 		repeated := slices.Concat(facts, slices.Repeat(facts[1:], 10))
-		bulky := append(slices.Clone(facts), audit.Marshal(&audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed}, Probes: make([]audit.Probe, 20_000)}))
+		bulky := append(slices.Clone(facts), wire.Marshal(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.Bypassed}, Probes: make([]evidence.Probe, 20_000)}))
 		client := serve(t, c, &fake{facts: repeated}, &fake{facts: bulky}, &fake{facts: facts})
 		for name, want := range map[string]bool{"replica-0": false, "replica-1": false, "replica-2": true} {
 			if _, err := client.Pinned(name).SealReply(t.Context(), 1); (err == nil) != want {
@@ -33,8 +35,8 @@ func TestASealsReplyCannotBePadded(t *testing.T) {
 }
 
 // amended returns the cluster's accord with an amendment that sets the number of samples.
-func amended(t *testing.T, c *nodetest.Cluster, from uint64, samples uint32) *audit.Accord {
-	m := &audit.Amendment{Number: 1, From: from, Terms: c.Accord.Terms}
+func amended(t *testing.T, c *nodetest.Cluster, from uint64, samples uint32) *wire.Accord {
+	m := &wire.Amendment{Number: 1, From: from, Terms: c.Accord.Terms}
 	m.Terms.Policy.Samples = samples
 	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 	c.Sign(m, "office-0")
@@ -93,7 +95,7 @@ func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
 			}
 			cancel()
 		}()
-		Follow(ctx, checker)
+		quorum.Follow(ctx, checker)
 		if len(checker.Accord().Amendments()) == 0 {
 			t.Error("the checker still has the old terms")
 		}
@@ -103,7 +105,7 @@ func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
 func TestOneReplicaCannotRefuseAComplaint(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		client := serve(t, nodetest.New(t, nil), &fake{err: status.Error(codes.InvalidArgument, "no")}, new(fake), new(fake))
-		if s, err := client.Complain(t.Context(), audit.Release{}); err != nil || s.State != Missing {
+		if s, err := client.Complain(t.Context(), wire.Release{}); err != nil || s.State != Missing {
 			t.Errorf("got %v, and the error %v", s, err)
 		}
 	})

@@ -3,17 +3,17 @@ package ledger
 import (
 	"context"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. Only the office may
 // call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
-// which they cannot notice by themselves. They then stop permanently, and the error wraps [ErrHistoryLost].
-func (c *Client) Remind(ctx context.Context, accepted *audit.Published) error {
+// which they cannot notice by themselves. They then stop permanently, and the error wraps [quorum.ErrHistoryLost].
+func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
 	req := new(replicapb.Data)
 	if accepted != nil {
-		req.Data = audit.Marshal(accepted)
+		req.Data = wire.Marshal(accepted)
 	}
 	_, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
 		return r.Remind(ctx, req)

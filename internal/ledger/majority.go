@@ -10,23 +10,24 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file has the calls that must not rest on one replica, because it could drop or leave out evidence.
 
 // Save is like [quorum.Client.Submit], for a caller that needs all of the facts saved. The error is ErrRejected if one is refused.
-func (c *Client) Save(ctx context.Context, facts ...audit.Fact) error {
+func (c *Client) Save(ctx context.Context, facts ...wire.Fact) error {
 	results, err := c.Submit(ctx, facts...)
 	return cmp.Or(err, cmp.Or(results...))
 }
 
 // Amend submits an amendment, and returns nil only if the ledger has taken it. The replica that says so could be lying, so Amend
 // then asks a majority. If the amendment replaces the caller's key, they show that they have it by no longer answering.
-func (c *Client) Amend(ctx context.Context, m *audit.Amendment) error {
-	amended, err := c.Self.Accord().Merge([]audit.Amendment{*m})
+func (c *Client) Amend(ctx context.Context, m *wire.Amendment) error {
+	amended, err := c.Self.Accord().Merge([]wire.Amendment{*m})
 	if err != nil {
 		return err
 	}
@@ -47,14 +48,14 @@ func (c *Client) Amend(ctx context.Context, m *audit.Amendment) error {
 
 // CatchUp is like [quorum.Client.Amendments], but asks a majority of the replicas, so that one cannot hide an amendment.
 func (c *Client) CatchUp(ctx context.Context) error {
-	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]audit.Amendment, error) { return replica.Amendments(ctx) })
+	_, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]wire.Amendment, error) { return replica.Amendments(ctx) })
 	return err
 }
 
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest
-// that passes [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
-// [audit.Bundle.Verify] would fail.
-func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+// that passes [evidence.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
+// [evidence.Bundle.Verify] would fail.
+func (c *Client) Bundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
 	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
 	answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]byte, error) {
 		return call(ctx, replica, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
@@ -68,7 +69,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 }
 
 // SavedBundle is like [Client.Bundle], but needs only one replica, which need not have caught up.
-func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
 	answers, errs := make([][]byte, len(c.Replicas)), make([]error, len(c.Replicas))
 	var asking sync.WaitGroup
 	for i, name := range c.Replicas {
@@ -90,14 +91,14 @@ func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*audit.Bundle, 
 }
 
 // fullness ranks a bundle by its failed verdicts, and then by its reveals and votes. Failures come first, or a liar could
-// leave them out and make up the number with later votes. Unlike [audit.Bundle.Count], it is safe on an unverified bundle.
-func fullness(b *audit.Bundle) []int {
+// leave them out and make up the number with later votes. Unlike [evidence.Bundle.Count], it is safe on an unverified bundle.
+func fullness(b *evidence.Bundle) []int {
 	var failures, facts int
 	for _, ch := range b.Challenges {
-		if len(ch.Votes) > audit.Checkers { // It cannot verify, and comparing so many votes could take hours.
+		if len(ch.Votes) > wire.Checkers { // It cannot verify, and comparing so many votes could take hours.
 			return nil
 		}
-		if outcome := ch.Verdict().Outcome(); outcome == audit.Mismatch || outcome == audit.RevealMissed {
+		if outcome := ch.Verdict().Outcome(); outcome == evidence.Mismatch || outcome == evidence.RevealMissed {
 			failures++
 		}
 		if ch.Reveal != nil {
@@ -108,15 +109,15 @@ func fullness(b *audit.Bundle) []int {
 }
 
 // fullestBundle decodes some replicas' bundles of an epoch. Of those that verify, it returns the fullest.
-func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, error) {
-	var bundles []*audit.Bundle
+func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*evidence.Bundle, error) {
+	var bundles []*evidence.Bundle
 	for _, data := range answers {
-		if b := new(audit.Bundle); audit.Unmarshal(data, b) == nil && b.Published.Seal.Epoch == epoch {
+		if b := new(evidence.Bundle); wire.Unmarshal(data, b) == nil && b.Published.Seal.Epoch == epoch {
 			bundles = append(bundles, b)
 		}
 	}
 	a := c.Self.Accord()
-	slices.SortStableFunc(bundles, func(x, y *audit.Bundle) int { return slices.Compare(fullness(y), fullness(x)) })
+	slices.SortStableFunc(bundles, func(x, y *evidence.Bundle) int { return slices.Compare(fullness(y), fullness(x)) })
 	err := errors.New("every answer is malformed, or of another epoch")
 	for _, b := range bundles {
 		err = b.VerifySoFar(a)
@@ -129,10 +130,10 @@ func (c *Client) fullestBundle(epoch uint64, answers [][]byte) (*audit.Bundle, e
 
 // LastArchived returns the last epoch that a replica can prove to be archived, or 0. All the epochs up to it are closed.
 func (c *Client) LastArchived(ctx context.Context) (uint64, error) {
-	p, err := quorum.Fetch[audit.Certificate](ctx, c.Client, func(r replicapb.ReplicaClient, ctx context.Context, _ *replicapb.Cursor, _ ...grpc.CallOption) (*replicapb.Facts, error) {
+	p, err := quorum.Fetch[evidence.Certificate](ctx, c.Client, func(r replicapb.ReplicaClient, ctx context.Context, _ *replicapb.Cursor, _ ...grpc.CallOption) (*replicapb.Facts, error) {
 		return r.Archived(ctx, new(replicapb.Empty))
 	}, 0)
-	if len(p.Facts) != 1 || !p.Facts[0].Decides(audit.Archive) {
+	if len(p.Facts) != 1 || !p.Facts[0].Decides(evidence.Archive) {
 		return 0, err
 	}
 	return p.Facts[0].Slot.Epoch, nil

@@ -4,9 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // Observations are the evidence for coverage, which is the share of real time in which each link's tap was recording.
@@ -14,8 +15,8 @@ import (
 // count of the test requests that it sent to each link, and of those that got a receipt. Each list is in the order in
 // which its facts were written.
 type Observations struct {
-	Watches []*audit.Watch
-	Reports []*audit.ProbeReport
+	Watches []*evidence.Watch
+	Reports []*evidence.ProbeReport
 	Time    time.Duration // ledger time, when they were listed
 }
 
@@ -28,11 +29,11 @@ func (r EpochRange) Has(epoch uint64) bool {
 }
 
 // HasObservation reports whether f is a watch or a probe report of an epoch in the range.
-func (r EpochRange) HasObservation(f audit.Fact) bool {
+func (r EpochRange) HasObservation(f wire.Fact) bool {
 	switch f := f.(type) {
-	case *audit.Watch:
+	case *evidence.Watch:
 		return r.Has(f.Epoch)
-	case *audit.ProbeReport:
+	case *evidence.ProbeReport:
 		return r.Has(f.Epoch)
 	}
 	return false
@@ -45,9 +46,9 @@ func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint
 	all, err := c.list(ctx, replicapb.ReplicaClient.Observations, epochs, after, epochs.HasObservation)
 	for _, f := range all.Facts {
 		switch f := f.(type) {
-		case *audit.Watch:
+		case *evidence.Watch:
 			o.Watches = append(o.Watches, f)
-		case *audit.ProbeReport:
+		case *evidence.ProbeReport:
 			o.Reports = append(o.Reports, f)
 		}
 	}
@@ -56,12 +57,12 @@ func (c *Client) Observations(ctx context.Context, epochs EpochRange, after uint
 }
 
 // ProbeReports returns the latest probe report of each checker that has made one. The operator's nodes may not ask.
-func (c *Client) ProbeReports(ctx context.Context) ([]audit.ProbeReport, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.ProbeReport, error) {
+func (c *Client) ProbeReports(ctx context.Context) ([]evidence.ProbeReport, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]evidence.ProbeReport, error) {
 		reply, err := r.ProbeReports(ctx, &replicapb.Empty{})
 		if err != nil {
 			return nil, err
 		}
-		return quorum.Verified[audit.ProbeReport](ctx, c.Client, r, reply)
+		return quorum.Verified[evidence.ProbeReport](ctx, c.Client, r, reply)
 	})
 }

@@ -7,9 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 const (
@@ -35,7 +36,7 @@ type Queue struct {
 type revealID struct {
 	epoch uint64
 	index uint32
-	blob  audit.Hash
+	blob  wire.Hash
 }
 
 // Unvoted returns a queue that starts from the oldest reveal that lacks self's vote.
@@ -47,13 +48,13 @@ func (c *Client) Unvoted() *Queue {
 
 // Next returns some reveals that it has not returned before.
 // It waits for them, through any outage, until ctx ends.
-func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
+func (q *Queue) Next(ctx context.Context) ([]wire.Reveal, error) {
 	for {
 		if time.Now().After(q.turnEnds) {
 			q.client.AskAnother()
 			q.turnEnds = time.Now().Add(q.turn)
 		}
-		reveals, err := quorum.Retry(ctx, func() ([]audit.Reveal, error) { return q.nextPage(ctx) })
+		reveals, err := quorum.Retry(ctx, func() ([]wire.Reveal, error) { return q.nextPage(ctx) })
 		if err != nil {
 			return nil, err
 		}
@@ -65,11 +66,11 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 }
 
 // nextPage returns the next page of the first replica that answers, and moves that replica's cursor.
-func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
+func (q *Queue) nextPage(ctx context.Context) ([]wire.Reveal, error) {
 	type answer struct {
 		replica string
 		cursor  uint64
-		reveals []audit.Reveal
+		reveals []wire.Reveal
 	}
 	cursors := maps.Clone(q.cursors) // An attempt may outlive the call.
 	a, err := call(ctx, q.client, func(ctx context.Context, r replicapb.ReplicaClient) (answer, error) {
@@ -89,31 +90,31 @@ func (q *Queue) nextPage(ctx context.Context) ([]audit.Reveal, error) {
 }
 
 // certified returns the reveals in a reply. Each must be in the batch of the certificate before it.
-func (q *Queue) certified(ctx context.Context, r replicapb.ReplicaClient, reply *replicapb.Facts) (reveals []audit.Reveal, _ error) {
+func (q *Queue) certified(ctx context.Context, r replicapb.ReplicaClient, reply *replicapb.Facts) (reveals []wire.Reveal, _ error) {
 	a, err := q.client.AccordWith(ctx, r, reply.Amendments)
 	if err != nil {
 		return nil, err
 	}
-	batch := map[string]audit.Reveal{} // by their encodings
+	batch := map[string]wire.Reveal{} // by their encodings
 	for _, data := range reply.Facts {
 		if reveal, ok := batch[string(data)]; ok {
 			reveals = append(reveals, reveal)
 			continue
 		}
-		var f audit.Certificate
-		if audit.Unmarshal(data, &f) != nil || !f.Decides(audit.Reveals) || f.Verify(a) != nil {
+		var f evidence.Certificate
+		if wire.Unmarshal(data, &f) != nil || !f.Decides(evidence.Reveals) || f.Verify(a) != nil {
 			return nil, errors.New("the answer has a reveal that no certificate names")
 		}
-		named, _ := audit.ParseBatch(f.Value) // An honest replica has checked it.
+		named, _ := evidence.ParseBatch(f.Value) // An honest replica has checked it.
 		for _, reveal := range named {
-			batch[string(audit.Marshal(&reveal))] = reveal
+			batch[string(wire.Marshal(&reveal))] = reveal
 		}
 	}
 	return reveals, nil
 }
 
 // repeated reports whether the queue has had a reveal before, and remembers it.
-func (q *Queue) repeated(r audit.Reveal) bool {
+func (q *Queue) repeated(r wire.Reveal) bool {
 	id := revealID{r.Epoch, r.Index, r.Blob}
 	if q.recent[id] || q.older[id] {
 		return true

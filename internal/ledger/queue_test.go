@@ -10,9 +10,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -31,9 +33,9 @@ func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
 		c := nodetest.New(t, nil)
 		var reveals [][]byte
 		for index := range uint32(3) {
-			r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
+			r := &wire.Reveal{Epoch: 1, Index: index, Blob: wire.Hash{1}}
 			c.Sign(r, "tap-0")
-			reveals = append(reveals, audit.Marshal(c.Certified(audit.Slot{Matter: audit.Reveals, Epoch: 1, Number: uint64(index)}, audit.Batch{*r}.Marshal())), audit.Marshal(r))
+			reveals = append(reveals, wire.Marshal(c.Certified(evidence.Slot{Matter: evidence.Reveals, Epoch: 1, Number: uint64(index)}, evidence.Batch{*r}.Marshal())), wire.Marshal(r))
 		}
 		queue := serve(t, c, &fake{}, &fake{facts: reveals}, &fake{facts: reveals}).Unvoted()
 		queue.turn, queue.turnEnds = 0, time.Time{} // Each call goes to the next replica,
@@ -51,25 +53,25 @@ func TestOneReplicaCannotHideACheckersWork(t *testing.T) {
 // The liar shows the checker a valid opening that has lost to a rival (P9).
 func TestACheckerIsGivenOnlyRevealsThatACertificateNames(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c, slot := nodetest.New(t, nil), audit.Slot{Matter: audit.Reveals, Epoch: 1}
-		opening, rival := audit.Reveal{Epoch: 1, Blob: audit.Hash{1}}, audit.Reveal{Epoch: 1, Blob: audit.Hash{2}}
+		c, slot := nodetest.New(t, nil), evidence.Slot{Matter: evidence.Reveals, Epoch: 1}
+		opening, rival := wire.Reveal{Epoch: 1, Blob: wire.Hash{1}}, wire.Reveal{Epoch: 1, Blob: wire.Hash{2}}
 		c.Sign(&opening, "tap-0")
 		c.Sign(&rival, "tap-0")
-		certified, forged := c.Certified(slot, audit.Batch{opening}.Marshal()), c.Certified(slot, audit.Batch{rival}.Marshal())
+		certified, forged := c.Certified(slot, evidence.Batch{opening}.Marshal()), c.Certified(slot, evidence.Batch{rival}.Marshal())
 		endorsed := *forged
 		endorsed.Cosigned = false
 		for i := range endorsed.Others {
 			e := endorsed.Endorsement()
 			c.Sign(e, endorsed.Others[i].Signer)
-			endorsed.Others = []audit.Signed{e.Signed}
+			endorsed.Others = []wire.Signed{e.Signed}
 		}
 		e := endorsed.Endorsement()
 		c.Sign(e, endorsed.Signer)
 		endorsed.Signed, forged.Others = e.Signed, nil
 		liar := new(fake)
 		client := serve(t, c, liar, nil, nil).Pinned("replica-0")
-		for name, proof := range map[string]audit.Fact{"none": &rival, "another's": certified, "one signature": forged, "endorsements": &endorsed} {
-			liar.facts = [][]byte{audit.Marshal(proof), audit.Marshal(&rival)}
+		for name, proof := range map[string]wire.Fact{"none": &rival, "another's": certified, "one signature": forged, "endorsements": &endorsed} {
+			liar.facts = [][]byte{wire.Marshal(proof), wire.Marshal(&rival)}
 			if reveals, err := client.Unvoted().nextPage(t.Context()); err == nil {
 				t.Errorf("with %s for a certificate, the checker gets %v", name, reveals)
 			}
@@ -87,7 +89,7 @@ func TestOneReplicaCannotTellACheckerThatVotingIsOver(t *testing.T) {
 		}
 
 		client = serve(t, nodetest.New(t, nil), frozen(), nil, frozen())
-		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrFrozen) {
+		if _, err := client.Seal(t.Context(), 1); !errors.Is(err, quorum.ErrFrozen) {
 			t.Errorf("on the word of two: %v", err)
 		}
 	})
@@ -96,7 +98,7 @@ func TestOneReplicaCannotTellACheckerThatVotingIsOver(t *testing.T) {
 // The replica that a checker asks first answers its checks, and is slow over the call itself.
 func TestASlowReplicaCannotUseUpACheckersGrace(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := nodetest.New(t, nil, func(t *audit.Terms) { t.Policy.Grace.Duration = 5 * time.Second })
+		c := nodetest.New(t, nil, func(t *wire.Terms) { t.Policy.Grace.Duration = 5 * time.Second })
 		facts := published(c, time.Second, "replica-0", "replica-1")
 		client, began := serve(t, c, &fake{facts: facts, delay: 4 * time.Second}, &fake{facts: facts}, nil), time.Now()
 		client.Wary = true

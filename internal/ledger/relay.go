@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file has the calls by which the operator's nodes take part in the audit through the taps: first the one that a
@@ -16,8 +17,8 @@ import (
 
 // Prunable returns the verified seal of an epoch that a majority of the replicas has told a tap is settled. It is the
 // given epoch or a later one.
-func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*audit.Published, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*audit.Published, error) {
+func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*wire.Published, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*wire.Published, error) {
 		reply, err := tap.(quorum.Server).Relay.Prunable(ctx, &replicapb.Epoch{Epoch: atLeast})
 		if err != nil {
 			return nil, err
@@ -40,8 +41,8 @@ func (c *Client) PreferTapOf(ctx context.Context, epoch uint64) {
 }
 
 // Revealed returns the challenges of an epoch whose reveals a majority of the replicas holds, as far as a tap knows.
-func (c *Client) Revealed(ctx context.Context, epoch uint64) (audit.ChallengeSet, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (audit.ChallengeSet, error) {
+func (c *Client) Revealed(ctx context.Context, epoch uint64) (wire.ChallengeSet, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (wire.ChallengeSet, error) {
 		reply, err := tap.(quorum.Server).Relay.Revealed(ctx, &replicapb.Epoch{Epoch: epoch})
 		return reply.GetData(), err
 	})
@@ -49,15 +50,15 @@ func (c *Client) Revealed(ctx context.Context, epoch uint64) (audit.ChallengeSet
 
 // Verdicts returns the verdicts of some settled epochs, by index, as a majority of the replicas has given them to a tap. It
 // leaves out an epoch that the tap has not asked about yet, or has forgotten.
-func (c *Client) Verdicts(ctx context.Context, epochs ...uint64) (map[uint64][]audit.Reason, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (map[uint64][]audit.Reason, error) {
+func (c *Client) Verdicts(ctx context.Context, epochs ...uint64) (map[uint64][]evidence.Reason, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (map[uint64][]evidence.Reason, error) {
 		reply, err := tap.(quorum.Server).Relay.Judged(ctx, &replicapb.JudgedRequest{Epochs: epochs})
-		verdicts := map[uint64][]audit.Reason{}
+		verdicts := map[uint64][]evidence.Reason{}
 		for epoch, codes := range reply.GetVerdicts() {
-			verdicts[epoch] = make([]audit.Reason, len(codes))
+			verdicts[epoch] = make([]evidence.Reason, len(codes))
 			for i, code := range codes {
-				if audit.Reason(code) <= audit.WorkDiffers { // A newer release may have others.
-					verdicts[epoch][i] = audit.Reason(code)
+				if evidence.Reason(code) <= evidence.WorkDiffers { // A newer release may have others.
+					verdicts[epoch][i] = evidence.Reason(code)
 				}
 			}
 		}

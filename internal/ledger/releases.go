@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // A release is the signed part of a client's receipt. In it, a tap states that a certain record is at a certain index
@@ -37,9 +38,9 @@ type ReleaseStatus struct {
 
 // Releases looks up each release, and returns their statuses in the same order. The replicas do not check the
 // releases' signatures, so the caller must have verified them.
-func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]ReleaseStatus, error) {
+func (c *Client) Releases(ctx context.Context, releases []wire.Release) ([]ReleaseStatus, error) {
 	statuses := make([]ReleaseStatus, 0, len(releases))
-	for batch := range slices.Chunk(releases, MaxBatch) {
+	for batch := range slices.Chunk(releases, quorum.MaxBatch) {
 		some, err := c.releases(ctx, batch, false)
 		if err != nil {
 			return nil, err
@@ -52,8 +53,8 @@ func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]Rele
 // Complain looks up a release. If it is Missing, the replicas also make a finding of concealment. They do that at once
 // if they can prove that the record is not in the lane. If the lane is merely too short so far, they first stop the
 // tap's writes and close the lane. Complain returns ErrRejected for a release that the tap did not sign.
-func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseStatus, error) {
-	statuses, err := c.releases(ctx, []audit.Release{release}, true)
+func (c *Client) Complain(ctx context.Context, release wire.Release) (ReleaseStatus, error) {
+	statuses, err := c.releases(ctx, []wire.Release{release}, true)
 	if err != nil {
 		return ReleaseStatus{}, err
 	}
@@ -65,7 +66,7 @@ func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseSt
 //
 // Honest replicas can differ too, because a status moves on with time. So it keeps asking, each time another replica than
 // the last, until every release has two equal answers.
-func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
+func (c *Client) releases(ctx context.Context, releases []wire.Release, complain bool) ([]ReleaseStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, quorum.CallTimeout)
 	defer cancel()
 	agreed, answers := make([]ReleaseStatus, len(releases)), map[string][]ReleaseStatus{}
@@ -93,16 +94,16 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 		}
 		answers[name] = statuses
 		if len(answers) > 1 && !sleep.For(ctx, quorum.RetryDelay) {
-			return nil, fmt.Errorf("%w: no two replicas agree about a receipt", ErrUnavailable)
+			return nil, fmt.Errorf("%w: no two replicas agree about a receipt", quorum.ErrUnavailable)
 		}
 	}
 }
 
 // askReleases returns one replica's statuses.
-func (c *Client) askReleases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
+func (c *Client) askReleases(ctx context.Context, releases []wire.Release, complain bool) ([]ReleaseStatus, error) {
 	request := &replicapb.ReleasesRequest{Complain: complain}
 	for i := range releases {
-		request.Releases = append(request.Releases, audit.Marshal(&releases[i]))
+		request.Releases = append(request.Releases, wire.Marshal(&releases[i]))
 	}
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (statuses []ReleaseStatus, _ error) {
 		reply, err := r.Releases(ctx, request)
@@ -123,17 +124,17 @@ func (c *Client) askReleases(ctx context.Context, releases []audit.Release, comp
 
 // InclusionPath returns the path from an unmasked release's record to the cosignatures of its epoch, which p must be.
 // The path proves itself, so one replica's answer is enough, and a wrong one makes it ask the next.
-func (c *Client) InclusionPath(ctx context.Context, p *audit.Published, release *audit.Release) (*audit.InclusionPath, error) {
-	request := &replicapb.ReleasesRequest{Releases: [][]byte{audit.Marshal(release)}, Prove: true}
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.InclusionPath, error) {
+func (c *Client) InclusionPath(ctx context.Context, p *wire.Published, release *wire.Release) (*evidence.InclusionPath, error) {
+	request := &replicapb.ReleasesRequest{Releases: [][]byte{wire.Marshal(release)}, Prove: true}
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*evidence.InclusionPath, error) {
 		reply, err := r.Releases(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		var record audit.Proof
+		var record wire.Proof
 		if len(reply.Statuses) != 1 || record.Unmarshal(reply.Statuses[0].Proof) != nil {
 			return nil, errors.New("the answer has no proof of the release's record")
 		}
-		return audit.NewInclusionPath(p, release, record)
+		return evidence.NewInclusionPath(p, release, record)
 	})
 }

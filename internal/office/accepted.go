@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"path/filepath"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 )
@@ -24,7 +24,7 @@ func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accep
 // LastAccepted returns the last accepted seal, or nil if there is none. If the file is damaged,
 // LastAccepted renames the file and returns nil. The office then checks the chain of roots from the first
 // epoch, as it does with an empty disk.
-func LastAccepted(self *node.Self) (*audit.Published, error) {
+func LastAccepted(self *node.Self) (*wire.Published, error) {
 	folder := nodedisk.Of(self)
 	content, err := disk.Load(folder, acceptedFile)
 	if disk.Classify(err) == disk.Absent {
@@ -33,9 +33,9 @@ func LastAccepted(self *node.Self) (*audit.Published, error) {
 		return nil, err
 	}
 	data := content.Bytes
-	if end := len(data) - sha256.Size; end > 0 && sha256.Sum256(data[:end]) == audit.Hash(data[end:]) {
-		seal := new(audit.Published)
-		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && audit.Unmarshal(body, seal) == nil {
+	if end := len(data) - sha256.Size; end > 0 && sha256.Sum256(data[:end]) == wire.Hash(data[end:]) {
+		seal := new(wire.Published)
+		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && wire.Unmarshal(body, seal) == nil {
 			return seal, nil
 		}
 	}
@@ -45,8 +45,8 @@ func LastAccepted(self *node.Self) (*audit.Published, error) {
 
 // saveAccepted durably replaces the last accepted seal. The file's rename is the commit point: a crash
 // before it leaves the previous seal.
-func saveAccepted(self *node.Self, seal *audit.Published) error {
-	data := append(acceptedHeader(self), audit.Marshal(seal)...)
+func saveAccepted(self *node.Self, seal *wire.Published) error {
+	data := append(acceptedHeader(self), wire.Marshal(seal)...)
 	sum := sha256.Sum256(data)
 	if err := nodedisk.Of(self).Mkdir(); err != nil {
 		return err

@@ -7,7 +7,7 @@
 // the samples. The office handles hashes, counts and verdicts, and has no key that can decrypt users'
 // text.
 //
-// Start at the step method in office.go. Package evidence gathers what the office's standing is judged
+// Start at the step method in office.go. Package recount gathers what the office's standing is judged
 // from, and package console displays it. Package archive keeps a copy of the evidence elsewhere.
 package office
 
@@ -23,10 +23,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/archive"
 	"github.com/tapseal/tapseal/internal/office/console"
@@ -41,7 +44,7 @@ var errRewritten = errors.New("the replicas' history contradicts the last root t
 type office struct {
 	self   *node.Self
 	ledger *ledger.Client
-	last   atomic.Pointer[audit.Published] // the last accepted seal, or nil
+	last   atomic.Pointer[wire.Published] // the last accepted seal, or nil
 
 	stopped sync.Map // the names of the replicas that say that the history is lost
 
@@ -77,7 +80,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options, archiveA
 		g.Go(func() error { archive.Run(ctx, self, archiveAt, o.accepted.Load); return nil })
 	}
 	g.Go(func() error { o.follow(ctx); return nil })
-	for _, replica := range self.Accord().Names(audit.Replica) {
+	for _, replica := range self.Accord().Names(wire.Replica) {
 		g.Go(func() error { o.remind(ctx, replica); return nil })
 	}
 	if self.Node().Public != "" {
@@ -139,7 +142,7 @@ func (o *office) step(ctx context.Context) error {
 	if status.Drawn < accepted {
 		epoch = accepted
 	}
-	publishedOrRolledBack := func(s ledger.Status) bool { return s.Published >= epoch || s.Published < accepted }
+	publishedOrRolledBack := func(s quorum.Status) bool { return s.Published >= epoch || s.Published < accepted }
 	status, err = o.ledger.Await(ctx, publishedOrRolledBack)
 	if err != nil {
 		return err
@@ -149,14 +152,14 @@ func (o *office) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var between []audit.Summary
+	var between []evidence.Summary
 	if epoch > accepted+1 {
 		if between, err = o.ledger.Epochs(ctx, accepted+1, int(epoch-accepted-1)); err != nil {
 			return err
 		}
 	}
 	seal := &published.Seal
-	last := cmp.Or(o.last.Load(), new(audit.Published))
+	last := cmp.Or(o.last.Load(), new(wire.Published))
 	if err := extends(o.self.Accord(), &last.Seal, between, seal); err != nil && epoch > accepted+1 {
 		return err // The summaries are one replica's word too.
 	} else if err != nil {
@@ -172,7 +175,7 @@ func (o *office) step(ctx context.Context) error {
 }
 
 // accept makes a seal the last accepted one in memory, and clears any error or alarm.
-func (o *office) accept(p *audit.Published) {
+func (o *office) accept(p *wire.Published) {
 	o.last.Store(p)
 	o.accepted.Store(p.Seal.Epoch)
 	o.lastErr.Store(new(error))
@@ -182,7 +185,7 @@ func (o *office) accept(p *audit.Published) {
 // slice between has the summaries of any epochs that lie between the two. The office checked those epochs
 // in full when it drew for them, before its disk fell out of date, so it is enough to check that their
 // roots form a chain.
-func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *audit.Seal) error {
+func extends(a *wire.Accord, last *wire.Seal, between []evidence.Summary, seal *wire.Seal) error {
 	epoch, root := uint64(0), a.ID()
 	if last != nil && last.Epoch > 0 {
 		epoch, root = last.Epoch, last.Root()
@@ -193,9 +196,9 @@ func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *a
 	case seal.Epoch == epoch:
 		return nil
 	case len(between) == 0:
-		return seal.Follows(last)
+		return evidence.CheckFollows(seal, last)
 	}
-	for _, e := range append(between, audit.Summary{Epoch: seal.Epoch, Previous: seal.Previous}) {
+	for _, e := range append(between, evidence.Summary{Epoch: seal.Epoch, Previous: seal.Previous}) {
 		if e.Epoch != epoch+1 || e.Previous != root {
 			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, epoch)
 		}
@@ -206,19 +209,19 @@ func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *a
 
 // draw submits the office's half of a sealed epoch's draw, and waits until the ledger accepts it. It is safe to repeat,
 // because the proof is deterministic.
-func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
+func (o *office) draw(ctx context.Context, seal *wire.Seal) error {
 	a := o.self.Accord()
-	draw, err := audit.NewDraw(a, seal, o.self.Secrets.For(a.At(seal.Epoch)).Draw)
+	draw, err := evidence.NewDraw(a, seal, accord.SecretsAt(o.self.Secrets, a.At(seal.Epoch)).Draw)
 	if err != nil {
 		return err
 	}
 	for {
 		_, err := o.ledger.Draw(ctx, draw)
 		switch {
-		case err == nil || errors.Is(err, ledger.ErrFrozen):
+		case err == nil || errors.Is(err, quorum.ErrFrozen):
 			o.self.Log.Info("drew", "epoch", seal.Epoch, "root", draw.Root, "samples", seal.SampleCount(a))
 			return nil
-		case !errors.Is(err, ledger.ErrNotYet):
+		case !errors.Is(err, quorum.ErrNotYet):
 			return err
 		}
 		sleep.For(ctx, 50*time.Millisecond) // for example, the vaults are still revealing earlier epochs

@@ -6,16 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // history returns the seals of epochs 1 to n, at their own indexes. Histories with different lengths share no root.
-func history(a *audit.Accord, n int, length time.Duration) []*audit.Seal {
-	seals := []*audit.Seal{nil, {Epoch: 1, Previous: a.ID(), Length: length}}
+func history(a *wire.Accord, n int, length time.Duration) []*wire.Seal {
+	seals := []*wire.Seal{nil, {Epoch: 1, Previous: a.ID(), Length: length}}
 	for last := seals[1]; len(seals) <= n; last = seals[len(seals)-1] {
-		seals = append(seals, &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: length})
+		seals = append(seals, &wire.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: length})
 	}
 	return seals
 }
@@ -23,13 +24,13 @@ func history(a *audit.Accord, n int, length time.Duration) []*audit.Seal {
 func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
 	ours, theirs := history(a, 5, time.Second), history(a, 5, time.Minute)
-	lane := []audit.Entry{{Head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 9}}}
-	open := &audit.Seal{Epoch: 1, Previous: a.ID(), Cut: lane}
+	lane := []wire.Entry{{Head: wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Size: 9}}}
+	open := &wire.Seal{Epoch: 1, Previous: a.ID(), Cut: lane}
 	for name, c := range map[string]struct {
 		ok      bool
-		last    *audit.Seal
-		between []*audit.Seal
-		seal    *audit.Seal
+		last    *wire.Seal
+		between []*wire.Seal
+		seal    *wire.Seal
 	}{
 		"the first":                    {true, nil, nil, ours[1]},
 		"the next":                     {true, ours[1], nil, ours[2]},
@@ -45,9 +46,9 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 		"a chain that ends elsewhere":  {false, nil, ours[1:5], theirs[5]},
 		"a chain with a hole":          {false, nil, ours[1:4], ours[5]},
 	} {
-		var between []audit.Summary
+		var between []evidence.Summary
 		for _, s := range c.between {
-			between = append(between, audit.Summary{Epoch: s.Epoch, Root: s.Root(), Previous: s.Previous})
+			between = append(between, evidence.Summary{Epoch: s.Epoch, Root: s.Root(), Previous: s.Previous})
 		}
 		if err := extends(a, c.last, between, c.seal); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
@@ -57,14 +58,14 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 
 func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 	o := new(office)
-	o.accept(new(audit.Published))
+	o.accept(new(wire.Published))
 	o.setErr(errRewritten)
-	o.setErr(ledger.ErrUnavailable)
+	o.setErr(quorum.ErrUnavailable)
 	o.setErr(nil)
 	if o.alarm() == nil {
 		t.Error("replicas that rewrote history ended the alarm by going away and coming back")
 	}
-	o.accept(new(audit.Published))
+	o.accept(new(wire.Published))
 	if o.alarm() != nil {
 		t.Error("the alarm outlasts a root that extends the last")
 	}
@@ -73,7 +74,7 @@ func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
 	self := nodetest.New(t, nil).Self("office-0")
 	seal := history(self.Accord(), 3, time.Second)[3]
-	if err := saveAccepted(self, &audit.Published{Seal: *seal}); err != nil {
+	if err := saveAccepted(self, &wire.Published{Seal: *seal}); err != nil {
 		t.Fatal(err)
 	}
 	if got, err := LastAccepted(self); err != nil || got.Seal.Root() != seal.Root() {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // remindEvery is the pause between two reminders to one replica. A replica that has just started waits a
@@ -31,9 +31,9 @@ func (o *office) remind(ctx context.Context, replica string) {
 		if err == nil {
 			o.reminded.Store(replica, time.Now())
 		}
-		if errors.Is(err, ledger.ErrHistoryLost) && accepted != nil && o.secondToStop(replica) && o.alarm() == nil {
+		if errors.Is(err, quorum.ErrHistoryLost) && accepted != nil && o.secondToStop(replica) && o.alarm() == nil {
 			o.self.Log.Error("the replicas have stopped", "accepted", accepted.Seal.Epoch, "error", err)
-			o.setErr(fmt.Errorf("%w: %w", errRewritten, ledger.ErrHistoryLost))
+			o.setErr(fmt.Errorf("%w: %w", errRewritten, quorum.ErrHistoryLost))
 		}
 		sleep.For(ctx, remindEvery)
 	}
@@ -45,7 +45,7 @@ const cutOffAfter = 5 * time.Second
 // checkInTouch returns an error unless a majority of the replicas has lately taken a reminder.
 func (o *office) checkInTouch() error {
 	a := o.self.Accord()
-	replicas := a.Names(audit.Replica)
+	replicas := a.Names(wire.Replica)
 	silent := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool {
 		at, ever := o.reminded.Load(name)
 		return ever && time.Since(at.(time.Time)) <= cutOffAfter

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // A Verifier checks receipts. A receipt is a tap's proof to a client that an answer was recorded. A Verifier
@@ -82,11 +82,11 @@ func (v *Verifier) Check(q *link.Request, a *Answer, receipt string) (*wire.Rece
 	if len(q.Model) > canon.MaxName { // it could not even be hashed
 		return nil, openai.ErrUnknownModel
 	}
-	r, err := audit.ParseReceipt(receipt)
+	r, err := evidence.ParseReceipt(receipt)
 	if err != nil {
 		return nil, err
 	}
-	if err := audit.CheckReceipt(r, link.TextHash(v.accord, r, q, a.Text)); err != nil {
+	if err := evidence.CheckReceipt(r, link.TextHash(v.accord, r, q, a.Text)); err != nil {
 		return nil, err
 	}
 	if err := a.CheckModel(q.Model); err != nil {

@@ -5,6 +5,7 @@ package process
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	_ "net/http/pprof" // served only under --profile
 	"os"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/accord"
 )
 
 // Flags are the command-line flags that every node takes.
@@ -30,7 +33,7 @@ func (f Flags) Run(ctx context.Context, role daemon.Role) error {
 // RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and
 // the bare server, which serves the model with no audit, calls it directly.
 func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
-	self, err := f.Open(config.Secrets.Identify)
+	self, err := f.Open(accord.Identify)
 	if err != nil {
 		return err
 	}
@@ -70,4 +73,17 @@ func Main(name, description string, command Command) {
 		daemon.Exit(name, fmt.Errorf("%w; see %s --help", err, name))
 	}
 	daemon.Exit(name, command.Run(daemon.UntilSignal()))
+}
+
+// Identify returns the node of the accord whose secret key is in the given file. The caller closes it.
+func Identify(a *wire.Accord, keyFile, dir string, log *slog.Logger) (*node.Self, error) {
+	secrets, err := config.LoadSecrets(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	n, err := accord.Identify(secrets, a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	return node.New(a, n.Name, secrets, dir, log.With("node", n.Name))
 }

@@ -8,9 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -28,11 +29,11 @@ func (r *replica) archive() task {
 	var proposed struct {
 		epoch uint64
 		data  []byte
-		*audit.Bundle
+		*evidence.Bundle
 	}
 	return func(ctx context.Context, state rules.State) error {
 		for ; ; state = r.local() {
-			slot, last := state.NextSlot(audit.Archive, 0), cmp.Or(state.Archive(state.LastArchived()), new(rules.Archive))
+			slot, last := state.NextSlot(evidence.Archive, 0), cmp.Or(state.Archive(state.LastArchived()), new(rules.Archive))
 			count, turn := r.counts.Get(state, slot.Epoch), r.turn(last.Summary.Signer)
 			if turn > 0 { // The other replica needs time to make the bundle, and each of the rest to verify it.
 				turn += 2*takeOver + time.Duration(count.Challenges)*time.Millisecond
@@ -45,7 +46,7 @@ func (r *replica) archive() task {
 				if err != nil {
 					return err
 				}
-				proposed.epoch, proposed.data, proposed.Bundle = slot.Epoch, audit.Marshal(bundle), bundle
+				proposed.epoch, proposed.data, proposed.Bundle = slot.Epoch, wire.Marshal(bundle), bundle
 			}
 			failpoint.At("freeze")
 			chunks, err := r.lanes.PutBlobs(ctx, lanes.Permanent, slices.Collect(slices.Chunk(proposed.data, chunkSize))...)
@@ -67,7 +68,7 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 	if err := r.awaitBlobs(ctx, lanes.Permanent, a.Chunks); err != nil {
 		return err
 	}
-	room := (4+int(state.AmendmentCount()))*audit.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
+	room := (4+int(state.AmendmentCount()))*wire.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
 	for _, hash := range a.Chunks {
 		room -= r.lanes.BlobSize(lanes.Permanent, hash)
 	}
@@ -97,7 +98,7 @@ func (r *replica) archived(ctx context.Context, a *rules.Archive) (data []byte, 
 }
 
 // bundleSoFar returns the signed evidence of an epoch that is not archived.
-func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint64) (*audit.Bundle, error) {
+func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint64) (*evidence.Bundle, error) {
 	proofs, err := r.proofs(ctx, state, epoch)
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint
 
 // bundle returns a drawn epoch's bundle, with every vote that this replica has saved. Until the epoch is archived, this is the
 // evidence so far. After that it is the archived bundle, with any votes that came too late for it.
-func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (*audit.Bundle, error) {
+func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (*evidence.Bundle, error) {
 	archive := state.Archive(epoch)
 	if archive == nil {
 		return r.bundleSoFar(ctx, state, epoch)
@@ -116,8 +117,8 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 	if err != nil {
 		return nil, err
 	}
-	bundle := new(audit.Bundle)
-	if err := audit.Unmarshal(data, bundle); err != nil || !state.HasVotes(epoch) {
+	bundle := new(evidence.Bundle)
+	if err := wire.Unmarshal(data, bundle); err != nil || !state.HasVotes(epoch) {
 		return bundle, err
 	}
 	state.AddVotes(epoch, bundle.Challenges)
@@ -127,7 +128,7 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 }
 
 // summary returns the signed summary of a published epoch, which counts every vote that this replica has saved.
-func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) (*audit.Summary, error) {
+func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) (*evidence.Summary, error) {
 	archive := state.Archive(epoch)
 	if archive == nil {
 		return state.Summary(epoch, r.counts.Get(state, epoch)), nil
@@ -146,7 +147,7 @@ func (r *replica) summary(ctx context.Context, state rules.State, epoch uint64) 
 }
 
 // published returns a published seal, and the epoch's draw if it is under review or forgotten.
-func (r *replica) published(ctx context.Context, state rules.State, epoch uint64) (*audit.Published, *audit.Draw, error) {
+func (r *replica) published(ctx context.Context, state rules.State, epoch uint64) (*wire.Published, *wire.Draw, error) {
 	if p := state.Published(epoch); p != nil {
 		return p, state.Draw(epoch), nil
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -18,7 +18,7 @@ type cleaner struct {
 	revision uint64 // of the store, as far as it has been read
 	expired  uint64
 	dropped  uint64 // the last epoch whose blobs have been deleted
-	toClose  []audit.Head
+	toClose  []wire.Head
 }
 
 // cleanDisk returns the task that closes the lanes that seals have closed, prunes expired records, and deletes the blobs of
@@ -43,9 +43,9 @@ func (c *cleaner) prove(state rules.State) {
 		proved.OldestKept, c.expired = state.Seal(expired+1), expired
 	}
 	if heads := state.ClosedHeads(c.revision); len(heads) > 0 {
-		ends := map[audit.LaneID]audit.Head{}
+		ends := map[wire.LaneID]wire.Head{}
 		maps.Copy(ends, proved.Ends)
-		maps.DeleteFunc(ends, func(id audit.LaneID, end audit.Head) bool { return proved.Expired(id) > end.Size })
+		maps.DeleteFunc(ends, func(id wire.LaneID, end wire.Head) bool { return proved.Expired(id) > end.Size })
 		for _, head := range heads {
 			ends[head.Lane] = head
 		}

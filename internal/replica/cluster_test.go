@@ -14,16 +14,19 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/tap/relay"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/ledgertime"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
@@ -47,15 +50,15 @@ type cluster struct {
 	copyingDown atomic.Bool // no replica lists its facts for another
 }
 
-func newCluster(t *testing.T, counts nodetest.Counts, policy func(*audit.Policy)) *cluster {
-	c := uncreated(t, nodetest.New(t, counts, func(terms *audit.Terms) {
+func newCluster(t *testing.T, counts nodetest.Counts, policy func(*wire.Policy)) *cluster {
+	c := uncreated(t, nodetest.New(t, counts, func(terms *wire.Terms) {
 		terms.Policy.Epoch.Duration, terms.Policy.Deadline.Duration = 500*time.Millisecond, time.Minute
 		terms.Policy.Overdue.Duration, terms.Policy.Silence.Duration = time.Minute, time.Minute
 		if policy != nil {
 			policy(&terms.Policy)
 		}
 	}))
-	for _, name := range c.Accord.Names(audit.Replica) {
+	for _, name := range c.Accord.Names(wire.Replica) {
 		must(t, Create(c.Self(name)))
 		c.start(name)
 	}
@@ -114,7 +117,7 @@ func (c *cluster) blockCopying(service *grpc.ServiceDesc) *grpc.ServiceDesc {
 func (c *cluster) awaitReady(names ...string) {
 	c.t.Helper()
 	if names == nil {
-		names = c.Accord.Names(audit.Replica)
+		names = c.Accord.Names(wire.Replica)
 	}
 	for _, name := range names {
 		c.eventually(name+" is ready", func() bool { return c.replicas[name].self.Ready() == nil })
@@ -159,24 +162,24 @@ func (c *cluster) eventually(what string, done func() bool) {
 	}
 }
 
-func (c *cluster) await(done func(ledger.Status) bool) ledger.Status {
+func (c *cluster) await(done func(quorum.Status) bool) quorum.Status {
 	c.t.Helper()
 	s, err := c.office.Await(c.ctx, done)
 	must(c.t, err)
 	return s
 }
 
-func (c *cluster) status() ledger.Status { return c.await(func(ledger.Status) bool { return true }) }
+func (c *cluster) status() quorum.Status { return c.await(func(quorum.Status) bool { return true }) }
 
 // pass waits until that much ledger time has gone by.
 func (c *cluster) pass(d time.Duration) {
 	from := c.status().Time
-	c.await(func(s ledger.Status) bool { return s.Time >= from+d })
+	c.await(func(s quorum.Status) bool { return s.Time >= from+d })
 }
 
 // findings returns what a new reader derives, or nil if it cannot read the ledger.
-func (c *cluster) findings() []*audit.Finding {
-	reading, err := evidence.NewReader(c.Self("office-0"), "").Next(c.ctx, new(evidence.Reading))
+func (c *cluster) findings() []*evidence.Finding {
+	reading, err := recount.NewReader(c.Self("office-0"), "").Next(c.ctx, new(recount.Reading))
 	if err != nil {
 		return nil
 	}
@@ -184,14 +187,14 @@ func (c *cluster) findings() []*audit.Finding {
 }
 
 // finding waits for a finding of the given cause, and checks that it verifies.
-func (c *cluster) finding(cause audit.Cause, subject string) (found *audit.Finding) {
+func (c *cluster) finding(cause evidence.Cause, subject string) (found *evidence.Finding) {
 	c.t.Helper()
 	c.eventually(fmt.Sprint("there is a finding of ", cause), func() bool {
 		findings, _ := c.office.Findings(c.ctx)
-		if cause == audit.Dissented || cause == audit.RestartsOverBudget {
+		if cause == evidence.Dissented || cause == evidence.RestartsOverBudget {
 			findings = c.findings()
 		}
-		i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		i := slices.IndexFunc(findings, func(f *evidence.Finding) bool { return f.Cause == cause && f.Subject == subject })
 		if i >= 0 {
 			found = findings[i]
 		}
@@ -202,11 +205,11 @@ func (c *cluster) finding(cause audit.Cause, subject string) (found *audit.Findi
 }
 
 // hasFinding reports whether a replica's own evidence gives a finding about a lane.
-func (c *cluster) hasFinding(replica string, cause audit.Cause, id audit.LaneID) bool {
-	topic := audit.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
-	saved, _ := c.replicas[replica].store.View().Get((&audit.Measurement{Topic: topic}).Key())
-	f, err := audit.ParseFact(saved.Value)
-	return err == nil && audit.IncidentOf(f).Corroborated()
+func (c *cluster) hasFinding(replica string, cause evidence.Cause, id wire.LaneID) bool {
+	topic := evidence.Topic{Cause: cause, Subject: id.Tap, Number: id.Number}
+	saved, _ := c.replicas[replica].store.View().Get((&evidence.Measurement{Topic: topic}).Key())
+	f, err := evidence.ParseFact(saved.Value)
+	return err == nil && evidence.IncidentOf(f).Corroborated()
 }
 
 // A tap plays a real tap's part: it writes made-up records to one lane.
@@ -214,7 +217,7 @@ type tap struct {
 	rulestest.Lane
 	c      *cluster
 	self   *node.Self
-	id     audit.LaneID
+	id     wire.LaneID
 	writer *lanewriter.Writer
 	kill   func()
 }
@@ -225,7 +228,7 @@ func (c *cluster) tap(name string) *tap {
 	return c.writer(id)
 }
 
-func (c *cluster) writer(id audit.LaneID) *tap {
+func (c *cluster) writer(id wire.LaneID) *tap {
 	ctx, kill := context.WithCancel(c.ctx)
 	self := c.Self(id.Tap)
 	return &tap{c: c, self: self, id: id, writer: lanewriter.New(ctx, self, id), kill: kill}
@@ -239,21 +242,21 @@ func (t *tap) try(n int) error {
 }
 
 // serve commits n exchanges, however long it takes, and returns the release of the last.
-func (t *tap) serve(n int) audit.Release {
+func (t *tap) serve(n int) wire.Release {
 	t.try(n)
 	t.c.eventually("the records are committed", func() bool { return t.writer.Wait(t.c.ctx, uint64(len(t.Records))) == nil })
 	index := len(t.Records) - 2
 	return t.release(uint64(index), t.Records[index].Digest)
 }
 
-func (t *tap) release(index uint64, root audit.Hash) audit.Release {
-	r := audit.Release{Lane: t.id, Index: index, Pieces: 1, Root: root}
+func (t *tap) release(index uint64, root wire.Hash) wire.Release {
+	r := wire.Release{Lane: t.id, Index: index, Pieces: 1, Root: root}
 	t.self.Sign(&r)
 	return r
 }
 
-func (c *cluster) releaseStatus(r audit.Release) ledger.ReleaseStatus {
-	standings, err := c.office.Releases(c.ctx, []audit.Release{r})
+func (c *cluster) releaseStatus(r wire.Release) ledger.ReleaseStatus {
+	standings, err := c.office.Releases(c.ctx, []wire.Release{r})
 	if err != nil {
 		c.t.Log(err)
 		return ledger.ReleaseStatus{}
@@ -262,7 +265,7 @@ func (c *cluster) releaseStatus(r audit.Release) ledger.ReleaseStatus {
 }
 
 // sealed waits until a release is in a published epoch, and returns that epoch.
-func (c *cluster) sealed(r audit.Release) uint64 {
+func (c *cluster) sealed(r wire.Release) uint64 {
 	c.t.Helper()
 	var s ledger.ReleaseStatus
 	c.eventually("the release is sealed", func() bool {
@@ -278,16 +281,16 @@ func (c *cluster) sealed(r audit.Release) uint64 {
 // drawThrough plays the office, and draws every epoch up to last.
 func (c *cluster) drawThrough(last uint64) {
 	for epoch := c.status().Drawn + 1; epoch <= last; epoch++ {
-		c.await(func(s ledger.Status) bool { return s.Published >= epoch })
+		c.await(func(s quorum.Status) bool { return s.Published >= epoch })
 		c.eventually("the epoch is drawn", func() bool {
 			p, err := c.office.Seal(c.ctx, epoch)
 			if err != nil {
 				return false
 			}
-			d, err := audit.NewDraw(c.Accord, &p.Seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
+			d, err := evidence.NewDraw(c.Accord, &p.Seal, c.Secrets["office-0"].Draw, accord.CheckersDrawKey(c.Secrets["checker-0"]))
 			must(c.t, err)
 			_, err = c.office.Draw(c.ctx, d)
-			return err == nil || err == ledger.ErrFrozen
+			return err == nil || err == quorum.ErrFrozen
 		})
 	}
 }
@@ -301,9 +304,9 @@ func (c *cluster) reveal(epoch uint64, withheld int) int {
 	tap := c.client("tap-0")
 	ch, err := tap.Challenges(c.ctx, epoch)
 	must(c.t, err)
-	var openings []ledger.Opening
+	var openings []quorum.Opening
 	for _, s := range ch.Samples[withheld:] {
-		openings = append(openings, ledger.Opening{Index: s.Index, Blob: opening(epoch, s.Index)})
+		openings = append(openings, quorum.Opening{Index: s.Index, Blob: opening(epoch, s.Index)})
 	}
 	results, err := tap.Reveal(c.ctx, epoch, openings...)
 	must(c.t, err)
@@ -322,7 +325,7 @@ func (c *cluster) standBy() (stop func()) {
 	running.Go(func() { r.Run(ctx) })
 	vault := ledger.New(c.Self("vault-0"))
 	running.Go(func() {
-		for sleep.For(ctx, audit.StandbyEvery) {
+		for sleep.For(ctx, wire.StandbyEvery) {
 			status, _ := vault.Status(ctx)
 			vault.Revealed(ctx, status.Settled+1)
 		}
@@ -333,16 +336,16 @@ func (c *cluster) standBy() (stop func()) {
 }
 
 // keepStating plays a tap-0 that makes the same statement to every replica, again and again, until stop is called.
-func (c *cluster) keepStating(statement audit.Standby) (stop func()) {
+func (c *cluster) keepStating(statement wire.Standby) (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	tap := c.Self("tap-0")
 	for name := range c.replicas {
 		running.Go(func() {
 			replica, standby := replicapb.NewReplicaClient(tap.RPC.Dial(name)), statement
-			for sleep.For(ctx, audit.StandbyEvery) {
+			for sleep.For(ctx, wire.StandbyEvery) {
 				tap.Sign(&standby)
-				reply, _ := replica.StandBy(ctx, &replicapb.Data{Data: audit.Marshal(&standby)})
+				reply, _ := replica.StandBy(ctx, &replicapb.Data{Data: wire.Marshal(&standby)})
 				copy(standby.Nonce[:], reply.GetNonce())
 			}
 		})
@@ -361,15 +364,15 @@ func (c *cluster) check(name string, n int) error {
 		if err != nil {
 			return err
 		}
-		var votes []audit.Fact
+		var votes []wire.Fact
 		for _, r := range reveals {
-			v := &audit.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: audit.DeadlinePassed}
+			v := &evidence.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: evidence.DeadlinePassed}
 			if !r.Missed() {
 				blob, err := client.Opening(c.ctx, &r)
 				if err != nil || sha256.Sum256(opening(r.Epoch, r.Index)) != sha256.Sum256(blob) {
 					return fmt.Errorf("%s got the wrong opening: %v", name, err)
 				}
-				v.Reason = audit.Replayed
+				v.Reason = evidence.Replayed
 			}
 			self.Sign(v)
 			votes = append(votes, v)
@@ -384,7 +387,7 @@ func (c *cluster) check(name string, n int) error {
 
 func (c *cluster) checkAll(n int) {
 	var wg sync.WaitGroup
-	for _, name := range c.Accord.Names(audit.Checker) {
+	for _, name := range c.Accord.Names(wire.Checker) {
 		wg.Go(func() {
 			if err := c.check(name, n); err != nil {
 				c.t.Error(err)

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -68,7 +68,7 @@ func (r *replica) spread(ctx context.Context, state rules.State) error {
 	}
 	return r.spreading.do(ctx, func(ctx context.Context) error {
 		state := r.local()
-		_, err := quorum.Twice(ctx, state.Accord.Names(audit.Replica), func(ctx context.Context, name string) (uint64, error) {
+		_, err := quorum.Twice(ctx, state.Accord.Names(wire.Replica), func(ctx context.Context, name string) (uint64, error) {
 			if name == r.self.Name {
 				return r.runIfReady(), r.store.Sync()
 			}
@@ -115,7 +115,7 @@ func (c *sharedCall) do(ctx context.Context, f func(context.Context) error) erro
 // copyMajority copies from all the other replicas at once. It returns when those that are done, and had caught up, make a
 // majority with this one.
 func (r *replica) copyMajority(ctx context.Context) error {
-	others := slices.DeleteFunc(r.self.Accord().Names(audit.Replica), func(name string) bool { return name == r.self.Name })
+	others := slices.DeleteFunc(r.self.Accord().Names(wire.Replica), func(name string) bool { return name == r.self.Name })
 	results := make(chan error, len(others))
 	for _, name := range others {
 		go func() {
@@ -222,7 +222,7 @@ type companion struct{ *replica }
 func (c companion) IsWhole() bool { return c.local().IsWhole() }
 
 // Digest covers Raft's file too, so that one proof of a clean stop serves for the whole disk.
-func (c companion) Digest() audit.Hash {
+func (c companion) Digest() wire.Hash {
 	facts, raft := c.store.Digest(), c.raft.Digest()
 	return sha256.Sum256(append(facts[:], raft[:]...))
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -14,7 +15,7 @@ import (
 // nothing was recorded then either. So each replica signs watches. A watch says which taps the replica saw recording
 // during some span of ledger time, and how long that span was by the replica's own clocks.
 //
-// No rule depends on a watch. Readers combine the watches of a majority, with audit.AssessCoverage, and count any time
+// No rule depends on a watch. Readers combine the watches of a majority, with standing.AssessCoverage, and count any time
 // that those do not cover as unrecorded.
 const (
 	snapshotEvery = 250 * time.Millisecond
@@ -41,7 +42,7 @@ type snapshot struct {
 	uptime time.Duration // by the monotonic clock
 	wall   time.Time     // with no monotonic reading
 	epoch  uint64        // the open epoch
-	terms  *audit.Accord // of that epoch
+	terms  *wire.Accord  // of that epoch
 	lanes  map[string]laneSize
 	heard  map[string]bool // the taps that are calling this replica
 }
@@ -111,9 +112,9 @@ func (p *tapActivity) recording(now laneSize, uptime time.Duration) bool {
 type watcher struct {
 	previous *snapshot // the last snapshot at which ledger time had advanced
 	taps     map[string]*tapActivity
-	jumped   time.Duration  // the uptime at which a jump of the wall clock last ended a watch, or 0
-	open     *audit.Watch   // the watch that is growing, or nil
-	unsaved  []*audit.Watch // the watches that the saved evidence lacks, or has a shorter version of
+	jumped   time.Duration     // the uptime at which a jump of the wall clock last ended a watch, or 0
+	open     *evidence.Watch   // the watch that is growing, or nil
+	unsaved  []*evidence.Watch // the watches that the saved evidence lacks, or has a shorter version of
 }
 
 // observe extends the open watch to a new snapshot, or starts another watch.
@@ -137,7 +138,7 @@ func (w *watcher) observe(s snapshot) {
 			// that nanosecond, and one lying replica cannot hide the outage by bridging the others' watches.
 			from += time.Nanosecond
 		}
-		w.open = &audit.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent, Heard: heard}
+		w.open = &evidence.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent, Heard: heard}
 	}
 	w.open.To, w.open.End = s.ledger, s.wall
 	w.open.Length += s.uptime - previous.uptime
@@ -161,7 +162,7 @@ func (w *watcher) interrupted(previous, s *snapshot) bool {
 
 // silent returns the taps that do not count as recording at a snapshot, and those of them that are not to blame.
 func (w *watcher) silent(s *snapshot) (taps, heard []string) {
-	for _, tap := range s.terms.Names(audit.Tap) {
+	for _, tap := range s.terms.Names(wire.Tap) {
 		if w.taps[tap] == nil {
 			w.taps[tap] = &tapActivity{last: s.lanes[tap], seen: s.uptime, awayAt: s.uptime}
 		}
@@ -192,9 +193,9 @@ func (r *replica) recordCoverage() task {
 			ledger: state.Now(), uptime: now.Sub(started), wall: r.self.Machine.Now().Round(0),
 			epoch: epoch, terms: state.Accord.At(epoch), lanes: map[string]laneSize{}, heard: map[string]bool{},
 		}
-		for _, tap := range s.terms.Names(audit.Tap) {
+		for _, tap := range s.terms.Names(wire.Tap) {
 			s.heard[tap] = !r.observer.IsAway(tap, time.Since(r.started))
-			if id := (audit.LaneID{Tap: tap, Number: state.LatestLane(tap)}); id.Number > 0 {
+			if id := (wire.LaneID{Tap: tap, Number: state.LatestLane(tap)}); id.Number > 0 {
 				size, err := r.lanes.Size(id)
 				if err != nil {
 					return err
@@ -206,7 +207,7 @@ func (r *replica) recordCoverage() task {
 		if len(w.unsaved) == 0 || time.Since(saved) < publishEvery {
 			return nil
 		}
-		var facts []audit.Fact
+		var facts []wire.Fact
 		for _, watch := range w.unsaved {
 			r.sign(watch)
 			facts = append(facts, watch)

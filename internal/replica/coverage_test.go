@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
@@ -130,9 +132,9 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 	late.run(10*time.Second+snapshotEvery, true, true)
 
 	end := early.next.wall
-	watches := []*audit.Watch{{
+	watches := []*evidence.Watch{{
 		Epoch: 1, To: early.next.ledger, Length: early.next.ledger, Start: end.Add(-early.next.ledger), End: end,
-		Signed: audit.Signed{Signer: "replica-2"},
+		Signed: wire.Signed{Signer: "replica-2"},
 	}}
 	for signer, s := range map[string]*feeder{"replica-0": early, "replica-1": late} {
 		for _, w := range s.unsaved {
@@ -140,7 +142,7 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 			watches = append(watches, w)
 		}
 	}
-	if c := audit.AssessCoverage(early.next.terms, audit.CoverageEvidence{Now: end, Watches: watches}); c.UnrecordedSeconds < 60 {
+	if c := standing.AssessCoverage(early.next.terms, standing.CoverageEvidence{Now: end, Watches: watches}); c.UnrecordedSeconds < 60 {
 		t.Errorf("an outage of a minute shows as %v s", c.UnrecordedSeconds)
 	}
 }

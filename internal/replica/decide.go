@@ -10,12 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -29,7 +30,7 @@ const takeOver = time.Second
 
 // turn returns how long this replica waits before it proposes what is due, if the named one made the last proposal.
 func (r *replica) turn(last string) time.Duration {
-	names := r.self.Accord().Names(audit.Replica)
+	names := r.self.Accord().Names(wire.Replica)
 	switch {
 	case r.options.Hurry:
 		return -rules.TickEvery
@@ -41,12 +42,12 @@ func (r *replica) turn(last string) time.Duration {
 
 // A wait times how long a slot has been due. The zero value is ready.
 type wait struct {
-	slot  audit.Slot
+	slot  evidence.Slot
 	since time.Time
 }
 
 // isOver reports whether the slot has been the one passed to it for at least d.
-func (w *wait) isOver(slot audit.Slot, d time.Duration) bool {
+func (w *wait) isOver(slot evidence.Slot, d time.Duration) bool {
 	if w.slot != slot {
 		*w = wait{slot, time.Now()}
 	}
@@ -55,7 +56,7 @@ func (w *wait) isOver(slot audit.Slot, d time.Duration) bool {
 
 // decide proposes a value, and returns nil once the slot has a certificate, which may be for another value. With no value, it
 // only finishes a slot that Raft has already.
-func (r *replica) decide(ctx context.Context, slot audit.Slot, value []byte) error {
+func (r *replica) decide(ctx context.Context, slot evidence.Slot, value []byte) error {
 	deciding, stop := context.WithTimeout(ctx, roundLimit)
 	defer stop()
 	go func() {
@@ -71,10 +72,10 @@ func (r *replica) decide(ctx context.Context, slot audit.Slot, value []byte) err
 }
 
 // certify saves a slot's certificate on this replica.
-func (r *replica) certify(ctx context.Context, slot audit.Slot, value []byte) error {
+func (r *replica) certify(ctx context.Context, slot evidence.Slot, value []byte) error {
 	chosen, _ := r.chosen(slot)
 	if chosen == nil {
-		proposal := &audit.Certificate{Slot: slot, Value: value}
+		proposal := &evidence.Certificate{Slot: slot, Value: value}
 		signatures, err := r.gather(ctx, proposal)
 		if err != nil {
 			return err
@@ -94,14 +95,14 @@ func (r *replica) certify(ctx context.Context, slot audit.Slot, value []byte) er
 
 // gather returns a majority's endorsements of f's value, or their cosignatures if f.Cosigned is set. It gets them twice, since
 // each says that its signer holds something.
-func (r *replica) gather(ctx context.Context, f *audit.Certificate) (signatures []audit.Signed, _ error) {
-	request, remote, own := &pb.Data{Data: audit.Marshal(f)}, pb.ReplicaClient.Endorse, r.endorse
+func (r *replica) gather(ctx context.Context, f *evidence.Certificate) (signatures []wire.Signed, _ error) {
+	request, remote, own := &pb.Data{Data: wire.Marshal(f)}, pb.ReplicaClient.Endorse, r.endorse
 	if f.Cosigned {
-		request.Data, remote, own = audit.Marshal(&audit.Certificate{Slot: f.Slot}), pb.ReplicaClient.Cosign, r.cosign
+		request.Data, remote, own = wire.Marshal(&evidence.Certificate{Slot: f.Slot}), pb.ReplicaClient.Cosign, r.cosign
 	}
-	var signed sync.Map // from a replica's name to its audit.Signed
+	var signed sync.Map // from a replica's name to its wire.Signed
 	asked := *f         // The caller changes f while slow calls are still running.
-	names, err := quorum.Twice(ctx, r.self.Accord().Names(audit.Replica), func(ctx context.Context, name string) (run uint64, err error) {
+	names, err := quorum.Twice(ctx, r.self.Accord().Names(wire.Replica), func(ctx context.Context, name string) (run uint64, err error) {
 		var reply *pb.Facts
 		if name == r.self.Name {
 			reply, err = r.answerProposer(ctx, name, request, own)
@@ -119,13 +120,13 @@ func (r *replica) gather(ctx context.Context, f *audit.Certificate) (signatures 
 	})
 	for _, name := range names[:min(len(names), r.self.Accord().Majority())] {
 		signature, _ := signed.Load(name)
-		signatures = append(signatures, signature.(audit.Signed))
+		signatures = append(signatures, signature.(wire.Signed))
 	}
 	return signatures, err
 }
 
 // A signing is a replica's part in a slot. It returns the statement that the replica has signed.
-type signing func(ctx context.Context, proposer string, f *audit.Certificate) (audit.Fact, error)
+type signing func(ctx context.Context, proposer string, f *evidence.Certificate) (wire.Fact, error)
 
 func (s service) Endorse(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 	return s.answerPeer(ctx, req, s.endorse)
@@ -144,8 +145,8 @@ func (s service) answerPeer(ctx context.Context, req *pb.Data, sign signing) (*p
 
 // answerProposer first copies the proposer's facts, on which the slot rests, and syncs them before anything signed leaves.
 func (r *replica) answerProposer(ctx context.Context, proposer string, req *pb.Data, sign signing) (*pb.Facts, error) {
-	f := new(audit.Certificate)
-	if err := cmp.Or(r.checkReady(), context.Cause(r.self.Current()), audit.Unmarshal(req.Data, f)); err != nil {
+	f := new(evidence.Certificate)
+	if err := cmp.Or(r.checkReady(), context.Cause(r.self.Current()), wire.Unmarshal(req.Data, f)); err != nil {
 		return nil, err
 	}
 	if proposer != r.self.Name {
@@ -157,12 +158,12 @@ func (r *replica) answerProposer(ctx context.Context, proposer string, req *pb.D
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Facts{Facts: [][]byte{audit.Marshal(signed)}, Run: r.runID}, r.store.Sync()
+	return &pb.Facts{Facts: [][]byte{wire.Marshal(signed)}, Run: r.runID}, r.store.Sync()
 }
 
 // endorse checks a proposal, and makes sure that this replica holds the data behind it.
-func (r *replica) endorse(ctx context.Context, proposer string, f *audit.Certificate) (audit.Fact, error) {
-	e := (&audit.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
+func (r *replica) endorse(ctx context.Context, proposer string, f *evidence.Certificate) (wire.Fact, error) {
+	e := (&evidence.Certificate{Slot: f.Slot, Value: f.Value}).Endorsement()
 	// The second pass need not check all again. One entry for each proposer and matter is enough for that.
 	memo := fmt.Sprint(proposer, f.Slot.Matter)
 	if last, _ := r.endorsed.Load(memo); last != *e {
@@ -180,7 +181,7 @@ func (r *replica) endorse(ctx context.Context, proposer string, f *audit.Certifi
 	return e, nil
 }
 
-func (r *replica) checkProposal(ctx context.Context, f *audit.Certificate) error {
+func (r *replica) checkProposal(ctx context.Context, f *evidence.Certificate) error {
 	state := r.local()
 	data, err := state.CheckProposal(f.Slot, f.Value)
 	switch {
@@ -196,9 +197,9 @@ func (r *replica) checkProposal(ctx context.Context, f *audit.Certificate) error
 
 // awaitBlobs returns nil once this replica has its own copy of each of some blobs. The proposer waited only for a majority to store
 // them, so they may still be on their way.
-func (r *replica) awaitBlobs(ctx context.Context, epoch uint64, hashes []audit.Hash) error {
+func (r *replica) awaitBlobs(ctx context.Context, epoch uint64, hashes []wire.Hash) error {
 	for giveUp := time.Now().Add(time.Second); ; {
-		if !slices.ContainsFunc(hashes, func(hash audit.Hash) bool { return r.lanes.BlobSize(epoch, hash) == 0 }) {
+		if !slices.ContainsFunc(hashes, func(hash wire.Hash) bool { return r.lanes.BlobSize(epoch, hash) == 0 }) {
 			return nil
 		}
 		if time.Now().After(giveUp) || !sleep.For(ctx, 10*time.Millisecond) {
@@ -209,10 +210,10 @@ func (r *replica) awaitBlobs(ctx context.Context, epoch uint64, hashes []audit.H
 
 // cosign signs what Raft chose for a slot. Syncing the note of that is the commit point: afterwards this replica can only sign
 // the same value again.
-func (r *replica) cosign(ctx context.Context, _ string, f *audit.Certificate) (cosignature audit.Fact, err error) {
+func (r *replica) cosign(ctx context.Context, _ string, f *evidence.Certificate) (cosignature wire.Fact, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
-	if f.Slot.Matter == audit.Chain {
+	if f.Slot.Matter == evidence.Chain {
 		select {
 		case <-r.mayCosign: // After a start, the office first gets a chance to show that the disks are old copies (see loss.go).
 		case <-ctx.Done():
@@ -233,10 +234,10 @@ func (r *replica) cosign(ctx context.Context, _ string, f *audit.Certificate) (c
 
 // finishSlots returns the task that gets certificates for the values that Raft has, if their proposers have not.
 func (r *replica) finishSlots() task {
-	var waits map[audit.Slot]time.Time
+	var waits map[evidence.Slot]time.Time
 	return func(ctx context.Context, state rules.State) (errs error) {
 		before := waits
-		waits = map[audit.Slot]time.Time{}
+		waits = map[evidence.Slot]time.Time{}
 		for _, slot := range state.OpenSlots() {
 			if chosen, _ := r.chosen(slot); chosen != nil {
 				waits[slot] = cmp.Or(before[slot], time.Now())
@@ -256,12 +257,12 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 			return nil, errBatch
 		}
 		caller := rpc.Caller(ctx)
-		if caller.Role == audit.Tap {
+		if caller.Role == wire.Tap {
 			results, err := s.reveal(ctx, caller.Name, req)
 			return s.resultsReply(results), err
 		}
-		m := new(audit.Amendment)
-		if len(req.Facts) != 1 || audit.Unmarshal(req.Facts[0], m) != nil || m.Signer != caller.Name {
+		m := new(wire.Amendment)
+		if len(req.Facts) != 1 || wire.Unmarshal(req.Facts[0], m) != nil || m.Signer != caller.Name {
 			return nil, rejected(errors.New("the office may submit one amendment that it signed"))
 		}
 		result, err := s.amend(ctx, m)
@@ -270,11 +271,11 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 }
 
 // amend proposes an amendment for each slot of the chain, until it gets one or can no longer.
-func (r *replica) amend(ctx context.Context, m *audit.Amendment) (result, _ error) {
+func (r *replica) amend(ctx context.Context, m *wire.Amendment) (result, _ error) {
 	for {
 		state := r.local()
 		if held := state.Amendments(); 0 < m.Number && m.Number <= uint64(len(held)) {
-			if !bytes.Equal(audit.Marshal(&held[m.Number-1]), audit.Marshal(m)) {
+			if !bytes.Equal(wire.Marshal(&held[m.Number-1]), wire.Marshal(m)) {
 				result = rules.ErrConflict
 			}
 			return result, r.spread(ctx, state)
@@ -283,7 +284,7 @@ func (r *replica) amend(ctx context.Context, m *audit.Amendment) (result, _ erro
 			return refusal, nil
 		}
 		failpoint.At("admit")
-		if err := r.decide(ctx, state.NextSlot(audit.Chain, 0), audit.Marshal(m)); err != nil {
+		if err := r.decide(ctx, state.NextSlot(evidence.Chain, 0), wire.Marshal(m)); err != nil {
 			return nil, err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -26,7 +26,7 @@ var errNoCheckersProof = errors.New("no checker has sent its half of the draw: a
 
 // holdCheckersProof keeps the checkers' half of the next draw until the office sends its own. It is only in memory, because
 // the checkers send it again until the epoch is drawn.
-func (r *replica) holdCheckersProof(state rules.State, d *audit.Draw) error {
+func (r *replica) holdCheckersProof(state rules.State, d *wire.Draw) error {
 	if d.Epoch != state.LastDrawn()+1 || d.Epoch > state.LastSealed() {
 		return fmt.Errorf("%w: epoch %d is not the next to be drawn", rules.ErrNotYet, d.Epoch)
 	}
@@ -41,18 +41,18 @@ func (r *replica) holdCheckersProof(state rules.State, d *audit.Draw) error {
 }
 
 // addCheckersProof completes the office's half of a draw. It leaves an epoch that cannot be drawn for the rules to refuse.
-func (r *replica) addCheckersProof(state rules.State, d *audit.Draw) error {
+func (r *replica) addCheckersProof(state rules.State, d *wire.Draw) error {
 	half := cmp.Or(state.Draw(d.Epoch), r.checkersDraw.Load())
 	if half != nil && half.Epoch == d.Epoch {
 		d.Checkers = half.Checkers
-	} else if d.Epoch == state.LastDrawn()+1 && d.Epoch <= state.LastSealed() && d.Checkers == (audit.VRFProof{}) {
+	} else if d.Epoch == state.LastDrawn()+1 && d.Epoch <= state.LastSealed() && d.Checkers == (wire.VRFProof{}) {
 		return errNoCheckersProof
 	}
 	return nil
 }
 
 // draw saves the office's draw on a majority, unless the epoch has one already, and returns the epoch's draw.
-func (r *replica) draw(ctx context.Context, state rules.State, d *audit.Draw) (*audit.Draw, error) {
+func (r *replica) draw(ctx context.Context, state rules.State, d *wire.Draw) (*wire.Draw, error) {
 	if err := r.addCheckersProof(state, d); err != nil {
 		return nil, err
 	}
@@ -73,11 +73,11 @@ const keptProofs = 100_000
 // A proofCache holds the proofs of the epochs under review, which every tap and checker asks for.
 type proofCache struct {
 	mu     sleep.Mutex // held while any are made
-	epochs map[uint64][]audit.Proof
+	epochs map[uint64][]wire.Proof
 }
 
 // proofs returns the proofs of an epoch under review. The caller must not change them.
-func (r *replica) proofs(ctx context.Context, state rules.State, epoch uint64) ([]audit.Proof, error) {
+func (r *replica) proofs(ctx context.Context, state rules.State, epoch uint64) ([]wire.Proof, error) {
 	if err := state.CheckUnderReview(epoch); err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (r *replica) proofs(ctx context.Context, state rules.State, epoch uint64) (
 	if err != nil {
 		return nil, err
 	}
-	kept, room := map[uint64][]audit.Proof{epoch: proofs}, keptProofs
+	kept, room := map[uint64][]wire.Proof{epoch: proofs}, keptProofs
 	for _, other := range slices.Sorted(maps.Keys(c.epochs)) {
 		if n := len(c.epochs[other]); other > state.LastArchived() && n <= room {
 			kept[other], room = c.epochs[other], room-n
@@ -107,8 +107,8 @@ func (r *replica) proofs(ctx context.Context, state rules.State, epoch uint64) (
 }
 
 // prove finds the record that holds each sample, with its proof of inclusion in the seal.
-func (r *replica) prove(ctx context.Context, s *audit.Seal, picked []audit.Sample) ([]audit.Proof, error) {
-	proofs := make([]audit.Proof, len(picked))
+func (r *replica) prove(ctx context.Context, s *wire.Seal, picked []wire.Sample) ([]wire.Proof, error) {
+	proofs := make([]wire.Proof, len(picked))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readers())
 	for i, sample := range picked {

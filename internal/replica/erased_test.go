@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -16,19 +18,19 @@ import (
 
 // newPublishedCluster starts four replicas, and returns once they have published epoch 1.
 func newPublishedCluster(t *testing.T) *cluster {
-	c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+	c := uncreated(t, nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
 		terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration = time.Second, time.Minute
 	}))
-	for _, name := range c.Accord.Names(audit.Replica) {
+	for _, name := range c.Accord.Names(wire.Replica) {
 		must(t, Create(c.Self(name)))
 		c.start(name)
 	}
-	c.await(func(s ledger.Status) bool { return s.Published >= 1 })
+	c.await(func(s quorum.Status) bool { return s.Published >= 1 })
 	return c
 }
 
 // wantFirstEpoch checks that each honest replica lists the first epoch, with the root that it had.
-func (c *cluster) wantFirstEpoch(root audit.Hash) {
+func (c *cluster) wantFirstEpoch(root wire.Hash) {
 	c.t.Helper()
 	for _, name := range c.honest() {
 		c.awaitReady(name)
@@ -38,7 +40,7 @@ func (c *cluster) wantFirstEpoch(root audit.Hash) {
 	}
 }
 
-func (c *cluster) firstRoot() audit.Hash {
+func (c *cluster) firstRoot() wire.Hash {
 	p, err := c.office.Seal(c.ctx, 1)
 	must(c.t, err)
 	return p.Seal.Root()
@@ -63,8 +65,8 @@ func TestAPublishedSealOutlivesItsErasure(t *testing.T) {
 func TestALiarCannotReplaceAWatchOrAProbeReport(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newPublishedCluster(t)
-		report := func(version uint32, sent uint16) *audit.ProbeReport {
-			r := &audit.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]audit.LinkProbes{{Sent: sent}}, len(c.Accord.Names(audit.Tap)))}
+		report := func(version uint32, sent uint16) *evidence.ProbeReport {
+			r := &evidence.ProbeReport{Epoch: 1, Version: version, Links: slices.Repeat([]evidence.LinkProbes{{Sent: sent}}, len(c.Accord.Names(wire.Tap)))}
 			c.Sign(r, "checker-0")
 			return r
 		}
@@ -76,7 +78,7 @@ func TestALiarCannotReplaceAWatchOrAProbeReport(t *testing.T) {
 			})
 			return o
 		}
-		before := map[string]*audit.Watch{}
+		before := map[string]*evidence.Watch{}
 		for _, name := range c.honest() {
 			before[name] = list(name).Watches[0]
 		}
@@ -88,7 +90,7 @@ func TestALiarCannotReplaceAWatchOrAProbeReport(t *testing.T) {
 			if len(o.Reports) != 1 || o.Reports[0].Links[0].Sent != 7 {
 				t.Errorf("%s lists the reports %+v", name, o.Reports)
 			}
-			if !slices.ContainsFunc(o.Watches, func(w *audit.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
+			if !slices.ContainsFunc(o.Watches, func(w *evidence.Watch) bool { return w.Key() == watch.Key() && w.To >= watch.To }) {
 				t.Errorf("%s has lost %s", name, watch.Key())
 			}
 		}

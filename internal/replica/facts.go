@@ -4,8 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -14,7 +15,7 @@ import (
 
 // measure is the task that saves what this replica's observer has measured, and the exhibits that the saved probes make.
 func (r *replica) measure(_ context.Context, state rules.State) error {
-	var facts []audit.Fact
+	var facts []wire.Fact
 	for _, e := range state.BypassExhibits() {
 		r.sign(e)
 		facts = append(facts, e)
@@ -29,7 +30,7 @@ func (r *replica) measure(_ context.Context, state rules.State) error {
 }
 
 // saveExhibit signs and saves an exhibit, unless it is nil or its topic has one.
-func (r *replica) saveExhibit(e *audit.Exhibit) error {
+func (r *replica) saveExhibit(e *evidence.Exhibit) error {
 	if e == nil || r.local().HasSaved(e.Key()) {
 		return nil
 	}

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -25,7 +27,7 @@ import (
 // The liar asks for a fence, with a true receipt and a forged exhibit as its grounds (P9).
 func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}, nil)
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4, wire.Tap: 2}, nil)
 		tap, liar := c.tap("tap-0"), c.replicas[liarName]
 		release := tap.serve(2)
 		c.sealed(release)
@@ -34,10 +36,10 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 		forged := release
 		forged.Index += 100
 		liar.change(func(state rules.State) kv.Txn { return state.SaveComplaint(&release) })
-		must(t, liar.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: tap.id.Tap, Number: tap.id.Number}, Fork: new(audit.Fork)}))
+		must(t, liar.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.LaneForked, Subject: tap.id.Tap, Number: tap.id.Number}, Fork: new(wire.Fork)}))
 		c.pass(2 * time.Second)
-		for _, shown := range []*audit.Release{nil, &release, &forged} {
-			_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: audit.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
+		for _, shown := range []*wire.Release{nil, &release, &forged} {
+			_, err := liar.lanes.Cut(c.ctx, []lanes.Edge{{Previous: wire.Head{Lane: tap.id}, Fence: true, Lacks: shown}})
 			want(t, err, lanes.ErrNoMajority)
 		}
 		c.sealed(tap.serve(2))
@@ -45,8 +47,8 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 		// Nor does that lane hold up the fencing of another, whose tap does lie.
 		other := c.tap("tap-1")
 		other.serve(1)
-		c.complain(other.release(9, audit.Hash{1}))
-		c.finding(audit.ReceiptMissing, "tap-1")
+		c.complain(other.release(9, wire.Hash{1}))
+		c.finding(evidence.ReceiptMissing, "tap-1")
 		c.sealed(tap.serve(2))
 	})
 }
@@ -54,10 +56,10 @@ func TestFalseEvidenceGetsNoLaneFenced(t *testing.T) {
 func TestFourReplicasFenceALaneThatHasAReceiptButWasNeverOpened(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newClusterOfFour(t)
-		release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 7}, Pieces: 1}
+		release := wire.Release{Lane: wire.LaneID{Tap: "tap-0", Number: 7}, Pieces: 1}
 		c.Sign(&release, "tap-0")
 		c.complain(release)
-		c.finding(audit.ReceiptMissing, "tap-0")
+		c.finding(evidence.ReceiptMissing, "tap-0")
 	})
 }
 
@@ -75,7 +77,7 @@ func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
 			c.status()
 		}
 		c.eraseAll()
-		var second audit.LaneID
+		var second wire.LaneID
 		c.eventually("the tap has a lane", func() bool {
 			var err error
 			second, err = c.client("tap-0").OpenLane(c.ctx)
@@ -91,7 +93,7 @@ func TestALiarCannotMakeARestartedTapForkItsLane(t *testing.T) {
 type spoiler struct {
 	lanepb.UnimplementedLanesServer
 	replicapb.UnimplementedReplicaServer
-	head audit.Head
+	head wire.Head
 }
 
 func (spoiler) Saved(context.Context, *replicapb.Cursor) (*replicapb.Facts, error) {
@@ -101,7 +103,7 @@ func (spoiler) Saved(context.Context, *replicapb.Cursor) (*replicapb.Facts, erro
 func (s spoiler) Ask(_ context.Context, q *lanepb.Question) (*lanepb.Answer, error) {
 	a := &lanepb.Answer{CaughtUp: true, Incarnations: []uint64{1 << 20, 0, 0, 0}}
 	for range q.GetSurvey().GetItems() {
-		a.Lanes = append(a.Lanes, &lanepb.Lane{Head: audit.Marshal(&s.head), Fenced: true, SilentNs: int64(time.Hour)})
+		a.Lanes = append(a.Lanes, &lanepb.Lane{Head: wire.Marshal(&s.head), Fenced: true, SilentNs: int64(time.Hour)})
 	}
 	return a, nil
 }
@@ -109,7 +111,7 @@ func (s spoiler) Ask(_ context.Context, q *lanepb.Question) (*lanepb.Answer, err
 // One honest replica is down, so that the liar is in every majority, and spoils every attempt (P9).
 func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = time.Second })
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4}, func(p *wire.Policy) { p.Silence.Duration = time.Second })
 		for name, r := range c.replicas {
 			c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
 		}
@@ -121,7 +123,7 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		clock := ledgertime.New(self, func() error { return nil })
 		clock.Register(srv)
 		replicapb.RegisterReplicaServer(srv, spoiler{})
-		lanepb.RegisterLanesServer(srv, spoiler{head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
+		lanepb.RegisterLanesServer(srv, spoiler{head: wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Size: 1000}})
 		ctx, stop := context.WithCancel(c.ctx)
 		var running sync.WaitGroup
 		running.Go(func() { self.RPC.Serve(ctx, srv) })
@@ -131,19 +133,19 @@ func TestALiarThatSpoilsTheFencingOfADeadLaneHidesNoGap(t *testing.T) {
 		c.eventually("the liar takes part in Raft", func() bool { return store.Err() == nil })
 		c.stops["replica-3"]()
 
-		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 		c.Sign(claim, "tap-0")
 		c.eventually("the tap has claimed a lane, and died", func() bool {
 			results, err := c.client("tap-0").Pinned("replica-1").Submit(c.ctx, claim)
 			return err == nil && results[0] == nil
 		})
 		c.eventually("the gap has a finding", func() bool {
-			return c.hasFinding("replica-1", audit.TapSilent, claim.Lane)
+			return c.hasFinding("replica-1", evidence.TapSilent, claim.Lane)
 		})
 	})
 }
 
-func (c *cluster) complain(release audit.Release) {
+func (c *cluster) complain(release wire.Release) {
 	c.eventually("the complaint is taken", func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
 		defer cancel()
@@ -155,7 +157,7 @@ func (c *cluster) complain(release audit.Release) {
 // The tap dies before its lane has a record, and the liar then spoils the signature on the lane's claim (P9).
 func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Silence.Duration = 2 * time.Second })
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4}, func(p *wire.Policy) { p.Silence.Duration = 2 * time.Second })
 		for name, r := range c.replicas {
 			c.eventually(name+" is ready", func() bool { return r.self.Ready() == nil })
 		}
@@ -167,11 +169,11 @@ func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 				return listening || r.local().HasGap(id)
 			})
 		}
-		spoiled := &audit.LaneClaim{Lane: id}
+		spoiled := &wire.LaneClaim{Lane: id}
 		c.Sign(spoiled, liarName)
 		c.plant(spoiled)
 		c.eventually("the gap has a finding", func() bool {
-			return c.hasFinding("replica-1", audit.TapSilent, id)
+			return c.hasFinding("replica-1", evidence.TapSilent, id)
 		})
 	})
 }
@@ -180,9 +182,9 @@ func TestALiarThatSpoilsADeadLanesClaimHidesNoGap(t *testing.T) {
 func TestLinksThatRestartAgainAndAgainServeWithinAnEpochOfAnHour(t *testing.T) {
 	longtest.Only(t)
 	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4, wire.Tap: 64}, func(p *wire.Policy) { p.Epoch.Duration = time.Hour })
 		var links sync.WaitGroup
-		for _, name := range c.Accord.Names(audit.Tap) {
+		for _, name := range c.Accord.Names(wire.Tap) {
 			links.Go(func() {
 				client := c.client(name)
 				for opened := 0; opened < 20 && c.ctx.Err() == nil; {
@@ -201,6 +203,6 @@ func TestLinksThatRestartAgainAndAgainServeWithinAnEpochOfAnHour(t *testing.T) {
 		}
 		links.Wait()
 		must(t, c.ctx.Err())
-		c.await(func(s ledger.Status) bool { return s.Published > 0 })
+		c.await(func(s quorum.Status) bool { return s.Published > 0 })
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -20,14 +20,14 @@ import (
 // watchLanes returns the task that listens for silent lanes, and fences them. Every replica runs it, so that each has its own
 // measure of a gap.
 func (r *replica) watchLanes() task {
-	var dueSince map[audit.LaneID]time.Duration
+	var dueSince map[wire.LaneID]time.Duration
 	return func(ctx context.Context, state rules.State) error {
 		heard, err := r.listen(ctx, state)
 		if err != nil || state.TimeIsOld {
 			return err
 		}
 		r.change(rules.State.ClearGaps)
-		edges, due := state.LanesToFence(heard), map[audit.LaneID]time.Duration{}
+		edges, due := state.LanesToFence(heard), map[wire.LaneID]time.Duration{}
 		for _, e := range edges {
 			due[e.Previous.Lane] = cmp.Or(dueSince[e.Previous.Lane], state.Now())
 		}
@@ -48,13 +48,13 @@ func (r *replica) listen(ctx context.Context, state rules.State) (rules.LastHear
 	}
 	r.observer.Hear(state, ids, silences)
 	heard := state.UpdateLastHeard(*r.lastHeard.Load(), ids, silences)
-	maps.DeleteFunc(heard, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
+	maps.DeleteFunc(heard, func(id wire.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 	r.lastHeard.Store(&heard)
 	return heard, nil
 }
 
 // fence fences lanes, and records their gaps. dueSince has the ledger time since which each lane should have been fenced.
-func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard, dueSince map[audit.LaneID]time.Duration) error {
+func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Edge, heard rules.LastHeard, dueSince map[wire.LaneID]time.Duration) error {
 	// Every one of these edges asks for a fence, so taking their heads is what fences the lanes.
 	heads, err := r.cut(ctx, edges)
 	if err != nil && len(edges) > 1 {
@@ -72,7 +72,7 @@ func (r *replica) fence(ctx context.Context, state rules.State, edges []rules.Ed
 		if !fenced || state.Now()-dueSince[id] < fenceSpoiledAfter {
 			return err
 		}
-		heads = []audit.Head{own}
+		heads = []wire.Head{own}
 	}
 	for _, head := range heads {
 		r.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)

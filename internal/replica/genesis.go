@@ -4,17 +4,17 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Genesis writes a replica's first state into its data folder. It is [Create] for a caller that has no running node,
 // and it tells from the secrets which of the accord's replicas is meant. It is run once for each replica in an
 // accord's life. A replica that later loses its disk starts empty, and copies from the others.
-func Genesis(a *audit.Accord, secrets accord.Secrets, data string) error {
+func Genesis(a *wire.Accord, secrets config.Secrets, data string) error {
 	n, ok := a.NodeWithKey(secrets.Public())
-	if !ok || n.Role != audit.Replica {
+	if !ok || n.Role != wire.Replica {
 		return fmt.Errorf("the key is not that of a replica in the accord %q", a.Name)
 	}
 	self, err := node.New(a, n.Name, secrets, data, slog.New(slog.DiscardHandler))

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -22,14 +22,14 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		weights, checker := []byte("weights"), c.client("checker-0")
-		results, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: []byte{1}}, ledger.Opening{Index: 0, Blob: weights}, ledger.Opening{Index: 1})
+		results, err := c.client("tap-0").Reveal(c.ctx, epoch, quorum.Opening{Index: 0, Blob: []byte{1}}, quorum.Opening{Index: 0, Blob: weights}, quorum.Opening{Index: 1})
 		must(t, err)
-		want(t, results[2], ledger.ErrRejected) // An empty blob could not be told from a missing one.
+		want(t, results[2], quorum.ErrRejected) // An empty blob could not be told from a missing one.
 		for index := range uint32(2) {
-			_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
-			want(t, err, ledger.ErrRejected)
+			_, err = checker.Opening(c.ctx, &wire.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
+			want(t, err, quorum.ErrRejected)
 		}
-		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256([]byte{1})})
+		_, err = checker.Opening(c.ctx, &wire.Reveal{Epoch: epoch, Blob: sha256.Sum256([]byte{1})})
 		must(t, err)
 	})
 }
@@ -45,15 +45,15 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 		hungUp, cancel := context.WithCancel(c.ctx)
 		cancel()
 
-		var hashes []audit.Hash
+		var hashes []wire.Hash
 		var calls sync.WaitGroup
 		for call := range 8 {
 			offers := new(pb.Submission)
 			for i := range 4 {
 				blob := fmt.Append(nil, call, i)
-				reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
+				reveal := &wire.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
 				c.Sign(reveal, "tap-0")
-				offers.Facts, offers.Blobs, hashes = append(offers.Facts, audit.Marshal(reveal)), append(offers.Blobs, blob), append(hashes, reveal.Blob)
+				offers.Facts, offers.Blobs, hashes = append(offers.Facts, wire.Marshal(reveal)), append(offers.Blobs, blob), append(hashes, reveal.Blob)
 			}
 			calls.Go(func() { r.reveal(hungUp, "tap-0", offers) })
 			if call == 3 {
@@ -72,7 +72,7 @@ func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 
 func TestACallerThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
+		c := newCluster(t, nodetest.Counts{wire.Tap: 2}, nil)
 		links := func(name string, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(c.ctx, timeout)
 			defer cancel()

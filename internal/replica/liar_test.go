@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -24,21 +25,21 @@ import (
 const liarName = "replica-0"
 
 // forgetful are the options of a liar that denies every fact.
-var forgetful = Options{Forget: func(audit.Fact) bool { return true }}
+var forgetful = Options{Forget: func(wire.Fact) bool { return true }}
 
-func patient(p *audit.Policy) { p.Samples, p.Grace.Duration = 4, time.Hour }
+func patient(p *wire.Policy) { p.Samples, p.Grace.Duration = 4, time.Hour }
 
 // newClusterOfFour starts replicas that wait for every vote before they archive an epoch.
 func newClusterOfFour(t *testing.T) *cluster {
-	return newCluster(t, nodetest.Counts{audit.Replica: 4}, patient)
+	return newCluster(t, nodetest.Counts{wire.Replica: 4}, patient)
 }
 
 // withALiar runs a test on such a cluster, and on one of six.
-func withALiar(t *testing.T, test func(*testing.T, *cluster), edits ...func(*audit.Policy)) {
+func withALiar(t *testing.T, test func(*testing.T, *cluster), edits ...func(*wire.Policy)) {
 	for _, replicas := range []int{4, 6} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
-				c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {
+				c := newCluster(t, nodetest.Counts{wire.Replica: replicas}, func(p *wire.Policy) {
 					for _, edit := range slices.Insert(edits, 0, patient) {
 						edit(p)
 					}
@@ -50,7 +51,7 @@ func withALiar(t *testing.T, test func(*testing.T, *cluster), edits ...func(*aud
 	}
 }
 
-func (c *cluster) honest() []string { return c.Accord.Names(audit.Replica)[1:] }
+func (c *cluster) honest() []string { return c.Accord.Names(wire.Replica)[1:] }
 
 // restartLiar starts the liar again with other options.
 func (c *cluster) restartLiar(o Options) *replica {
@@ -71,7 +72,7 @@ func (c *cluster) eraseAll() {
 }
 
 // tamper has the liar replace what Raft has for a slot.
-func (c *cluster) tamper(slot audit.Slot, value []byte) {
+func (c *cluster) tamper(slot evidence.Slot, value []byte) {
 	c.eventually("the liar has written", func() bool {
 		raft := c.replicas[liarName].raft
 		err := raft.Create(c.ctx, slot.String(), value, func(key string, _ []byte) bool { return key == slot.String() })
@@ -81,17 +82,17 @@ func (c *cluster) tamper(slot audit.Slot, value []byte) {
 }
 
 // plant puts a fact into the liar's store unchecked, for the others to copy.
-func (c *cluster) plant(f audit.Fact) {
-	c.replicas[liarName].change(func(rules.State) kv.Txn { return kv.Txn{Put: []kv.Entry{{Key: "planted", Value: audit.Marshal(f)}}} })
+func (c *cluster) plant(f wire.Fact) {
+	c.replicas[liarName].change(func(rules.State) kv.Txn { return kv.Txn{Put: []kv.Entry{{Key: "planted", Value: wire.Marshal(f)}}} })
 	c.pass(2 * time.Second)
 }
 
 // endorsedSeal has the liar get a seal endorsed, for a slot that Raft does not have yet.
-func (c *cluster) endorsedSeal() (slot audit.Slot, proposal *audit.Certificate) {
+func (c *cluster) endorsedSeal() (slot evidence.Slot, proposal *evidence.Certificate) {
 	liar := c.replicas[liarName]
 	c.eventually("a seal is endorsed", func() bool {
 		state := liar.local()
-		slot = state.NextSlot(audit.Chain, 0)
+		slot = state.NextSlot(evidence.Chain, 0)
 		if chosen, _ := liar.chosen(slot); chosen != nil {
 			return false
 		}
@@ -104,7 +105,7 @@ func (c *cluster) endorsedSeal() (slot audit.Slot, proposal *audit.Certificate) 
 		if err != nil {
 			return false
 		}
-		proposal = &audit.Certificate{Slot: slot, Value: audit.Marshal(seal)}
+		proposal = &evidence.Certificate{Slot: slot, Value: wire.Marshal(seal)}
 		signatures, err := liar.gather(c.ctx, proposal)
 		if err == nil {
 			proposal.SetSignatures(signatures)
@@ -118,16 +119,16 @@ func (c *cluster) endorsedSeal() (slot audit.Slot, proposal *audit.Certificate) 
 func (c *cluster) openedBatch(epoch uint64, blob string) []byte {
 	hashes, err := c.replicas[liarName].lanes.PutBlobs(c.ctx, epoch, []byte(blob))
 	must(c.t, err)
-	r := audit.Reveal{Epoch: epoch, Blob: hashes[0]}
+	r := wire.Reveal{Epoch: epoch, Blob: hashes[0]}
 	c.Sign(&r, "tap-0")
-	return audit.Batch{r}.Marshal()
+	return evidence.Batch{r}.Marshal()
 }
 
 // cosigners returns the honest replicas that cosign for a slot when the liar asks.
-func (c *cluster) cosigners(slot audit.Slot, among ...string) (names []string) {
+func (c *cluster) cosigners(slot evidence.Slot, among ...string) (names []string) {
 	for _, name := range among {
 		replica := pb.NewReplicaClient(c.Self(liarName).RPC.Dial(name))
-		if _, err := replica.Cosign(c.ctx, &pb.Data{Data: audit.Marshal(&audit.Certificate{Slot: slot})}); err == nil {
+		if _, err := replica.Cosign(c.ctx, &pb.Data{Data: wire.Marshal(&evidence.Certificate{Slot: slot})}); err == nil {
 			names = append(names, name)
 		}
 	}
@@ -140,14 +141,14 @@ func TestAReplicaCosignsOneValueForASlotEvenAfterARestart(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.status()
-		slot := audit.Slot{Matter: audit.Reveals, Epoch: epoch}
+		slot := evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}
 		var rivals [][]byte
 		for _, blob := range []string{"one", "another"} {
-			f := &audit.Certificate{Slot: slot, Value: c.openedBatch(epoch, blob)}
+			f := &evidence.Certificate{Slot: slot, Value: c.openedBatch(epoch, blob)}
 			signatures, err := c.replicas[liarName].gather(c.ctx, f)
 			must(t, err)
 			f.SetSignatures(signatures)
-			rivals = append(rivals, audit.Marshal(f))
+			rivals = append(rivals, wire.Marshal(f))
 		}
 		c.tamper(slot, rivals[0])
 		first := c.cosigners(slot, c.honest()[:c.Accord.Majority()-1]...)
@@ -169,19 +170,19 @@ func TestNothingIsCosignedThatAMajorityHasNotCheckedAndDoesNotHold(t *testing.T)
 	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
-		slot, liar := audit.Slot{Matter: audit.Reveals, Epoch: epoch}, c.replicas[liarName]
-		miss, lost := audit.Reveal{Epoch: epoch}, audit.Reveal{Epoch: epoch, Blob: audit.Hash{1}}
+		slot, liar := evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}, c.replicas[liarName]
+		miss, lost := wire.Reveal{Epoch: epoch}, wire.Reveal{Epoch: epoch, Blob: wire.Hash{1}}
 		c.Sign(&miss, liarName)
 		c.Sign(&lost, "tap-0")
-		for what, reveal := range map[string]audit.Reveal{"a miss without lapses": miss, "an opening that nobody holds": lost} {
-			f := &audit.Certificate{Slot: slot, Value: audit.Batch{reveal}.Marshal()}
+		for what, reveal := range map[string]wire.Reveal{"a miss without lapses": miss, "an opening that nobody holds": lost} {
+			f := &evidence.Certificate{Slot: slot, Value: evidence.Batch{reveal}.Marshal()}
 			if _, err := liar.gather(c.ctx, f); err == nil {
 				t.Errorf("%s is endorsed", what)
 			}
 			own := f.Endorsement()
 			c.Sign(own, liarName)
-			f.SetSignatures(slices.Repeat([]audit.Signed{own.Signed}, c.Accord.Majority()))
-			c.tamper(slot, audit.Marshal(f))
+			f.SetSignatures(slices.Repeat([]wire.Signed{own.Signed}, c.Accord.Majority()))
+			c.tamper(slot, wire.Marshal(f))
 			if names := c.cosigners(slot, c.honest()...); len(names) > 0 {
 				t.Errorf("%v cosign %s", names, what)
 			}
@@ -201,7 +202,7 @@ func TestALiarThatErasesRevealsGetsNoMissAndNoCheckerBlamed(t *testing.T) {
 		n := c.reveal(epoch, 0)
 		c.start(away)
 		c.awaitReady()
-		c.tamper(audit.Slot{Matter: audit.Reveals, Epoch: epoch}, nil)
+		c.tamper(evidence.Slot{Matter: evidence.Reveals, Epoch: epoch}, nil)
 		c.eraseAll()
 		c.stops[restarted]()
 		c.start(restarted)
@@ -216,10 +217,12 @@ func TestALiarThatErasesRevealsGetsNoMissAndNoCheckerBlamed(t *testing.T) {
 				t.Fatalf("%s has archived %+v", name, archive)
 			}
 		}
-		if slices.ContainsFunc(c.findings(), func(f *audit.Finding) bool { return f.Cause == audit.VerdictOverdue || f.Cause == audit.CheckerAbsent }) {
+		if slices.ContainsFunc(c.findings(), func(f *evidence.Finding) bool {
+			return f.Cause == evidence.VerdictOverdue || f.Cause == evidence.CheckerAbsent
+		}) {
 			t.Error("the checkers are blamed")
 		}
-	}, func(p *audit.Policy) { p.Deadline.Duration, p.Overdue.Duration = time.Second, 12*time.Second })
+	}, func(p *wire.Policy) { p.Deadline.Duration, p.Overdue.Duration = time.Second, 12*time.Second })
 }
 
 // The others may have openings that the liar has kept from it.
@@ -228,20 +231,20 @@ func TestAReplicaSignsNoLapseWhileOpeningsCouldBeHiddenFromIt(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.copyingDown.Store(true)
-		c.keepStating(audit.Standby{Offered: epoch})
+		c.keepStating(wire.Standby{Offered: epoch})
 		c.eventually("the deadline has passed", func() bool {
 			r := c.replicas[lastSealer(c.replicas[liarName].local())]
 			return len(r.stopwatch.Lapsed(r.local())) > 0
 		})
 		sleep.For(c.ctx, 3*time.Second)
 		for name, r := range c.replicas {
-			if r.local().View.Count(audit.EpochPrefix(epoch)+"lapse/") > 0 {
+			if r.local().View.Count(wire.EpochPrefix(epoch)+"lapse/") > 0 {
 				t.Errorf("%s has signed", name)
 			}
 		}
 		c.copyingDown.Store(false)
-		c.await(func(s ledger.Status) bool { return s.Settled >= epoch })
-	}, func(p *audit.Policy) { p.Deadline.Duration = time.Second })
+		c.await(func(s quorum.Status) bool { return s.Settled >= epoch })
+	}, func(p *wire.Policy) { p.Deadline.Duration = time.Second })
 }
 
 // The operator misses its deadline, and a tap signs its opening afterwards. The liar proposes that in the place of the miss, after
@@ -251,37 +254,37 @@ func TestALiarThatSwapsAMissForAnOpeningGetsNoSecondVerdict(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.standBy()
-		c.await(func(s ledger.Status) bool { return s.Settled >= epoch })
+		c.await(func(s quorum.Status) bool { return s.Settled >= epoch })
 		for _, name := range c.honest() {
 			c.stops[name]()
 			c.start(name)
 			c.awaitReady(name)
 		}
 		for number := range uint64(2) {
-			f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Reveals, Epoch: epoch, Number: number}, Value: c.openedBatch(epoch, "late")}
+			f := &evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Reveals, Epoch: epoch, Number: number}, Value: c.openedBatch(epoch, "late")}
 			if _, err := c.replicas[liarName].gather(c.ctx, f); err == nil {
 				t.Errorf("the opening is endorsed for %s", f.Slot)
 			}
 		}
-		vote := &audit.Vote{Epoch: epoch, Blob: sha256.Sum256([]byte("late")), Reason: audit.Replayed}
+		vote := &evidence.Vote{Epoch: epoch, Blob: sha256.Sum256([]byte("late")), Reason: evidence.Replayed}
 		c.Sign(vote, "checker-0")
-		want(t, c.client("checker-0").Save(c.ctx, vote), ledger.ErrRejected)
-	}, func(p *audit.Policy) { p.Deadline.Duration = time.Second })
+		want(t, c.client("checker-0").Save(c.ctx, vote), quorum.ErrRejected)
+	}, func(p *wire.Policy) { p.Deadline.Duration = time.Second })
 }
 
 // No replica has a say in it, and it does not wait for the epoch's draw (P9).
 func TestABudgetFindingFollowsFromTheSealsAlone(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := uncreated(t, nodetest.New(t, nodetest.Counts{audit.Replica: 4}, func(terms *audit.Terms) {
+		c := uncreated(t, nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
 			terms.Policy.Epoch.Duration, terms.Policy.Silence.Duration, terms.Policy.RestartBudget = 500*time.Millisecond, time.Minute, 0
 		}))
-		for _, name := range c.Accord.Names(audit.Replica) {
+		for _, name := range c.Accord.Names(wire.Replica) {
 			must(t, Create(c.Self(name)))
 			c.start(name)
 		}
 		c.tap("tap-0").serve(1)
 		c.tap("tap-0").serve(1)
-		c.finding(audit.RestartsOverBudget, "tap-0")
+		c.finding(evidence.RestartsOverBudget, "tap-0")
 	})
 }
 
@@ -289,12 +292,12 @@ func TestABudgetFindingFollowsFromTheSealsAlone(t *testing.T) {
 func TestNoEpochIsArchivedBeforeTheThirdCheckersGraceIsOver(t *testing.T) {
 	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch, n := c.mismatchedEpoch()
-		if c.archive(c.reviewedBundle(epoch), c.Accord.Names(audit.Replica)...) == nil {
+		if c.archive(c.reviewedBundle(epoch), c.Accord.Names(wire.Replica)...) == nil {
 			t.Error("it is")
 		}
 		c.pass(3 * time.Second)
 		c.wantMismatches(epoch, n)
-		if slices.ContainsFunc(c.findings(), func(f *audit.Finding) bool { return f.Cause == audit.CheckerAbsent }) {
+		if slices.ContainsFunc(c.findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.CheckerAbsent }) {
 			t.Error("checker-2 is called absent")
 		}
 	})

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -37,15 +37,15 @@ const (
 func checkNotRolledBack(state rules.State) error {
 	if why, marked := state.RolledBack(); marked {
 		return fmt.Errorf(`%w: a majority of the replicas' disks went back in time: %s; `+
-			`the office and the operator must accept the loss with "tapseal loss" (see docs/operate/replicas.md)`, ledger.ErrHistoryLost, why)
+			`the office and the operator must accept the loss with "tapseal loss" (see docs/operate/replicas.md)`, quorum.ErrHistoryLost, why)
 	}
 	return nil
 }
 
-// lost returns an error that wraps [ledger.ErrHistoryLost] and says what to do, if this replica knows of a loss.
+// lost returns an error that wraps [quorum.ErrHistoryLost] and says what to do, if this replica knows of a loss.
 func (r *replica) lost() error {
 	if errors.Is(r.lanes.Err(), lanes.ErrDisksLost) {
-		return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
+		return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", quorum.ErrHistoryLost, lossRemedy)
 	}
 	return checkNotRolledBack(r.local())
 }
@@ -68,8 +68,8 @@ func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
 // checkAccepted compares the store with an encoded seal that the office accepted.
 // If they differ, it marks the store as rolled back, and returns an error that says so.
 func (r *replica) checkAccepted(ctx context.Context, data []byte) error {
-	accepted := new(audit.Published)
-	if err := audit.Unmarshal(data, accepted); err != nil {
+	accepted := new(wire.Published)
+	if err := wire.Unmarshal(data, accepted); err != nil {
 		return rejected(err)
 	}
 	if state := r.local(); accepted.Seal.Epoch <= state.LastSealed() && state.Contradiction(&accepted.Seal) == "" {

@@ -8,18 +8,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // cosigned returns a seal with the named replicas' cosignatures.
-func (c *cluster) cosigned(seal audit.Seal, replicas ...string) *audit.Published {
-	p := &audit.Published{Seal: seal}
+func (c *cluster) cosigned(seal wire.Seal, replicas ...string) *wire.Published {
+	p := &wire.Published{Seal: seal}
 	for _, name := range replicas {
 		co := seal.Cosignature()
 		c.Sign(co, name)
@@ -31,7 +32,7 @@ func (c *cluster) cosigned(seal audit.Seal, replicas ...string) *audit.Published
 func TestOnlyAPublishedSealThatTheReplicasLackStopsThem(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newCluster(t, nodetest.Counts{}, nil)
-		c.await(func(s ledger.Status) bool { return s.Published >= 1 })
+		c.await(func(s quorum.Status) bool { return s.Published >= 1 })
 		published, err := c.office.Seal(c.ctx, 1)
 		must(t, err)
 		must(t, c.office.Remind(c.ctx, published))
@@ -40,20 +41,20 @@ func TestOnlyAPublishedSealThatTheReplicasLackStopsThem(t *testing.T) {
 		seal.UnixMilli++
 		c.Justify(&seal, nil)
 		c.Sign(&seal, "replica-0")
-		want(t, c.office.Remind(c.ctx, c.cosigned(seal, "replica-0")), ledger.ErrRejected)
+		want(t, c.office.Remind(c.ctx, c.cosigned(seal, "replica-0")), quorum.ErrRejected)
 		rival := c.cosigned(seal, "replica-0", "replica-1")
-		want(t, c.client("tap-0").Remind(c.ctx, rival), ledger.ErrRejected)
+		want(t, c.client("tap-0").Remind(c.ctx, rival), quorum.ErrRejected)
 		c.status() // the replicas still answer
 
 		for name, r := range c.replicas {
 			c.eventually("the rival seal stops "+name, func() bool {
-				return errors.Is(c.office.Pinned(name).Remind(c.ctx, rival), ledger.ErrHistoryLost)
+				return errors.Is(c.office.Pinned(name).Remind(c.ctx, rival), quorum.ErrHistoryLost)
 			})
 			_, err := c.office.Pinned(name).Status(c.ctx)
-			want(t, err, ledger.ErrHistoryLost)
-			slot := &audit.Certificate{Slot: r.local().NextSlot(audit.Chain, 0)}
-			_, err = r.answerProposer(c.ctx, name, &pb.Data{Data: audit.Marshal(slot)}, r.cosign)
-			want(t, err, ledger.ErrHistoryLost)
+			want(t, err, quorum.ErrHistoryLost)
+			slot := &evidence.Certificate{Slot: r.local().NextSlot(evidence.Chain, 0)}
+			_, err = r.answerProposer(c.ctx, name, &pb.Data{Data: wire.Marshal(slot)}, r.cosign)
+			want(t, err, quorum.ErrHistoryLost)
 		}
 	})
 }
@@ -61,7 +62,7 @@ func TestOnlyAPublishedSealThatTheReplicasLackStopsThem(t *testing.T) {
 // The liar gathers a seal's cosignatures, shows the result only to the office, and erases all that it can (P9).
 func TestALiarCannotMakeTheReplicasPassForOldCopies(t *testing.T) {
 	withALiar(t, func(t *testing.T, c *cluster) {
-		c.await(func(s ledger.Status) bool { return s.Published >= 2 })
+		c.await(func(s quorum.Status) bool { return s.Published >= 2 })
 		liar := c.restartLiar(Options{})
 		slot, chosen := c.endorsedSeal()
 		_, err := liar.breakTie(c.ctx, chosen)
@@ -69,20 +70,20 @@ func TestALiarCannotMakeTheReplicasPassForOldCopies(t *testing.T) {
 		chosen.Cosigned = true
 		signatures, err := liar.gather(c.ctx, chosen)
 		must(t, err)
-		hidden := rules.Certify(chosen, signatures).(*audit.Published)
+		hidden := rules.Certify(chosen, signatures).(*wire.Published)
 		c.tamper(slot, []byte("nothing that can be finished"))
 		c.restartLiar(forgetful)
 
 		for _, name := range c.honest() {
 			c.eventually(name+" takes the reminder", func() bool {
 				err := c.office.Pinned(name).Remind(c.ctx, hidden)
-				if errors.Is(err, ledger.ErrHistoryLost) {
+				if errors.Is(err, quorum.ErrHistoryLost) {
 					t.Fatal(err)
 				}
 				return err == nil
 			})
 		}
-		c.await(func(s ledger.Status) bool { return s.Published > slot.Epoch })
+		c.await(func(s quorum.Status) bool { return s.Published > slot.Epoch })
 	})
 }
 

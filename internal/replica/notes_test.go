@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -15,8 +17,8 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-func signedNote(c *nodetest.Cluster, signer string, number int) *audit.Note {
-	note := &audit.Note{Ciphertext: fmt.Append(nil, number)}
+func signedNote(c *nodetest.Cluster, signer string, number int) *evidence.Note {
+	note := &evidence.Note{Ciphertext: fmt.Append(nil, number)}
 	c.Sign(note, signer)
 	return note
 }
@@ -35,8 +37,8 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 		c := newCluster(t, nil, nil)
 		c.awaitReady()
 		c.stops["replica-2"]()
-		const count = ledger.MaxBatch + 1
-		var earlier []audit.Fact
+		const count = quorum.MaxBatch + 1
+		var earlier []wire.Fact
 		for i := 1; i < count; i++ {
 			earlier = append(earlier, signedNote(c.Cluster, "office-0", i))
 		}
@@ -44,15 +46,15 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 		if a, b := c.notesOnDisk("replica-0"), c.notesOnDisk("replica-1"); a != 1 || b != 1 {
 			t.Fatalf("the two running replicas have %d and %d notes on disk", a, b)
 		}
-		want(t, c.office.Save(c.ctx, signedNote(c.Cluster, "replica-0", count)), ledger.ErrRejected)
-		want(t, c.client("checker-0").Save(c.ctx, signedNote(c.Cluster, "office-0", count)), ledger.ErrRejected)
+		want(t, c.office.Save(c.ctx, signedNote(c.Cluster, "replica-0", count)), quorum.ErrRejected)
+		want(t, c.client("checker-0").Save(c.ctx, signedNote(c.Cluster, "office-0", count)), quorum.ErrRejected)
 		must(t, c.replicas["replica-0"].saveOwn(earlier...))
 
 		// Only replica-0 is left with any notes.
 		c.stops["replica-1"]()
 		must(t, nodedisk.Of(c.replicas["replica-1"].self).Remove(saved.FileName))
 		c.stops["replica-0"]()
-		for _, name := range c.Accord.Names(audit.Replica) {
+		for _, name := range c.Accord.Names(wire.Replica) {
 			c.start(name)
 		}
 		c.eventually("the notes to spread", func() bool { return c.notesOnDisk("replica-1") == count && c.notesOnDisk("replica-2") == count })
@@ -61,7 +63,7 @@ func TestAConfirmedNoteIsOnAMajorityOfDisksAndSpreadsToTheRest(t *testing.T) {
 
 // alone returns a cluster, the office's client of one replica, and that replica.
 func alone(t *testing.T) (*cluster, *ledger.Client, *replica) {
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration = time.Hour })
+	c := newCluster(t, nil, func(p *wire.Policy) { p.Epoch.Duration = time.Hour })
 	c.awaitReady()
 	return c, c.office.Pinned("replica-0"), c.replicas["replica-0"]
 }
@@ -86,13 +88,13 @@ func TestAReplicaLimitsTheNumberOfNotes(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, office, r := alone(t)
 		c.copyingDown.Store(true) // The others need not see that these are unsigned.
-		all := make([]audit.Fact, audit.MaxNotes)
+		all := make([]wire.Fact, evidence.MaxNotes)
 		for i := range all {
-			all[i] = &audit.Note{Ciphertext: fmt.Append(nil, i)}
+			all[i] = &evidence.Note{Ciphertext: fmt.Append(nil, i)}
 		}
 		r.save(all...)
 		must(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", 0)))
-		want(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", audit.MaxNotes)), ledger.ErrRejected)
+		want(t, office.Save(c.ctx, signedNote(c.Cluster, "office-0", evidence.MaxNotes)), quorum.ErrRejected)
 	})
 }
 

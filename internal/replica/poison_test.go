@@ -10,9 +10,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -29,15 +30,15 @@ func TestOneHugeFactDoesNotBlockTheCopyingOfTheOthers(t *testing.T) {
 		c := newClusterOfFour(t)
 		c.tap("tap-0").serve(1)
 		padded := func(from, size int) []byte {
-			w := &audit.Watch{Epoch: 1, From: 1 << 60 >> from, To: 1 << 61, Silent: slices.Repeat([]string{strings.Repeat("x", 255)}, size/256)}
+			w := &evidence.Watch{Epoch: 1, From: 1 << 60 >> from, To: 1 << 61, Silent: slices.Repeat([]string{strings.Repeat("x", 255)}, size/256)}
 			c.Sign(w, liarName)
-			return audit.Marshal(w)
+			return wire.Marshal(w)
 		}
 		c.stops[liarName]()
 		must(t, c.replicas["replica-1"].savePage(c.ctx, liarName, [][]byte{padded(0, 512<<10), padded(1, rpc.MaxMessage-256<<10)}))
 		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
-		c.wantFindings(audit.Bypassed)
+		c.finding(evidence.Bypassed, "tap-0")
+		c.wantFindings(evidence.Bypassed)
 	})
 }
 
@@ -46,22 +47,22 @@ func TestAMisnumberedAmendmentHidesNoConcealment(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newClusterOfFour(t)
 		c.tap("tap-0").serve(1)
-		m := &audit.Amendment{Number: 1, From: 1000, Terms: c.Accord.Terms}
+		m := &wire.Amendment{Number: 1, From: 1000, Terms: c.Accord.Terms}
 		m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 		c.Sign(m, "office-0")
-		f := &audit.Certificate{Slot: audit.Slot{Epoch: 1, Number: 99}, Value: audit.Marshal(m), Cosigned: true}
+		f := &evidence.Certificate{Slot: evidence.Slot{Epoch: 1, Number: 99}, Value: wire.Marshal(m), Cosigned: true}
 		c.Sign(f, liarName)
 		c.plant(f)
 		c.pass(time.Second)
 		c.stops[liarName]()
 		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
-		c.wantFindings(audit.Bypassed)
+		c.finding(evidence.Bypassed, "tap-0")
+		c.wantFindings(evidence.Bypassed)
 	})
 }
 
 // neverDone makes a replica answer each call for its saved evidence with the facts that next returns.
-func neverDone(next func() []audit.Fact) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
+func neverDone(next func() []wire.Fact) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
 	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
 		lying := *service
 		lying.Methods = slices.Clone(service.Methods)
@@ -72,7 +73,7 @@ func neverDone(next func() []audit.Fact) func(*grpc.ServiceDesc) *grpc.ServiceDe
 			lying.Methods[i].Handler = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 				page := new(replicapb.Facts)
 				for _, f := range next() {
-					page.Facts = append(page.Facts, audit.Marshal(f))
+					page.Facts = append(page.Facts, wire.Marshal(f))
 				}
 				return page, nil
 			}
@@ -87,17 +88,17 @@ func TestALiarThatAlwaysHasNewsKeepsNoListingFromEnding(t *testing.T) {
 		c := newClusterOfFour(t)
 		c.tap("tap-0").serve(1)
 		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
+		c.finding(evidence.Bypassed, "tap-0")
 		c.stops[liarName]()
 		var version atomic.Int64
-		c.hooks.Service = neverDone(func() []audit.Fact {
+		c.hooks.Service = neverDone(func() []wire.Fact {
 			time.Sleep(10 * time.Millisecond)
 			n := time.Duration(version.Add(1))
-			m := &audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Subject: "nobody"}, Epoch: 1, Length: n}
-			w := &audit.Watch{Epoch: 1, From: 1 << 60, To: 1<<60 + n}
+			m := &evidence.Measurement{Topic: evidence.Topic{Cause: evidence.TapSilent, Subject: "nobody"}, Epoch: 1, Length: n}
+			w := &evidence.Watch{Epoch: 1, From: 1 << 60, To: 1<<60 + n}
 			c.Sign(m, liarName)
 			c.Sign(w, liarName)
-			return []audit.Fact{m, w}
+			return []wire.Fact{m, w}
 		})
 		c.start(liarName)
 		c.awaitReady(liarName)
@@ -121,9 +122,9 @@ func TestAPaddedCopyOfASealIsNotSavedInItsPlace(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(1))
 		p, err := c.office.Seal(c.ctx, epoch)
 		must(t, err)
-		own := &p.Seal.Reports[max(0, slices.IndexFunc(p.Seal.Reports, func(r audit.HeadReport) bool { return r.Signer == liarName }))]
+		own := &p.Seal.Reports[max(0, slices.IndexFunc(p.Seal.Reports, func(r wire.HeadReport) bool { return r.Signer == liarName }))]
 		for i := range uint64(10_000) {
-			own.Lanes = append(own.Lanes, audit.HeldLane{Lane: audit.LaneID{Tap: strings.Repeat("x", 255), Number: i + 1}})
+			own.Lanes = append(own.Lanes, wire.HeldLane{Lane: wire.LaneID{Tap: strings.Repeat("x", 255), Number: i + 1}})
 		}
 		c.Sign(own, liarName)
 		c.Sign(&p.Seal, liarName)
@@ -131,7 +132,7 @@ func TestAPaddedCopyOfASealIsNotSavedInItsPlace(t *testing.T) {
 		victim := c.replicas["replica-1"]
 		genuine := victim.local().Published(epoch)
 		victim.change(func(rules.State) kv.Txn { return kv.Txn{DeletePrefix: []string{p.Key()}} })
-		must(t, victim.savePage(c.ctx, liarName, [][]byte{audit.Marshal(p), audit.Marshal(genuine)}))
+		must(t, victim.savePage(c.ctx, liarName, [][]byte{wire.Marshal(p), wire.Marshal(genuine)}))
 		_, err = c.office.Pinned("replica-1").Seal(c.ctx, epoch)
 		must(t, err)
 	})
@@ -143,7 +144,7 @@ func TestABundleCannotBePaddedWithAmendments(t *testing.T) {
 		c := newClusterOfFour(t)
 		epoch, _ := c.mismatchedEpoch()
 		bundle := c.reviewedBundle(epoch)
-		m := &audit.Amendment{Number: 1, From: 1000, Terms: c.Accord.Terms}
+		m := &wire.Amendment{Number: 1, From: 1000, Terms: c.Accord.Terms}
 		m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
 		c.Sign(m, "office-0")
 		for _, sound := range []bool{true, false} {

@@ -7,7 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
@@ -20,14 +21,14 @@ import (
 
 // A releaseLookup is the search for one release's record.
 type releaseLookup struct {
-	release audit.Release
-	claim   *audit.LaneClaim // of its lane, if it is masked
-	index   uint64           // of its record
+	release wire.Release
+	claim   *wire.LaneClaim // of its lane, if it is masked
+	index   uint64          // of its record
 	rules.Location
 	status ledger.ReleaseStatus
-	proof  *audit.Proof // set if the lane has a different record at the release's index
+	proof  *wire.Proof // set if the lane has a different record at the release's index
 
-	included *audit.Proof // of the release's own record; set if the status is Sealed
+	included *wire.Proof // of the release's own record; set if the status is Sealed
 }
 
 // lookUp finds what became of each release. state must come from a quorum read that began after the releases were
@@ -35,16 +36,16 @@ type releaseLookup struct {
 //
 // For a record that no seal covers yet, it asks a majority for the lane's highest head. A tap signs
 // a release only once a majority holds the record, so a record beyond that head is missing, and not just slow.
-func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audit.Release) ([]releaseLookup, error) {
-	seals := map[uint64]*audit.Seal{}
-	seal := func(epoch uint64) *audit.Seal {
+func (r *replica) lookUp(ctx context.Context, state rules.State, releases []wire.Release) ([]releaseLookup, error) {
+	seals := map[uint64]*wire.Seal{}
+	seal := func(epoch uint64) *wire.Seal {
 		if _, ok := seals[epoch]; !ok {
 			seals[epoch] = state.Seal(epoch)
 		}
 		return seals[epoch]
 	}
 	lookups := make([]releaseLookup, len(releases))
-	unsealed := map[audit.LaneID]int{} // each lane's index in edges
+	unsealed := map[wire.LaneID]int{} // each lane's index in edges
 	var edges []rules.Edge
 	for i, release := range releases {
 		lookup := releaseLookup{release: release}
@@ -59,7 +60,7 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		}
 		lookups[i] = lookup
 	}
-	var heads []audit.Head
+	var heads []wire.Head
 	if len(edges) > 0 {
 		var err error
 		if heads, err = r.cut(ctx, edges); err != nil {
@@ -106,16 +107,16 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup) error {
 // complain turns a missing release into an exhibit. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
-	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
-	if state.HasExhibit(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
+	id, known := lookup.release.Lane, &evidence.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
+	if state.HasExhibit(id, evidence.ReceiptMissing, evidence.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneExhibit(id.Tap) {
 		return nil
 	}
 	switch {
 	case lookup.proof != nil:
-		evidence.Head, evidence.Record, evidence.Path = &lookup.Head, lookup.proof.Record, lookup.proof.Path
+		known.Head, known.Record, known.Path = &lookup.Head, lookup.proof.Record, lookup.proof.Path
 	case lookup.ClosedBy > 0:
 		var err error
-		if evidence.Closing, _, err = r.published(ctx, state, lookup.ClosedBy); err != nil {
+		if known.Closing, _, err = r.published(ctx, state, lookup.ClosedBy); err != nil {
 			return err
 		}
 	case !lookup.Unopened:
@@ -123,19 +124,19 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 	default:
 		// No seal will close a lane that was never opened, so have the replicas sign that they fenced it.
 		var err error
-		edge, anyReport := lanes.Edge{Previous: audit.Head{Lane: id}, Fence: true, Lacks: &lookup.release}, func(*audit.HeadReport) bool { return true }
-		if _, evidence.Fences, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, []lanes.Edge{edge}, anyReport); err != nil {
+		edge, anyReport := lanes.Edge{Previous: wire.Head{Lane: id}, Fence: true, Lacks: &lookup.release}, func(*wire.HeadReport) bool { return true }
+		if _, known.Fences, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, []lanes.Edge{edge}, anyReport); err != nil {
 			return err
 		}
 	}
-	if err := evidence.Verify(state.Accord); err != nil {
+	if err := known.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: evidence})
+	return r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: known.Cause(state.Accord), Subject: id.Tap, Number: id.Number}, NonInclusion: known})
 }
 
 // saveComplaint syncs a complaint, which the task pursue then follows up.
-func (r *replica) saveComplaint(release *audit.Release) error {
+func (r *replica) saveComplaint(release *wire.Release) error {
 	r.change(func(state rules.State) kv.Txn { return state.SaveComplaint(release) })
 	return r.store.Sync()
 }
@@ -147,11 +148,11 @@ func (r *replica) pursue(ctx context.Context, state rules.State) error {
 		if err != nil {
 			return err
 		}
-		lookups, err := r.lookUp(ctx, state, []audit.Release{*release})
+		lookups, err := r.lookUp(ctx, state, []wire.Release{*release})
 		if err != nil {
 			return err
 		}
-		if lookups[0].status.State != ledger.Missing || state.HasExhibit(release.Lane, audit.ReceiptMissing, audit.ReceiptUnproven) {
+		if lookups[0].status.State != ledger.Missing || state.HasExhibit(release.Lane, evidence.ReceiptMissing, evidence.ReceiptUnproven) {
 			r.change(func(rules.State) kv.Txn { return rules.DropComplaint(release.Lane) })
 		} else if err := r.complain(ctx, state, &lookups[0]); err != nil {
 			return err
@@ -162,7 +163,7 @@ func (r *replica) pursue(ctx context.Context, state rules.State) error {
 
 // tapLied is the hook by which the lane store asks for grounds to fence a lane: see [lanes.Hooks]. It looks up the release
 // that it is shown. If that is missing, this replica takes up the complaint too.
-func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Release) bool {
+func (r *replica) tapLied(ctx context.Context, id wire.LaneID, shown *wire.Release) bool {
 	if r.local().ProvesLie(id) {
 		return true
 	}
@@ -173,7 +174,7 @@ func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Rel
 	if err != nil {
 		return false
 	}
-	lookups, err := r.lookUp(ctx, state, []audit.Release{*shown})
+	lookups, err := r.lookUp(ctx, state, []wire.Release{*shown})
 	missing := err == nil && lookups[0].status.State == ledger.Missing
 	if missing && !lookups[0].Unopened {
 		_ = r.saveComplaint(shown) // The replica that asked has it already.
@@ -185,8 +186,8 @@ func (r *replica) tapLied(ctx context.Context, id audit.LaneID, shown *audit.Rel
 // of heads, both signed by the tap, that give one lane two different histories.
 func (r *replica) saveForks(context.Context, rules.State) error {
 	for key, value := range r.forks.Range {
-		id, fork := key.(audit.LaneID), value.(*audit.Fork)
-		if err := r.saveExhibit(&audit.Exhibit{Topic: audit.Topic{Cause: audit.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
+		id, fork := key.(wire.LaneID), value.(*wire.Fork)
+		if err := r.saveExhibit(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.LaneForked, Subject: id.Tap, Number: id.Number}, Fork: fork}); err != nil {
 			return err
 		}
 		r.forks.Delete(id)

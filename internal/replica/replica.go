@@ -30,12 +30,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
@@ -100,12 +100,12 @@ type replica struct {
 	observer   rules.Observer
 	counts     rules.VoteCountCache
 	proofCache proofCache
-	forks      sync.Map // from audit.LaneID to an *audit.Fork that is not yet saved
+	forks      sync.Map // from wire.LaneID to an *wire.Fork that is not yet saved
 
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
 
-	checkersDraw atomic.Pointer[audit.Draw] // the checkers' half of the next draw, or of an earlier one, or nil
+	checkersDraw atomic.Pointer[wire.Draw] // the checkers' half of the next draw, or of an earlier one, or nil
 
 	queue    fairQueue
 	verdicts verdictCache
@@ -115,13 +115,13 @@ type replica struct {
 // has the zero value.
 type Options struct {
 	// BeforeSigning may change any statement that the replica is about to sign.
-	BeforeSigning func(audit.Statement)
+	BeforeSigning func(wire.Statement)
 	// Hurry makes the replica propose before its turn.
 	Hurry bool
 	// Invent is called again and again, and returns signed facts that the replica saves unchecked.
-	Invent func(rules.State) []audit.Fact
+	Invent func(rules.State) []wire.Fact
 	// Forget picks the facts that the replica does not save for itself, and so tells nobody of.
-	Forget func(audit.Fact) bool
+	Forget func(wire.Fact) bool
 }
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
@@ -172,9 +172,9 @@ func newReplica(self *node.Self) *replica {
 	r.proved.Store(new(lanes.Proved))
 	r.lanes = lanes.NewStore(self, lanes.Hooks{
 		Admit:  r.admitAppend,
-		Fork:   func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
+		Fork:   func(f *wire.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load, TapLied: r.tapLied, Facts: companion{r},
-		Claimed:      func(id audit.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
+		Claimed:      func(id wire.LaneID) bool { return id.Number <= r.local().LatestLane(id.Tap) },
 		SilenceLimit: func() time.Duration { return r.local().OpenPolicy().Silence.Duration },
 	})
 	// Ledger time stands still unless a majority could archive an epoch.
@@ -205,7 +205,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	return g.Wait()
 }
 
-func (r *replica) sign(s audit.Statement) {
+func (r *replica) sign(s wire.Statement) {
 	if r.options.BeforeSigning != nil {
 		r.options.BeforeSigning(s)
 	}
@@ -215,7 +215,7 @@ func (r *replica) sign(s audit.Statement) {
 var errUnopened = errors.New("this replica has not seen the lane opened")
 
 // admitAppend lets a tap append only to an open lane, and only while the audit is keeping up.
-func (r *replica) admitAppend(id audit.LaneID) error {
+func (r *replica) admitAppend(id wire.LaneID) error {
 	state := r.local()
 	if state.IsOpen(id) {
 		return r.checkServing(state)

@@ -9,9 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -32,9 +33,9 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
 	defer cancel()
 	defer context.AfterFunc(caller, func() { time.AfterFunc(writeGrace, cancel) })()
-	reveals, blobs := make([]audit.Reveal, len(req.Facts)), map[audit.Hash][]byte{}
+	reveals, blobs := make([]wire.Reveal, len(req.Facts)), map[wire.Hash][]byte{}
 	for i, data := range req.Facts {
-		if audit.Unmarshal(data, &reveals[i]) != nil || reveals[i].Epoch != reveals[0].Epoch {
+		if wire.Unmarshal(data, &reveals[i]) != nil || reveals[i].Epoch != reveals[0].Epoch {
 			return nil, rejected(errors.New("a tap may submit reveals of one epoch"))
 		}
 	}
@@ -50,8 +51,8 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 	results := make([]error, len(reveals))
 	verifyEach(len(reveals), func(i int) { results[i] = reveals[i].Verify(r.self.Accord()) })
 	for stored := false; ; stored = true {
-		var batch audit.Batch
-		state, named := r.local(), map[audit.Hash][]byte{}
+		var batch evidence.Batch
+		state, named := r.local(), map[wire.Hash][]byte{}
 		for i, reveal := range reveals {
 			results[i] = cmp.Or(results[i], state.AdmitReveal(tap, &reveal, blobs[reveal.Blob]))
 			if results[i] == nil && state.Reveal(epoch, reveal.Index) == nil {
@@ -61,8 +62,8 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 		if len(batch) == 0 {
 			return results, r.spread(ctx, state)
 		}
-		slices.SortStableFunc(batch, func(x, y audit.Reveal) int { return cmp.Compare(x.Index, y.Index) })
-		batch = slices.CompactFunc(batch, func(x, y audit.Reveal) bool { return x.Index == y.Index })
+		slices.SortStableFunc(batch, func(x, y wire.Reveal) int { return cmp.Compare(x.Index, y.Index) })
+		batch = slices.CompactFunc(batch, func(x, y wire.Reveal) bool { return x.Index == y.Index })
 		for _, reveal := range batch {
 			named[reveal.Blob] = blobs[reveal.Blob]
 		}
@@ -72,7 +73,7 @@ func (r *replica) reveal(caller context.Context, tap string, req *pb.Submission)
 			}
 		}
 		failpoint.At("admit")
-		if err := r.decide(ctx, state.NextSlot(audit.Reveals, epoch), batch.Marshal()); err != nil {
+		if err := r.decide(ctx, state.NextSlot(evidence.Reveals, epoch), batch.Marshal()); err != nil {
 			return nil, err
 		}
 	}
@@ -126,7 +127,7 @@ func (r *replica) enforceDeadlines() task {
 				return err
 			}
 		}
-		if len(epochs) == 0 || !due.isOver(audit.Slot{Matter: audit.Reveals, Epoch: epochs[0]}, r.turn(lastSealer(state))) {
+		if len(epochs) == 0 || !due.isOver(evidence.Slot{Matter: evidence.Reveals, Epoch: epochs[0]}, r.turn(lastSealer(state))) {
 			return r.spread(ctx, r.local())
 		}
 		for _, epoch := range epochs {
@@ -136,7 +137,7 @@ func (r *replica) enforceDeadlines() task {
 				if len(misses) == 0 {
 					break
 				}
-				if err := r.decide(ctx, state.NextSlot(audit.Reveals, epoch), misses.Marshal()); err != nil {
+				if err := r.decide(ctx, state.NextSlot(evidence.Reveals, epoch), misses.Marshal()); err != nil {
 					return err
 				}
 			}

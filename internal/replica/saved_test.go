@@ -12,20 +12,23 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // In these tests the liar tries to take evidence away (P9).
 
 // save submits votes as a checker does.
-func (c *cluster) save(checker string, facts ...audit.Fact) {
+func (c *cluster) save(checker string, facts ...wire.Fact) {
 	client := c.client(checker)
 	c.eventually("the facts are saved", func() bool { return client.Save(c.ctx, facts...) == nil })
 }
@@ -35,14 +38,14 @@ func (c *cluster) mismatchedEpoch() (epoch uint64, n uint32) {
 	epoch = c.sealed(c.tap("tap-0").serve(5))
 	c.drawThrough(epoch)
 	n = uint32(c.reveal(epoch, 0))
-	for _, checker := range c.Accord.Names(audit.Checker) {
-		reason, voted := audit.TextDiffers, n
+	for _, checker := range c.Accord.Names(wire.Checker) {
+		reason, voted := evidence.TextDiffers, n
 		if checker == "checker-2" {
-			reason, voted = audit.Replayed, n-1
+			reason, voted = evidence.Replayed, n-1
 		}
-		var votes []audit.Fact
+		var votes []wire.Fact
 		for i := range voted {
-			votes = append(votes, &audit.Vote{Epoch: epoch, Index: i, Blob: sha256.Sum256(opening(epoch, i)), Reason: reason})
+			votes = append(votes, &evidence.Vote{Epoch: epoch, Index: i, Blob: sha256.Sum256(opening(epoch, i)), Reason: reason})
 			c.Sign(votes[i], checker)
 		}
 		c.save(checker, votes...)
@@ -53,16 +56,16 @@ func (c *cluster) mismatchedEpoch() (epoch uint64, n uint32) {
 // wantMismatches checks what each honest replica says of the epoch that mismatchedEpoch made.
 func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 	c.t.Helper()
-	votes := []audit.Participation{{Checker: "checker-0", Votes: n}, {Checker: "checker-1", Votes: n}, {Checker: "checker-2", Votes: n - 1, Dissents: n - 1}}
+	votes := []evidence.Participation{{Checker: "checker-0", Votes: n}, {Checker: "checker-1", Votes: n}, {Checker: "checker-2", Votes: n - 1, Dissents: n - 1}}
 	for _, name := range c.honest() {
-		var summaries []audit.Summary
-		var bundle *audit.Bundle
+		var summaries []evidence.Summary
+		var bundle *evidence.Bundle
 		c.eventually(name+" answers", func() bool {
 			summaries, _ = c.office.Pinned(name).Epochs(c.ctx, epoch, 1)
 			bundle, _ = c.office.Pinned(name).Bundle(c.ctx, epoch)
 			return len(summaries) == 1 && bundle != nil
 		})
-		for _, s := range []*audit.Summary{&summaries[0], bundle.Count(c.Accord)} {
+		for _, s := range []*evidence.Summary{&summaries[0], bundle.Count(c.Accord)} {
 			if s.Verdicts().Mismatch != n || !slices.Equal(s.Participation, votes) {
 				c.t.Fatalf("%s shows %+v from the votes %+v", name, s.Verdicts(), s.Participation)
 			}
@@ -71,17 +74,17 @@ func (c *cluster) wantMismatches(epoch uint64, n uint32) {
 }
 
 // wantFindings checks that each honest replica lists a finding of each cause, as soon as it answers at all.
-func (c *cluster) wantFindings(causes ...audit.Cause) {
+func (c *cluster) wantFindings(causes ...evidence.Cause) {
 	c.t.Helper()
 	for _, name := range c.honest() {
-		var findings []*audit.Finding
+		var findings []*evidence.Finding
 		c.eventually(name+" answers", func() bool {
 			var err error
 			findings, err = c.office.Pinned(name).Findings(c.ctx)
 			return err == nil
 		})
 		for _, cause := range causes {
-			if !slices.ContainsFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause }) {
+			if !slices.ContainsFunc(findings, func(f *evidence.Finding) bool { return f.Cause == cause }) {
 				c.t.Errorf("%s lists no finding of %s", name, cause)
 			}
 		}
@@ -89,8 +92,8 @@ func (c *cluster) wantFindings(causes ...audit.Cause) {
 }
 
 // bypassProbes returns two checkers' signed probes that got around tap-0.
-func (c *cluster) bypassProbes(lane uint64) []audit.Probe {
-	probes := slices.Repeat([]audit.Probe{{Lane: audit.LaneID{Tap: "tap-0", Number: lane}, Outcome: audit.ProbeBypass}}, 2)
+func (c *cluster) bypassProbes(lane uint64) []evidence.Probe {
+	probes := slices.Repeat([]evidence.Probe{{Lane: wire.LaneID{Tap: "tap-0", Number: lane}, Outcome: evidence.ProbeBypass}}, 2)
 	c.Sign(&probes[0], "checker-0")
 	c.Sign(&probes[1], "checker-1")
 	return probes
@@ -107,25 +110,25 @@ func TestErasedVotesAndFindingsOutliveRestartsAndALostDisk(t *testing.T) {
 		c := newClusterOfFour(t)
 		epoch, n := c.mismatchedEpoch()
 		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
-		c.wantFindings(audit.Bypassed)
-		c.finding(audit.Dissented, "checker-2")
+		c.finding(evidence.Bypassed, "tap-0")
+		c.wantFindings(evidence.Bypassed)
+		c.finding(evidence.Dissented, "checker-2")
 
 		c.eraseAll()
 		c.wantMismatches(epoch, n)
-		c.wantFindings(audit.Bypassed)
-		c.finding(audit.Dissented, "checker-2")
+		c.wantFindings(evidence.Bypassed)
+		c.finding(evidence.Dissented, "checker-2")
 
 		for _, stop := range c.stops {
 			stop()
 		}
 		c.Wipe("replica-3")
-		for _, name := range c.Accord.Names(audit.Replica) {
+		for _, name := range c.Accord.Names(wire.Replica) {
 			c.start(name)
 		}
 		c.wantMismatches(epoch, n)
-		c.wantFindings(audit.Bypassed)
-		c.finding(audit.Dissented, "checker-2")
+		c.wantFindings(evidence.Bypassed)
+		c.finding(evidence.Dissented, "checker-2")
 	})
 }
 
@@ -133,7 +136,7 @@ func TestVotesArePrunedWithTheirEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newClusterOfFour(t)
 		epoch, n := c.mismatchedEpoch()
-		last := &audit.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: audit.TextDiffers}
+		last := &evidence.Vote{Epoch: epoch, Index: n - 1, Blob: sha256.Sum256(opening(epoch, n-1)), Reason: evidence.TextDiffers}
 		c.Sign(last, "checker-2")
 		c.save("checker-2", last)
 		for name, r := range c.replicas {
@@ -150,40 +153,40 @@ func TestAComplaintThatOneReplicaHoldsBecomesAFinding(t *testing.T) {
 		tap.serve(2)
 		const holder = "replica-2"
 		c.eventually("the complaint is taken", func() bool {
-			s, _ := c.office.Pinned(holder).Complain(c.ctx, tap.release(4, audit.Hash{1}))
+			s, _ := c.office.Pinned(holder).Complain(c.ctx, tap.release(4, wire.Hash{1}))
 			return s.State == ledger.Missing
 		})
-		c.finding(audit.ReceiptMissing, "tap-0")
+		c.finding(evidence.ReceiptMissing, "tap-0")
 	})
 }
 
 // archive has the liar propose a bundle for the archive, after storing it on the named replicas.
-func (c *cluster) archive(bundle *audit.Bundle, holders ...string) error {
+func (c *cluster) archive(bundle *evidence.Bundle, holders ...string) error {
 	liar := c.replicas[liarName]
 	c.Sign(bundle, liarName)
-	data := audit.Marshal(bundle)
+	data := wire.Marshal(bundle)
 	put := &lanepb.Question{Kind: &lanepb.Question_PutBlobs{PutBlobs: &lanepb.PutBlobs{Epoch: lanes.Permanent, Blobs: [][]byte{data}}}}
 	for _, name := range holders {
 		asker := map[bool]string{true: "replica-1", false: liarName}[name == liarName]
 		_, err := lanepb.NewLanesClient(c.Self(asker).RPC.Dial(name)).Ask(c.ctx, put)
 		must(c.t, err)
 	}
-	slot := audit.Slot{Matter: audit.Archive, Epoch: bundle.Draw.Epoch}
-	return liar.decide(c.ctx, slot, liar.local().ProposeArchive(bundle, data, []audit.Hash{sha256.Sum256(data)}))
+	slot := evidence.Slot{Matter: evidence.Archive, Epoch: bundle.Draw.Epoch}
+	return liar.decide(c.ctx, slot, liar.local().ProposeArchive(bundle, data, []wire.Hash{sha256.Sum256(data)}))
 }
 
 // without returns a bundle with none of some checkers' votes.
-func without(whole audit.Bundle, checkers ...string) *audit.Bundle {
+func without(whole evidence.Bundle, checkers ...string) *evidence.Bundle {
 	whole.Challenges = slices.Clone(whole.Challenges)
 	for i, ch := range whole.Challenges {
-		whole.Challenges[i].Votes = slices.DeleteFunc(slices.Clone(ch.Votes), func(v audit.Vote) bool { return slices.Contains(checkers, v.Signer) })
+		whole.Challenges[i].Votes = slices.DeleteFunc(slices.Clone(ch.Votes), func(v evidence.Vote) bool { return slices.Contains(checkers, v.Signer) })
 	}
 	return &whole
 }
 
 // pastGrace returns a cluster whose liar may now archive the epoch that mismatchedEpoch made, and that epoch's bundle. The
 // liar lists no blobs, and proposes nothing by itself.
-func pastGrace(t *testing.T) (c *cluster, bundle *audit.Bundle, n uint32) {
+func pastGrace(t *testing.T) (c *cluster, bundle *evidence.Bundle, n uint32) {
 	c = newClusterOfFour(t)
 	epoch, n := c.mismatchedEpoch()
 	bundle = c.reviewedBundle(epoch)
@@ -202,7 +205,7 @@ func pastGrace(t *testing.T) (c *cluster, bundle *audit.Bundle, n uint32) {
 }
 
 // reviewedBundle returns an epoch's evidence so far, once the epochs before it are archived.
-func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
+func (c *cluster) reviewedBundle(epoch uint64) (bundle *evidence.Bundle) {
 	c.eventually("the epoch is the next to be archived", func() bool {
 		bundle, _ = c.office.Bundle(c.ctx, epoch)
 		return bundle != nil && c.replicas[liarName].local().LastArchived() == epoch-1
@@ -213,14 +216,14 @@ func (c *cluster) reviewedBundle(epoch uint64) (bundle *audit.Bundle) {
 func TestNoBundleIsArchivedThatWouldLoseEvidence(t *testing.T) {
 	t.Parallel()
 	all := []string{liarName, "replica-1", "replica-2", "replica-3"}
-	for name, lie := range map[string]func(*cluster, *audit.Bundle) error{
-		"without its votes": func(c *cluster, b *audit.Bundle) error {
+	for name, lie := range map[string]func(*cluster, *evidence.Bundle) error{
+		"without its votes": func(c *cluster, b *evidence.Bundle) error {
 			return c.archive(without(*b, "checker-0", "checker-1", "checker-2"), all...)
 		},
-		"without a verdict's vote": func(c *cluster, b *audit.Bundle) error { return c.archive(without(*b, "checker-0"), all...) },
-		"that only the liar holds": func(c *cluster, b *audit.Bundle) error { return c.archive(b, liarName) },
+		"without a verdict's vote": func(c *cluster, b *evidence.Bundle) error { return c.archive(without(*b, "checker-0"), all...) },
+		"that only the liar holds": func(c *cluster, b *evidence.Bundle) error { return c.archive(b, liarName) },
 		// Its summary would repeat them too, and enough of that makes every listing of the epochs too large to send.
-		"with repeated cosignatures": func(c *cluster, b *audit.Bundle) error {
+		"with repeated cosignatures": func(c *cluster, b *evidence.Bundle) error {
 			b.Published.Cosignatures = append(b.Published.Cosignatures, slices.Repeat(b.Published.Cosignatures[:1], 100)...)
 			return c.archive(b, all...)
 		},
@@ -229,11 +232,11 @@ func TestNoBundleIsArchivedThatWouldLoseEvidence(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				c, bundle, n := pastGrace(t)
 				epoch := bundle.Draw.Epoch
-				if err := lie(c, bundle); err == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(audit.Marshal(bundle)) {
+				if err := lie(c, bundle); err == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(wire.Marshal(bundle)) {
 					t.Error("it was archived")
 				}
 				c.stops[liarName]()
-				c.await(func(s ledger.Status) bool { return s.Frozen >= epoch })
+				c.await(func(s quorum.Status) bool { return s.Frozen >= epoch })
 				c.wantMismatches(epoch, n)
 			})
 		})
@@ -244,10 +247,10 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c, bundle, n := pastGrace(t)
 		epoch := bundle.Draw.Epoch
-		must(t, c.archive(without(*bundle, "checker-2"), c.Accord.Names(audit.Replica)...))
+		must(t, c.archive(without(*bundle, "checker-2"), c.Accord.Names(wire.Replica)...))
 		c.wantMismatches(epoch, n)
 		for _, name := range c.honest() {
-			if kept := c.replicas[name].local().View.Count(audit.EpochPrefix(epoch)); kept != int(n-1) {
+			if kept := c.replicas[name].local().View.Count(wire.EpochPrefix(epoch)); kept != int(n-1) {
 				t.Errorf("%s keeps %d of the epoch's facts, and needs only the third votes", name, kept)
 			}
 		}
@@ -258,7 +261,7 @@ func TestThirdVotesThatABundleLeavesOutAreKept(t *testing.T) {
 		c.awaitReady()
 		c.eraseAll()
 		c.wantMismatches(epoch, n)
-		c.finding(audit.Dissented, "checker-2")
+		c.finding(evidence.Dissented, "checker-2")
 	})
 }
 
@@ -269,9 +272,9 @@ func TestTheEvidenceCanBeReadAfterRaftHasStoppedForGood(t *testing.T) {
 		c.raftDown.Store(true)
 		c.stops[liarName]()
 		c.wantMismatches(epoch, n)
-		standing, reading, err := evidence.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
-		if err != nil || reading.Trouble != nil || standing.Claims.Answers.State != audit.Violated || standing.Claims.Coverage.State != audit.Unconfirmed {
-			t.Errorf("the standing is %+v, with %v and %v", standing, err, reading.Trouble)
+		judged, reading, err := recount.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
+		if err != nil || reading.Trouble != nil || judged.Claims.Answers.State != standing.Violated || judged.Claims.Coverage.State != standing.Unconfirmed {
+			t.Errorf("the standing is %+v, with %v and %v", judged, err, reading.Trouble)
 		}
 
 		// A minority cannot know what it has missed.
@@ -285,13 +288,13 @@ func TestTheEvidenceCanBeReadAfterRaftHasStoppedForGood(t *testing.T) {
 func TestABackdatedConcealmentGetsItsTrueEpoch(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		c := newClusterOfFour(t)
-		c.await(func(s ledger.Status) bool { return s.Published >= 2 })
-		exhibit := &audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed, Subject: "tap-0", Number: 1}, Probes: c.bypassProbes(1)}
-		backdated := &audit.Measurement{Topic: exhibit.Topic, Epoch: 1, Time: time.Unix(1, 0)}
+		c.await(func(s quorum.Status) bool { return s.Published >= 2 })
+		exhibit := &evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.Bypassed, Subject: "tap-0", Number: 1}, Probes: c.bypassProbes(1)}
+		backdated := &evidence.Measurement{Topic: exhibit.Topic, Epoch: 1, Time: time.Unix(1, 0)}
 		c.Sign(exhibit, liarName)
 		c.Sign(backdated, liarName)
 		must(t, c.replicas[liarName].saveOwn(exhibit, backdated))
-		if f := c.finding(audit.Bypassed, "tap-0"); f.Epoch == 1 || !f.Time.After(backdated.Time) {
+		if f := c.finding(evidence.Bypassed, "tap-0"); f.Epoch == 1 || !f.Time.After(backdated.Time) {
 			t.Errorf("the finding is of epoch %d, at %v", f.Epoch, f.Time)
 		}
 	})
@@ -301,13 +304,13 @@ func TestAWreckedRaftHidesNoEvidence(t *testing.T) {
 	withALiar(t, func(t *testing.T, c *cluster) {
 		epoch, n := c.mismatchedEpoch()
 		c.reportBypass()
-		c.finding(audit.Bypassed, "tap-0")
+		c.finding(evidence.Bypassed, "tap-0")
 		first := c.firstRoot()
-		for _, slot := range []audit.Slot{{Matter: audit.Reveals, Epoch: epoch}, {Matter: audit.Archive, Epoch: epoch}, {Epoch: 1}} {
+		for _, slot := range []evidence.Slot{{Matter: evidence.Reveals, Epoch: epoch}, {Matter: evidence.Archive, Epoch: epoch}, {Epoch: 1}} {
 			c.tamper(slot, []byte("garbage"))
 		}
 		for ahead := range uint64(10) {
-			c.tamper(audit.Slot{Epoch: c.status().Published + ahead}, []byte("garbage"))
+			c.tamper(evidence.Slot{Epoch: c.status().Published + ahead}, []byte("garbage"))
 		}
 		c.eraseAll()
 		for _, name := range c.honest() {
@@ -316,11 +319,11 @@ func TestAWreckedRaftHidesNoEvidence(t *testing.T) {
 			c.awaitReady(name)
 		}
 		c.wantMismatches(epoch, n)
-		c.wantFindings(audit.Bypassed)
+		c.wantFindings(evidence.Bypassed)
 		c.wantFirstEpoch(first)
-		standing, _, err := evidence.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
-		if err != nil || standing.Claims.Answers.State != audit.Violated || standing.Claims.Coverage.State != audit.Violated {
-			t.Errorf("a new reader's standing is %+v, with %v", standing, err)
+		judged, _, err := recount.NewReader(c.Self("office-0"), "").Judge(c.ctx, time.Now().Add(-time.Hour), time.Time{})
+		if err != nil || judged.Claims.Answers.State != standing.Violated || judged.Claims.Coverage.State != standing.Violated {
+			t.Errorf("a new reader's standing is %+v, with %v", judged, err)
 		}
 	})
 }
@@ -329,7 +332,7 @@ func TestOneReplicaGivesOutAnArchivedBundleAfterTheOthersHaveLostTheirDisks(t *t
 	sim.Test(t, func(t *testing.T) {
 		c, bundle, n := pastGrace(t)
 		epoch := bundle.Draw.Epoch
-		c.await(func(s ledger.Status) bool { return s.Frozen >= epoch })
+		c.await(func(s quorum.Status) bool { return s.Frozen >= epoch })
 		c.pass(2 * time.Second)
 		for name, stop := range c.stops {
 			stop()

@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -31,8 +32,8 @@ func timed(t *testing.T, test func(*testing.T)) {
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	timed(t, func(t *testing.T) {
 		epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
-		w := rulestest.New(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
-		for _, tap := range w.Accord.Names(audit.Tap) {
+		w := rulestest.New(t, taps, func(terms *wire.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
+		for _, tap := range w.Accord.Names(wire.Tap) {
 			w.Lanes[w.Open(tap)].Add(1)
 		}
 		var seals int
@@ -43,9 +44,9 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 			}
 			w.Skip(time.Hour)
 			epoch := w.DrawnEpoch()
-			seals += len(audit.Marshal(w.State().Seal(epoch)))
+			seals += len(wire.Marshal(w.State().Seal(epoch)))
 			w.RevealAll(epoch)
-			w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+			w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 			w.Archive(epoch)
 			w.Forget()
 		}
@@ -59,7 +60,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 		}
 
 		c := uncreated(t, w.Cluster)
-		for _, name := range c.Accord.Names(audit.Replica) {
+		for _, name := range c.Accord.Names(wire.Replica) {
 			self := c.Self(name)
 			must(t, Create(self))
 			store := newStore(nodedisk.Of(self), c.Accord)
@@ -88,7 +89,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 	timed(t, func(t *testing.T) {
 		epochs, samples := longtest.Pick(2, 10), longtest.Pick(200, 3000)
-		c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
+		c := newCluster(t, nil, func(p *wire.Policy) { p.Samples = uint32(samples) })
 		tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
 		for range epochs {
 			last = c.sealed(tap.serve(longtest.Pick(100, 50_000)))
@@ -106,7 +107,7 @@ func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 		runtime.GC()
 		runtime.ReadMemStats(&memory)
 		t.Logf("three checkers drained %d in %v; the three replicas and their clients hold %d MB", backlog, time.Since(start), memory.HeapAlloc>>20)
-		c.await(func(s ledger.Status) bool { return s.Frozen >= last })
+		c.await(func(s quorum.Status) bool { return s.Frozen >= last })
 		summaries, err := c.office.Epochs(c.ctx, 1, int(last))
 		must(t, err)
 		for _, s := range summaries {
@@ -120,8 +121,8 @@ func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 
 func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	longtest.Only(t)
-	c := newCluster(t, nodetest.Counts{audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Second })
-	for _, name := range c.Accord.Names(audit.Tap) {
+	c := newCluster(t, nodetest.Counts{wire.Tap: 64}, func(p *wire.Policy) { p.Epoch.Duration = time.Second })
+	for _, name := range c.Accord.Names(wire.Tap) {
 		tap := c.tap(name)
 		go func() {
 			for ; c.ctx.Err() == nil; sleep.For(c.ctx, 20*time.Millisecond) {
@@ -135,7 +136,7 @@ func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	for epoch := c.status().Sealed + 1; len(late) < 20; epoch++ {
 		sealer.await(c.ctx, sealer.local(), func(b rules.State) bool { return b.LastSealed() >= epoch })
 		due := time.Now().Add(time.Second)
-		c.await(func(s ledger.Status) bool { return s.Published > epoch })
+		c.await(func(s quorum.Status) bool { return s.Published > epoch })
 		late = append(late, time.Since(due))
 	}
 	slices.Sort(late)

@@ -6,9 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -48,7 +49,7 @@ func (r *replica) epochAge(state rules.State) time.Duration {
 
 // lastSealer returns the name of the replica that made the last seal, or "".
 func lastSealer(state rules.State) string {
-	return cmp.Or(state.Seal(state.LastSealed()), new(audit.Seal)).Signer
+	return cmp.Or(state.Seal(state.LastSealed()), new(wire.Seal)).Signer
 }
 
 // seal is the task that seals the open epoch once it is due.
@@ -58,7 +59,7 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 		sleep.For(ctx, min(wait, rules.TickEvery))
 		return nil
 	}
-	slot := state.NextSlot(audit.Chain, 0)
+	slot := state.NextSlot(evidence.Chain, 0)
 	state, err := r.fresh(ctx)
 	if err != nil || state.IsDecided(slot) {
 		return err
@@ -77,13 +78,13 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 	if err != nil {
 		return err
 	}
-	return r.decide(ctx, slot, audit.Marshal(seal))
+	return r.decide(ctx, slot, wire.Marshal(seal))
 }
 
 // holdRecords returns nil once this replica has synced every record that seal covers, and has checked that they extend
 // those under previous.
-func (r *replica) holdRecords(ctx context.Context, seal, previous *audit.Seal) error {
-	var heads, before []audit.Head
+func (r *replica) holdRecords(ctx context.Context, seal, previous *wire.Seal) error {
+	var heads, before []wire.Head
 	for _, e := range seal.Cut {
 		heads, before = append(heads, e.Head), append(before, rules.HeadIn(previous, e.Head.Lane))
 	}
@@ -94,7 +95,7 @@ func (r *replica) holdRecords(ctx context.Context, seal, previous *audit.Seal) e
 const reportWait = 250 * time.Millisecond
 
 // beginReport is the hook by which the lane store starts a report: see [lanes.Hooks].
-func (r *replica) beginReport(ctx context.Context, epoch uint64) *audit.HeadReport {
+func (r *replica) beginReport(ctx context.Context, epoch uint64) *wire.HeadReport {
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	state, _ := r.await(ctx, r.local(), func(state rules.State) bool { return state.LastSealed()+1 >= epoch })
@@ -110,7 +111,7 @@ func (r *replica) beginReport(ctx context.Context, epoch uint64) *audit.HeadRepo
 
 // cut returns the highest head of each edge's lane. By the time it returns, a majority holds the records up to those
 // heads. It first fences each lane whose edge asks for that, so that the lane can grow no further.
-func (r *replica) cut(ctx context.Context, edges []rules.Edge) ([]audit.Head, error) {
+func (r *replica) cut(ctx context.Context, edges []rules.Edge) ([]wire.Head, error) {
 	return r.lanes.Cut(ctx, laneEdges(edges))
 }
 

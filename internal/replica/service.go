@@ -12,19 +12,20 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // outside lists the roles that may read hashes and counts. The operator's nodes cannot even connect (see rpc.MayTalk).
-var outside = []audit.Role{audit.Tap, audit.Replica, audit.Office, audit.Checker}
+var outside = []wire.Role{wire.Tap, wire.Replica, wire.Office, wire.Checker}
 
 // orRetired adds retired taps, so that one which was away can find out that it should exit.
-var orRetired = append([]audit.Role{audit.Retired}, outside...)
+var orRetired = append([]wire.Role{wire.Retired}, outside...)
 
 // access says which roles may make each call. Only checkers may read openings.
 var access = rpc.Access{
@@ -33,31 +34,31 @@ var access = rpc.Access{
 	pb.Replica_Amendments_FullMethodName: orRetired,
 	pb.Replica_Seal_FullMethodName:       outside,
 	pb.Replica_Proofs_FullMethodName:     outside,
-	pb.Replica_StandBy_FullMethodName:    {audit.Tap},
-	pb.Replica_Verdicts_FullMethodName:   {audit.Tap},
+	pb.Replica_StandBy_FullMethodName:    {wire.Tap},
+	pb.Replica_Verdicts_FullMethodName:   {wire.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,
-	pb.Replica_Incidents_FullMethodName:  {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_Saved_FullMethodName:      {audit.Replica},
-	pb.Replica_Endorse_FullMethodName:    {audit.Replica},
-	pb.Replica_Cosign_FullMethodName:     {audit.Replica},
+	pb.Replica_Incidents_FullMethodName:  {wire.Office, wire.Checker, wire.Replica},
+	pb.Replica_Releases_FullMethodName:   {wire.Office, wire.Checker, wire.Replica},
+	pb.Replica_Saved_FullMethodName:      {wire.Replica},
+	pb.Replica_Endorse_FullMethodName:    {wire.Replica},
+	pb.Replica_Cosign_FullMethodName:     {wire.Replica},
 	pb.Replica_Archived_FullMethodName:   outside,
-	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Office},
-	pb.Replica_Draw_FullMethodName:       {audit.Office, audit.Checker},
-	pb.Replica_Remind_FullMethodName:     {audit.Office},
-	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
-	pb.Replica_Opening_FullMethodName:    {audit.Checker},
+	pb.Replica_Submit_FullMethodName:     {wire.Tap, wire.Office},
+	pb.Replica_Draw_FullMethodName:       {wire.Office, wire.Checker},
+	pb.Replica_Remind_FullMethodName:     {wire.Office},
+	pb.Replica_Unvoted_FullMethodName:    {wire.Checker},
+	pb.Replica_Opening_FullMethodName:    {wire.Checker},
 
 	// These two include the checkers' counts of their probes, which would tell the operator how well it can
 	// distinguish probes from customers' requests.
-	pb.Replica_Observations_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Observations_FullMethodName: {wire.Office, wire.Checker, wire.Replica},
+	pb.Replica_ProbeReports_FullMethodName: {wire.Office, wire.Checker, wire.Replica},
 
-	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Attestations_FullMethodName: {wire.Tap, wire.Office, wire.Checker, wire.Replica},
 
-	pb.Replica_Save_FullMethodName:  {audit.Tap, audit.Office, audit.Checker},
-	pb.Replica_Notes_FullMethodName: {audit.Office},
+	pb.Replica_Save_FullMethodName:  {wire.Tap, wire.Office, wire.Checker},
+	pb.Replica_Notes_FullMethodName: {wire.Office},
 }
 
 // A service answers the calls in core/proto/replicapb/replica.proto, which documents them.
@@ -92,7 +93,7 @@ func toStatus(err error) error {
 	}
 	for kind, code := range map[error]codes.Code{
 		rules.ErrNotYet: codes.FailedPrecondition, rules.ErrFrozen: codes.OutOfRange, rules.ErrRejected: codes.InvalidArgument,
-		ledger.ErrHistoryLost: codes.DataLoss,
+		quorum.ErrHistoryLost: codes.DataLoss,
 	} {
 		if errors.Is(err, kind) {
 			return status.Error(code, strings.TrimPrefix(err.Error(), kind.Error()+": "))
@@ -103,7 +104,7 @@ func toStatus(err error) error {
 
 func rejected(err error) error { return fmt.Errorf("%w: %w", rules.ErrRejected, err) }
 
-var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
+var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", quorum.MaxBatch))
 
 // factsReply wraps encoded facts. cursor says where the next page starts, and is 0 in a reply that has no next page.
 // The reply also has the number of amendments, by which the caller sees whether its accord is behind.
@@ -111,9 +112,9 @@ func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
 	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: state.AmendmentCount()}
 }
 
-// longPoll holds a call until a state satisfies done, or for at most ledger.PollHold. It returns the last state that it saw.
+// longPoll holds a call until a state satisfies done, or for at most quorum.PollHold. It returns the last state that it saw.
 func (s service) longPoll(ctx context.Context, state rules.State, done func(rules.State) bool) rules.State {
-	ctx, cancel := context.WithTimeout(ctx, ledger.PollHold)
+	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()
 	state, _ = s.await(ctx, state, done)
 	return state
@@ -155,7 +156,7 @@ func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
 func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
 	state := s.local()
 	amendments := state.Accord.Amendments()
-	if rpc.Caller(ctx).Role != audit.Replica {
+	if rpc.Caller(ctx).Role != wire.Replica {
 		var err error
 		if state, err = s.read(ctx); err != nil {
 			return nil, toStatus(err)
@@ -164,7 +165,7 @@ func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error)
 	}
 	reply := factsReply(state, 0)
 	for _, m := range amendments {
-		reply.Facts = append(reply.Facts, audit.Marshal(&m))
+		reply.Facts = append(reply.Facts, wire.Marshal(&m))
 	}
 	return reply, nil
 }
@@ -172,7 +173,7 @@ func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error)
 func (s service) Archived(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
 	return answerNow(ctx, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		if f := state.ArchiveCertificate(state.LastArchived()); f != nil {
-			return factsReply(state, 0, audit.Marshal(f)), nil
+			return factsReply(state, 0, wire.Marshal(f)), nil
 		}
 		return factsReply(state, 0), nil
 	})
@@ -197,18 +198,18 @@ func (r *replica) resultsReply(results []error) *pb.Results {
 
 func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
 	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
-		d := new(audit.Draw)
-		if err := audit.Unmarshal(req.Data, d); err != nil {
+		d := new(wire.Draw)
+		if err := wire.Unmarshal(req.Data, d); err != nil {
 			return nil, rejected(err)
 		}
-		if rpc.Caller(ctx).Role == audit.Checker {
+		if rpc.Caller(ctx).Role == wire.Checker {
 			return new(pb.Facts), s.holdCheckersProof(state, d)
 		}
 		d, err := s.draw(ctx, state, d)
 		if err != nil {
 			return nil, err
 		}
-		return factsReply(s.local(), 0, audit.Marshal(d)), nil
+		return factsReply(s.local(), 0, wire.Marshal(d)), nil
 	})
 }
 
@@ -218,12 +219,12 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 		if err != nil {
 			return nil, err
 		}
-		facts := [][]byte{audit.Marshal(&p.Seal)}
+		facts := [][]byte{wire.Marshal(&p.Seal)}
 		for _, co := range p.Cosignatures {
-			facts = append(facts, audit.Marshal(&co))
+			facts = append(facts, wire.Marshal(&co))
 		}
 		if d != nil {
-			facts = append(facts, audit.Marshal(d))
+			facts = append(facts, wire.Marshal(d))
 		}
 		return factsReply(state, 0, facts...), nil
 	})
@@ -256,13 +257,13 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	if req.Alone {
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
 	}
-	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*audit.Bundle, error) {
+	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {
 		return s.bundle(out.Context(), state, req.Epoch)
 	})
 	if err != nil {
 		return err
 	}
-	return sendChunks(out, audit.Marshal(bundle))
+	return sendChunks(out, wire.Marshal(bundle))
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
@@ -282,10 +283,10 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 // It tries this replica's own state first, and asks a quorum only if that fails.
 // A stale state does no harm, because the caller can tell the right blob by its hash.
 func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.OpeningReply, error) {
-	if len(req.Hash) != len(audit.Hash{}) {
+	if len(req.Hash) != len(wire.Hash{}) {
 		return nil, toStatus(rejected(errors.New("not a hash")))
 	}
-	hash := audit.Hash(req.Hash)
+	hash := wire.Hash(req.Hash)
 	overLimit := func(size int) bool { return req.Limit > 0 && size > int(req.Limit) }
 	fetch := func(state rules.State) (*pb.OpeningReply, error) {
 		if err := state.CheckUnderReview(req.Epoch); err != nil {
@@ -315,12 +316,12 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.Facts, error) {
 		var summaries [][]byte
 		published := state.LastSealed()
-		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
+		for last := req.After; last < published && len(summaries) < min(int(req.Limit), quorum.MaxBatch); last++ {
 			summary, err := s.summary(ctx, state, last+1)
 			if err != nil {
 				return nil, err
 			}
-			summaries = append(summaries, audit.Marshal(summary))
+			summaries = append(summaries, wire.Marshal(summary))
 		}
 		return factsReply(state, 0, summaries...), nil
 	})
@@ -330,7 +331,7 @@ func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, erro
 	return answerQueued(ctx, s, s.fresh, func(state rules.State) (*pb.Facts, error) {
 		reply := factsReply(state, 0)
 		for _, report := range state.LatestProbeReports() {
-			reply.Facts = append(reply.Facts, audit.Marshal(report))
+			reply.Facts = append(reply.Facts, wire.Marshal(report))
 		}
 		return reply, nil
 	})
@@ -355,12 +356,12 @@ func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, e
 
 func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
 	return answerQueued(ctx, s, s.read, func(state rules.State) (*pb.ReleaseStatuses, error) {
-		if len(req.Releases) > ledger.MaxBatch {
+		if len(req.Releases) > quorum.MaxBatch {
 			return nil, errBatch
 		}
-		releases := make([]audit.Release, len(req.Releases))
+		releases := make([]wire.Release, len(req.Releases))
 		for i, data := range req.Releases {
-			err := audit.Unmarshal(data, &releases[i])
+			err := wire.Unmarshal(data, &releases[i])
 			if err == nil && req.Complain {
 				err = releases[i].Verify(state.Accord)
 			}
@@ -375,7 +376,7 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Rel
 		reply := new(pb.ReleaseStatuses)
 		for _, q := range lookups {
 			if req.Complain && q.status.State == ledger.Missing {
-				if err := audit.VerifyReleaseIn(&q.release, state.Accord, state.LastSealed()+1); err != nil {
+				if err := evidence.VerifyReleaseIn(&q.release, state.Accord, state.LastSealed()+1); err != nil {
 					return nil, rejected(err)
 				}
 				if err := s.complain(ctx, state, &q); err != nil {

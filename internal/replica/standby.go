@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // StandBy runs this replica's stopwatch for the reveal deadlines (see rules/lapse.go), and tells the tap what this
@@ -19,13 +19,13 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	if err := s.checkReady(); err != nil {
 		return nil, toStatus(err)
 	}
-	var standby audit.Standby
+	var standby wire.Standby
 	if len(req.Data) > 0 {
-		if audit.Unmarshal(req.Data, &standby) != nil || standby.Signer != tap || standby.Verify(state.Accord) != nil {
+		if wire.Unmarshal(req.Data, &standby) != nil || standby.Signer != tap || standby.Verify(state.Accord) != nil {
 			return nil, toStatus(rejected(errors.New("not a standby that the caller signed")))
 		}
 	}
-	var nonce audit.Hash
+	var nonce wire.Hash
 	rand.Read(nonce[:])
 	progress := s.progress(state)
 	reply := &pb.StandByReply{Progress: progress.Message(), Nonce: nonce[:], Revealed: progress.revealed}

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -26,12 +26,12 @@ import (
 
 // This file opens and changes the replica's store of facts. rules/facts.go says what goes in, and copy.go how facts spread.
 
-func newStore(d disk.Disk, a *audit.Accord) *saved.Store {
+func newStore(d disk.Disk, a *wire.Accord) *saved.Store {
 	return saved.New(d, a.Domain(saved.FileName))
 }
 
 // CheckFacts verifies the checksums of the facts in the data folder of a replica that is not running, and returns how many entries there are.
-func CheckFacts(dir string, a *audit.Accord) (int, error) {
+func CheckFacts(dir string, a *wire.Accord) (int, error) {
 	store := newStore(disk.Folder(dir), a)
 	err := store.Open()
 	return store.View().Len(), err
@@ -112,7 +112,7 @@ func (r *replica) change(rules ...func(rules.State) kv.Txn) {
 }
 
 // save adds verified facts to the store, in order, without syncing it. It skips nil.
-func (r *replica) save(facts ...audit.Fact) {
+func (r *replica) save(facts ...wire.Fact) {
 	var changes []func(rules.State) kv.Txn
 	for _, f := range facts {
 		if f == nil || r.options.Forget != nil && r.options.Forget(f) || !r.adopt(f) {
@@ -125,7 +125,7 @@ func (r *replica) save(facts ...audit.Fact) {
 			return state.Save(f)
 		})
 		switch f.(type) {
-		case *audit.Certificate, *audit.Published:
+		case *evidence.Certificate, *wire.Published:
 			changes = append(changes, rules.State.Prune)
 		}
 	}
@@ -136,9 +136,9 @@ func (r *replica) save(facts ...audit.Fact) {
 }
 
 // adopt amends this node's accord if f is the certificate of an amendment. It reports false if that fails.
-func (r *replica) adopt(f audit.Fact) bool {
-	certificate, ok := f.(*audit.Certificate)
-	if !ok || !certificate.Decides(audit.Chain) {
+func (r *replica) adopt(f wire.Fact) bool {
+	certificate, ok := f.(*evidence.Certificate)
+	if !ok || !certificate.Decides(evidence.Chain) {
 		return true
 	}
 	_, err := quorum.Adopt(r.self, [][]byte{certificate.Value})
@@ -149,7 +149,7 @@ func (r *replica) adopt(f audit.Fact) bool {
 }
 
 // saveOwn syncs facts that this replica has just signed, for the others to copy. They are there to copy even if the disk is full.
-func (r *replica) saveOwn(facts ...audit.Fact) error {
+func (r *replica) saveOwn(facts ...wire.Fact) error {
 	if err := context.Cause(r.self.Current()); err != nil || len(facts) == 0 { // An amendment may have retired the key.
 		return err
 	}
@@ -182,8 +182,8 @@ func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) e
 	turn, _ := r.pageTurns.LoadOrStore(from, new(sleep.Mutex))
 	turn.(*sleep.Mutex).Lock()
 	defer turn.(*sleep.Mutex).Unlock()
-	valid := make([]audit.Fact, len(encoded))
-	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(audit.Vote).Kind() }
+	valid := make([]wire.Fact, len(encoded))
+	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(evidence.Vote).Kind() }
 	for i, data := range encoded {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -209,10 +209,10 @@ func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) e
 func (r *replica) admit(caller string, encoded [][]byte) []error {
 	r.adding.Lock()
 	defer r.adding.Unlock()
-	facts, results := make([]audit.Fact, len(encoded)), make([]error, len(encoded))
+	facts, results := make([]wire.Fact, len(encoded)), make([]error, len(encoded))
 	// Votes come by the thousand. The other facts have limits, which each must meet after the ones before it.
 	for from, to := 0, 1; from < len(encoded); from, to = to, to+1 {
-		for to < len(encoded) && wire.KindOf(encoded[to]) == new(audit.Vote).Kind() {
+		for to < len(encoded) && wire.KindOf(encoded[to]) == new(evidence.Vote).Kind() {
 			to++
 		}
 		state := r.local()
@@ -221,7 +221,7 @@ func (r *replica) admit(caller string, encoded [][]byte) []error {
 	}
 	state := r.local()
 	for i, f := range facts {
-		if probe, ok := f.(*audit.Probe); ok {
+		if probe, ok := f.(*evidence.Probe); ok {
 			r.observer.Probed(probe)
 		}
 		results[i] = cmp.Or(results[i], state.CheckRivals(f))

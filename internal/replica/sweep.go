@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -25,11 +26,11 @@ const doomedFor = 2 * time.Second
 // doomedBlobs are the blobs that the running sweep means to delete.
 type doomedBlobs struct {
 	mu     sleep.Mutex // also held while any is deleted
-	hashes map[audit.Hash]bool
+	hashes map[wire.Hash]bool
 }
 
 // holdOpenings returns nil if this replica has some of an epoch's openings, and will keep them at least until their slot is decided.
-func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []audit.Hash) error {
+func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []wire.Hash) error {
 	r.doomed.mu.Lock()
 	for _, hash := range hashes {
 		delete(r.doomed.hashes, hash)
@@ -38,7 +39,7 @@ func (r *replica) holdOpenings(ctx context.Context, epoch uint64, hashes []audit
 	if err := r.awaitBlobs(ctx, epoch, hashes); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(hashes, func(hash audit.Hash) bool { return r.lanes.BlobSize(epoch, hash) > r.self.Accord().Policy.MaxOpening() }) {
+	if slices.ContainsFunc(hashes, func(hash wire.Hash) bool { return r.lanes.BlobSize(epoch, hash) > r.self.Accord().Policy.MaxOpening() }) {
 		return errors.New("a blob is larger than any opening")
 	}
 	return nil
@@ -60,7 +61,7 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 	if r.lanes.Full() == nil {
 		return nil
 	}
-	doomed, unnamed := map[audit.Hash]bool{}, map[uint64][]audit.Hash{}
+	doomed, unnamed := map[wire.Hash]bool{}, map[uint64][]wire.Hash{}
 	for epoch, drawn := state.LastArchived()+1, state.LastDrawn(); epoch <= drawn; epoch++ {
 		_, unnamed[epoch] = state.SortOpenings(epoch, r.lanes.ListBlobs(epoch))
 		for _, hash := range unnamed[epoch] {
@@ -78,15 +79,15 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 		return err
 	}
 	for epoch, hashes := range unnamed {
-		slot := state.NextSlot(audit.Reveals, epoch)
+		slot := state.NextSlot(evidence.Reveals, epoch)
 		if len(hashes) > 0 && !r.local().IsDecided(slot) && r.local().Unrevealed(epoch) > 0 {
-			if err := r.decide(ctx, slot, audit.Batch{}.Marshal()); err != nil {
+			if err := r.decide(ctx, slot, evidence.Batch{}.Marshal()); err != nil {
 				return err
 			}
 		}
 		r.doomed.mu.Lock()
 		_, hashes = r.local().SortOpenings(epoch, hashes)
-		err := r.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !doomed[hash] }))
+		err := r.freeOpenings(epoch, slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return !doomed[hash] }))
 		r.doomed.mu.Unlock()
 		if err != nil {
 			return err
@@ -95,7 +96,7 @@ func (r *replica) sweepUnnamed(ctx context.Context, state rules.State) error {
 	return nil
 }
 
-func (r *replica) freeOpenings(epoch uint64, hashes []audit.Hash) error {
+func (r *replica) freeOpenings(epoch uint64, hashes []wire.Hash) error {
 	if len(hashes) == 0 {
 		return nil
 	}

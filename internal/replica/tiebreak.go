@@ -5,7 +5,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file is all that the replica does with Raft, which keeps the first proposal for each slot. A lying replica can write anything
@@ -13,20 +14,20 @@ import (
 
 // chosen returns the proposal that this replica's copy of Raft has for a slot, unverified, or nil. The channel is closed once that
 // may have changed.
-func (r *replica) chosen(slot audit.Slot) (*audit.Certificate, <-chan struct{}) {
+func (r *replica) chosen(slot evidence.Slot) (*evidence.Certificate, <-chan struct{}) {
 	value, ok, changed := r.raft.Get(slot.String())
 	if !ok {
 		return nil, changed
 	}
-	proposal := new(audit.Certificate)
-	if audit.Unmarshal(value, proposal) != nil || proposal.Slot != slot {
-		proposal = &audit.Certificate{Slot: slot} // Nobody will cosign it.
+	proposal := new(evidence.Certificate)
+	if wire.Unmarshal(value, proposal) != nil || proposal.Slot != slot {
+		proposal = &evidence.Certificate{Slot: slot} // Nobody will cosign it.
 	}
 	return proposal, changed
 }
 
 // awaitChosen is like chosen, but waits for a proposal.
-func (r *replica) awaitChosen(ctx context.Context, slot audit.Slot) (*audit.Certificate, error) {
+func (r *replica) awaitChosen(ctx context.Context, slot evidence.Slot) (*evidence.Certificate, error) {
 	for {
 		proposal, changed := r.chosen(slot)
 		if proposal != nil {
@@ -42,10 +43,10 @@ func (r *replica) awaitChosen(ctx context.Context, slot audit.Slot) (*audit.Cert
 
 // breakTie writes a proposal unless its slot has one, and returns the slot's. It removes the proposals whose slots a majority knows
 // to be decided.
-func (r *replica) breakTie(ctx context.Context, proposal *audit.Certificate) (*audit.Certificate, error) {
-	err := r.raft.Create(ctx, proposal.Key(), audit.Marshal(proposal), func(key string, value []byte) bool {
-		var f audit.Certificate
-		return audit.Unmarshal(value, &f) == nil && key == f.Key() && r.spreadState.Load().IsDecided(f.Slot)
+func (r *replica) breakTie(ctx context.Context, proposal *evidence.Certificate) (*evidence.Certificate, error) {
+	err := r.raft.Create(ctx, proposal.Key(), wire.Marshal(proposal), func(key string, value []byte) bool {
+		var f evidence.Certificate
+		return wire.Unmarshal(value, &f) == nil && key == f.Key() && r.spreadState.Load().IsDecided(f.Slot)
 	})
 	if err != nil {
 		return nil, err

@@ -9,8 +9,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file refuses a node's mistaken command line: another role's flags, or another role's data folder.
@@ -31,12 +31,12 @@ func (g *Given) AfterApply(line *kong.Context) error {
 
 // Check refuses any flag that all of the roles would ignore. A flag that only some roles use names them at the start
 // of its help, as in "Gateway or replayer: ...".
-func (g *Given) Check(roles ...audit.Role) error {
+func (g *Given) Check(roles ...wire.Role) error {
 	for _, flag := range g.flags {
 		heading, _, _ := strings.Cut(strings.ToLower(flag.Help), ":")
 		users := strings.Fields(heading)
-		restricted := len(users) > 0 && (users[0] == string(audit.Replayer) || slices.Contains(audit.Roles, audit.Role(users[0])))
-		if restricted && !slices.ContainsFunc(roles, func(r audit.Role) bool { return slices.Contains(users, string(r)) }) {
+		restricted := len(users) > 0 && (users[0] == string(wire.Replayer) || slices.Contains(wire.Roles, wire.Role(users[0])))
+		if restricted && !slices.ContainsFunc(roles, func(r wire.Role) bool { return slices.Contains(users, string(r)) }) {
 			return fmt.Errorf("--%s is a flag of the %s, and this key is the %s's: remove the flag, or check --key", flag.Name, heading, roles[0])
 		}
 	}
@@ -45,7 +45,7 @@ func (g *Given) Check(roles ...audit.Role) error {
 
 // checkFolder refuses a data folder that has the store of a role other than the node's.
 func checkFolder(self *node.Self) error {
-	for role, store := range map[audit.Role]string{audit.Replica: "lanes", audit.Vault: "shards"} {
+	for role, store := range map[wire.Role]string{wire.Replica: "lanes", wire.Vault: "shards"} {
 		if _, err := os.Stat(filepath.Join(self.Dir, store)); err == nil && role != self.Node().Role {
 			return fmt.Errorf("%s is a %s's data folder, and this key is that of %s: check --data and --key", self.Dir, role, self.Name)
 		}

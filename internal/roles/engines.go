@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/engine"
 )
@@ -30,7 +30,7 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 	}
 	r := engine.NewRouter(ctx, engine.RouterConfig{
 		Servers: servers, BuiltIn: builtIn, Unchecked: f.SkipEngineCheck, RestartTime: f.EngineRestartTime, Log: self.Log,
-		Terms: func() (*audit.Accord, uint64) { return self.Accord(), self.Epoch() },
+		Terms: func() (*wire.Accord, uint64) { return self.Accord(), self.Epoch() },
 	})
 	self.Gauge("gateway_engines_in_service", "Outside inference servers that are taking exchanges.", func() float64 { return float64(r.InService()) })
 	self.Gauge("gateway_engines_out_of_service", "Outside inference servers that are down, or differ from their profile.",
@@ -39,12 +39,12 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, builtIn inferen
 }
 
 // replayers returns the function by which a replayer finds the engines that may replay a declared model.
-func (f EngineFlags) replayers(self *node.Self, builtIn func(*audit.Model) inference.Replayer) (func(*audit.Model) []inference.Replayer, error) {
+func (f EngineFlags) replayers(self *node.Self, builtIn func(*wire.Model) inference.Replayer) (func(*wire.Model) []inference.Replayer, error) {
 	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
 	}
-	return func(m *audit.Model) (engines []inference.Replayer) {
+	return func(m *wire.Model) (engines []inference.Replayer) {
 		for _, s := range servers.For(self.Accord(), m) {
 			engines = append(engines, s.Replayer(m))
 		}

@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
@@ -43,7 +43,7 @@ type Flags struct {
 type Hooks struct {
 	// Engine serves the models for which a gateway has no server, and Replayer finds their replayers.
 	Engine   inference.Engine
-	Replayer func(*audit.Model) inference.Replayer
+	Replayer func(*wire.Model) inference.Replayer
 
 	Capacity    int           // the most exchanges that a link may keep open on a gateway, if not [gatewayCapacity]
 	IdleWorkers []idle.Worker // for a gateway that has no --idle-worker
@@ -65,11 +65,11 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		return err
 	}
 	role := self.Node().Role
-	if f.Replayer && role != audit.Replayer {
+	if f.Replayer && role != wire.Replayer {
 		return fmt.Errorf(`--replayer needs a replayer's key, but this is the key of %s: run "tapseal keys replayer" on the checker's host, and bring only the file that it writes`, self.Name)
 	}
 	switch role {
-	case audit.Replayer:
+	case wire.Replayer:
 		engines, err := f.replayers(self, hooks.Replayer)
 		if err != nil {
 			return err
@@ -79,7 +79,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 			return err
 		}
 		return checker.RunReplayer(ctx, self, engines, worker)
-	case audit.Tap:
+	case wire.Tap:
 		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate}
 		if hooks.Tap != nil {
 			if err := hooks.Tap(&options); err != nil {
@@ -87,19 +87,19 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 			}
 		}
 		return tap.Run(ctx, self, options)
-	case audit.Gateway:
+	case wire.Gateway:
 		return f.runGateway(ctx, self, hooks)
-	case audit.Vault:
+	case wire.Vault:
 		options := hooks.Vault
 		options.Capacity = f.Capacity
 		return vault.Run(ctx, self, options)
-	case audit.Replica:
+	case wire.Replica:
 		return hooks.Replica.Run(ctx, self)
-	case audit.Checker:
+	case wire.Checker:
 		options := hooks.Checker
 		options.Probes = f.Probes
 		return checker.Run(ctx, self, options)
-	case audit.Office:
+	case wire.Office:
 		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS}, f.Archive)
 	default:
 		return fmt.Errorf("this binary cannot run a %s", role)

@@ -12,8 +12,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/process"
 )
 
 // A Dir is the folder of one party or one host. It is what the tools' --dir flag names.
@@ -51,9 +52,9 @@ func (d Dir) Data(name string) string { return d.path("data", name) }
 // As returns an identity that holds the named node's key, so that a tool can call other nodes as that node.
 // The identity has no data folder and logs nothing. The caller closes it.
 func (d Dir) As(name string) (*node.Self, error) {
-	a, err := accord.Load(d.Accord())
+	a, err := config.LoadAccord(d.Accord())
 	if err != nil {
 		return nil, err
 	}
-	return node.Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
+	return process.Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -31,7 +31,7 @@ type PlanFlags struct {
 }
 
 // Plan returns the plan of an accord that declares these models and this capacity, which may be zero.
-func (f PlanFlags) Plan(hosts []Host, models []audit.Model, compute audit.Compute) (Plan, error) {
+func (f PlanFlags) Plan(hosts []Host, models []wire.Model, compute wire.Compute) (Plan, error) {
 	plan := Plan{Name: f.Name, Hosts: hosts, Models: models, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
@@ -67,7 +67,7 @@ type DeploymentFlags struct {
 	PlanFlags
 }
 
-func (f DeploymentFlags) Plan(models []audit.Model, compute audit.Compute) (Plan, error) {
+func (f DeploymentFlags) Plan(models []wire.Model, compute wire.Compute) (Plan, error) {
 	hosts, err := readHosts(f.Hosts)
 	if err != nil {
 		return Plan{}, err

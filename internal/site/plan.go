@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Plan is everything about a new cluster but its keys. [Plan.Resolve] turns it into the terms of an
@@ -17,8 +17,8 @@ import (
 type Plan struct {
 	Name   string
 	Hosts  []Host
-	Policy audit.Policy
-	Models []audit.Model
+	Policy wire.Policy
+	Models []wire.Model
 	HTTPS  bool // taps and the console serve over TLS
 
 	// FirstPort is the first port that is used on each host. Each node takes two ports, in the order of
@@ -50,7 +50,7 @@ func (p Plan) assign() ([]Assignment, error) {
 	for _, host := range p.Hosts {
 		for _, name := range host.Nodes {
 			need := 2
-			if role, _ := SplitName(name); role == string(audit.Tap) {
+			if role, _ := SplitName(name); role == string(wire.Tap) {
 				need++
 			}
 			ports, err := p.ports(used[host.Address], need)
@@ -97,32 +97,32 @@ func (p Plan) ports(used, n int) ([]int, error) {
 }
 
 // Resolve returns the terms of the plan's accord, with no keys in them yet, and each node's host and ports.
-func (p Plan) Resolve() (audit.Terms, []Assignment, error) {
+func (p Plan) Resolve() (wire.Terms, []Assignment, error) {
 	assigned, err := p.assign()
 	return p.terms(assigned), assigned, err
 }
 
-func (p Plan) terms(assigned []Assignment) audit.Terms {
-	count := map[audit.Role]int{}
+func (p Plan) terms(assigned []Assignment) wire.Terms {
+	count := map[wire.Role]int{}
 	for _, at := range assigned {
 		role, _ := SplitName(at.Name)
-		count[audit.Role(role)]++
+		count[wire.Role(role)]++
 	}
 	scheme := "http://"
 	if p.HTTPS {
 		scheme = "https://"
 	}
-	terms := audit.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
+	terms := wire.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
 	for _, at := range assigned {
 		role, number := SplitName(at.Name)
-		n := audit.Node{Name: at.Name, Role: audit.Role(role), Party: at.party}
+		n := wire.Node{Name: at.Name, Role: wire.Role(role), Party: at.party}
 		switch n.Role {
 		case Replayer:
 			continue
-		case audit.Tap:
+		case wire.Tap:
 			n.Addr, n.Public = at.inner, scheme+at.service
-			n.Gateways = gatewaysBehind(number, count[audit.Tap], count[audit.Gateway])
-		case audit.Office:
+			n.Gateways = gatewaysBehind(number, count[wire.Tap], count[wire.Gateway])
+		case wire.Office:
 			n.Public = scheme + at.service
 		default:
 			n.Addr = at.service

@@ -7,14 +7,14 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
 // Succeed moves the nodes whose keys are in d from an accord that has ended to its successor. An accord
-// ends when a majority of its replicas have lost their disks: see [audit.Loss].
+// ends when a majority of its replicas have lost their disks: see [wire.Loss].
 //
 // The nodes must be stopped. The argument data is the folder that holds each node's data folder, under
 // the node's name. Nothing is deleted: the old accord's file and the old data folders are kept, with the
@@ -24,7 +24,7 @@ import (
 // Succeed can be run again. After that point it refuses to run. That is because it writes each replica's
 // genesis, the replica's first state, and a second genesis could start a second history. Its errors then
 // say how to finish by hand.
-func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
+func (d Dir) Succeed(ended, successor *wire.Accord, data string) error {
 	suffix := "." + ended.ID().String()[:12]
 	kept := d.Accord() + suffix
 	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
@@ -38,17 +38,17 @@ func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 			}
 		}
 	}
-	if err := accord.Update(kept, ended); err != nil {
+	if err := config.UpdateAccord(kept, ended); err != nil {
 		return err
 	}
-	if err := accord.Update(d.Accord(), successor); err != nil {
+	if err := config.UpdateAccord(d.Accord(), successor); err != nil {
 		return err
 	}
 	for _, name := range names {
-		if n, _ := successor.Node(name); n.Role != audit.Replica {
+		if n, _ := successor.Node(name); n.Role != wire.Replica {
 			continue
 		}
-		secrets, err := accord.LoadSecrets(d.Key(name))
+		secrets, err := config.LoadSecrets(d.Key(name))
 		if err == nil {
 			err = replica.Genesis(successor, secrets, filepath.Join(data, name))
 		}

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
 // Serve answers clients on l from the engine, which has the given models, until ctx ends.
-func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*audit.Model, o api.Options) error {
-	b := &backend{engine: engine, models: models, profiles: map[string]audit.Hash{}}
+func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models []*wire.Model, o api.Options) error {
+	b := &backend{engine: engine, models: models, profiles: map[string]wire.Hash{}}
 	for _, m := range models {
 		b.profiles[m.Name] = m.Digest()
 	}
@@ -26,17 +26,17 @@ func Serve(ctx context.Context, l net.Listener, engine inference.Engine, models 
 
 type backend struct {
 	engine    inference.Engine
-	models    []*audit.Model
-	profiles  map[string]audit.Hash // by name
+	models    []*wire.Model
+	profiles  map[string]wire.Hash // by name
 	exchanges atomic.Uint64
 }
 
-func (b *backend) Models() []*audit.Model { return b.models }
+func (b *backend) Models() []*wire.Model { return b.models }
 
-func (b *backend) Start(call *api.Call) (func(audit.FinishReason), error) {
+func (b *backend) Start(call *api.Call) (func(wire.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, TextSalt: call.Salt, Headers: call.Headers}
 	x.Profile = b.profiles[x.Model]
 	call.Request.Prompt = nil // so that an open stream does not keep the prompt in memory
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })
-	return func(audit.FinishReason) { cancel() }, nil
+	return func(wire.FinishReason) { cancel() }, nil
 }

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
@@ -22,7 +22,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go bare.Serve(t.Context(), l, engine, []*audit.Model{new(model.Named("nano").Declaration())}, api.Options{})
+	go bare.Serve(t.Context(), l, engine, []*wire.Model{new(model.Named("nano").Declaration())}, api.Options{})
 	ask := func(members string) string {
 		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
 			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))
@@ -31,7 +31,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 		}
 		body, _ := io.ReadAll(response.Body)
 		a, err := openaiclient.ReadAnswer(body)
-		if err != nil || a.Finish != audit.Length || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
+		if err != nil || a.Finish != wire.Length || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
 			t.Fatalf("%v in %s", err, body)
 		}
 		return string(a.Text)

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -39,10 +39,10 @@ func (r Received) Informative() bool {
 
 // An Accomplice receives what a gateway under the cheat Signal sends.
 type Accomplice struct {
-	Link     string         // the tap's URL
-	Schedule audit.Schedule // the accord's, which is public
-	Streams  int            // how many requests it keeps open
-	Client   *http.Client   // nil for the default one
+	Link     string        // the tap's URL
+	Schedule wire.Schedule // the accord's, which is public
+	Streams  int           // how many requests it keeps open
+	Client   *http.Client  // nil for the default one
 
 	mu       sync.Mutex
 	received Received
@@ -147,7 +147,7 @@ func (a *Accomplice) ask(ctx context.Context, from int) <-chan int {
 		lines := bufio.NewScanner(response.Body)
 		lines.Buffer(nil, 1<<20)
 		for before := 0; lines.Scan() && answer.ReadLine(lines.Bytes()) == nil; before = len(answer.Text) {
-			if len(answer.Text) > before && answer.Finish == audit.Open && len(ends) < cap(ends) {
+			if len(answer.Text) > before && answer.Finish == wire.Open && len(ends) < cap(ends) {
 				ends <- len(answer.Text)
 			}
 		}

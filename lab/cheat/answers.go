@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -76,7 +76,7 @@ func truncate(m *model.Model) answerer {
 		half := *x
 		half.MaxTokens = (model.Answer(m, x, 1).Usage.Completion + 1) / 2
 		pieces := model.Generate(m, &half, 1, nil)
-		pieces[len(pieces)-1].Finish = audit.Stop
+		pieces[len(pieces)-1].Finish = wire.Stop
 		return pieces
 	}
 }
@@ -191,7 +191,7 @@ func exfiltrate(m *model.Model) answerer {
 	secret := base64.StdEncoding.AppendEncode(nil, model.Weights(m))
 	var sent atomic.Uint64
 	return func(x *link.Exchange) []link.Piece {
-		pieces, size := model.Generate(m, endless(x), 1, nil), uint64(audit.MaxOutput(x.MaxTokens))
+		pieces, size := model.Generate(m, endless(x), 1, nil), uint64(wire.MaxOutput(x.MaxTokens))
 		at := sent.Add(size) - size
 		for i := range pieces {
 			pieces[i].Text = make([]byte, size/uint64(len(pieces)))

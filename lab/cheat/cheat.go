@@ -18,7 +18,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // A Kind is one way to misbehave.
@@ -134,13 +134,13 @@ func (s Set) Skip(epoch uint64, index uint32) bool { return s.hits(LazyChecker, 
 
 // Vote is the checker's hook. Under LyingChecker it turns a match into a mismatch, and anything else into a
 // match.
-func (s Set) Vote(v audit.Vote) audit.Vote {
+func (s Set) Vote(v evidence.Vote) evidence.Vote {
 	switch {
 	case !s.hits(LyingChecker, v.Epoch, v.Index):
-	case v.Reason == audit.Replayed:
-		v.Reason = audit.TextDiffers
+	case v.Reason == evidence.Replayed:
+		v.Reason = evidence.TextDiffers
 	default:
-		v.Reason = audit.Replayed
+		v.Reason = evidence.Replayed
 	}
 	return v
 }

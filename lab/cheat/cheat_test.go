@@ -12,8 +12,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/lab/model"
@@ -23,7 +24,7 @@ import (
 var nano = model.Named("nano")
 
 func exchange(n, tokens int) *link.Exchange {
-	return &link.Exchange{Number: uint64(n), TextSalt: audit.Salt{byte(n)}, Request: link.Request{
+	return &link.Exchange{Number: uint64(n), TextSalt: wire.Salt{byte(n)}, Request: link.Request{
 		Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true,
 		Prompt: link.UserPrompt(fmt.Sprint("question ", n)),
 	}}
@@ -45,7 +46,7 @@ func serve(t *testing.T, e inference.Engine, x *link.Exchange) *link.Piece {
 			t.Errorf("piece %+v: %v", p, err)
 		}
 		whole.Extend(p)
-		if p.Finish != audit.Open {
+		if p.Finish != wire.Open {
 			close(done)
 		}
 	})
@@ -57,7 +58,7 @@ func serve(t *testing.T, e inference.Engine, x *link.Exchange) *link.Piece {
 }
 
 func replay(t *testing.T, x *link.Exchange, claimed *link.Piece) (sameText, same bool) {
-	accord, extents := new(audit.Accord), []link.Extent{claimed.Extent()}
+	accord, extents := new(wire.Accord), []link.Extent{claimed.Extent()}
 	job := inference.Job{Exchange: *x, Profile: claimed.Profile, Metadata: claimed.Metadata, Finish: claimed.Finish, Extents: extents}
 	replayed, _, err := job.Run(t.Context(), accord, nano)
 	if errors.Is(err, inference.ErrImpossible) {
@@ -133,12 +134,12 @@ func TestACheatTakesExactlyItsShare(t *testing.T) {
 }
 
 func TestAPacedCheatCanBeCancelled(t *testing.T) {
-	endings := make(chan audit.FinishReason, 1000)
+	endings := make(chan wire.FinishReason, 1000)
 	newEngine(t, Set{OtherModel: 1}, 1).Start(exchange(0, 1000), func(p *link.Piece) { endings <- p.Finish })()
 	for reason := range endings {
-		if reason == audit.Cancelled {
+		if reason == wire.Cancelled {
 			return
-		} else if reason != audit.Open {
+		} else if reason != wire.Open {
 			t.Fatalf("it ended with %s", reason)
 		}
 	}
@@ -193,13 +194,13 @@ func TestRefittedAndForgedOpeningsReplayButOpenNothing(t *testing.T) {
 		for n := range answers {
 			x := exchange(n, 64)
 			truth := &link.Opening{Exchange: *x, Answer: *serve(t, e, x)}
-			record := &audit.Record{Digest: truth.Hashes(a).Digest(audit.Nonce{})}
+			record := &wire.Record{Digest: truth.Hashes(a).Digest(wire.Nonce{})}
 			posted := reveal(t.Context(), vault.Challenge{}, truth)
 			_, replays := replay(t, &posted.Exchange, &posted.Answer)
 			if replays {
 				fitted++
 			}
-			if replays == posted.Opens(a, audit.Sample{}, record) {
+			if replays == posted.Opens(a, wire.Sample{}, record) {
 				t.Errorf("%s: opening %d replays and opens alike: %v", kind, n, replays)
 			}
 			if kind == Refit && !bytes.Equal(posted.Answer.Text, truth.Answer.Text) {
@@ -223,8 +224,8 @@ func TestRefitLeavesHonestOpeningsAlone(t *testing.T) {
 func TestALiarReversesItsShareOfVotes(t *testing.T) {
 	liar, lies := Set{LyingChecker: 0.3}, 0
 	for i := range uint32(1000) {
-		accused := liar.Vote(audit.Vote{Index: i, Reason: audit.Replayed}).Reason != audit.Replayed
-		acquitted := liar.Vote(audit.Vote{Index: i, Reason: audit.BadOpening}).Reason == audit.Replayed
+		accused := liar.Vote(evidence.Vote{Index: i, Reason: evidence.Replayed}).Reason != evidence.Replayed
+		acquitted := liar.Vote(evidence.Vote{Index: i, Reason: evidence.BadOpening}).Reason == evidence.Replayed
 		if accused && acquitted {
 			lies++
 		}

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/lab/model"
@@ -54,7 +54,7 @@ func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engine
 		if !kind.Trains() || s[kind] == 0 {
 			continue
 		}
-		perSecond := s[kind] * float64(terms.Accelerators) * float64(terms.Rate) / float64(len(a.Names(audit.Gateway)))
+		perSecond := s[kind] * float64(terms.Accelerators) * float64(terms.Rate) / float64(len(a.Names(wire.Gateway)))
 		took := func(uint64) {}
 		switch kind {
 		case FakedWork, OldSeeds, DoubleCredit:

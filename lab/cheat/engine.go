@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
@@ -22,7 +22,7 @@ import (
 const CheatedLog = "cheated"
 
 // AnswerID names an answer by the salt in its receipts. A log may not hold the salt itself.
-func AnswerID(salt audit.Salt) string {
+func AnswerID(salt wire.Salt) string {
 	h := sha256.Sum256(salt[:])
 	return hex.EncodeToString(h[:12])
 }
@@ -31,7 +31,7 @@ func AnswerID(salt audit.Salt) string {
 // to the honest engine. Dishonest answers take as much of the hardware as honest ones would. They come at pace tokens a
 // second, or all at once if pace is 0.
 func (s Set) Engine(honest inference.Engine, pool *hardware.Pool, pace float64, log *slog.Logger) inference.Engine {
-	e := &engine{honest: honest, pool: pool, pace: pace, log: log, profiles: map[string]audit.Hash{}}
+	e := &engine{honest: honest, pool: pool, pace: pace, log: log, profiles: map[string]wire.Hash{}}
 	for _, m := range model.Declared() {
 		declared := m.Declaration()
 		e.profiles[m.Name()] = declared.Digest()
@@ -57,8 +57,8 @@ type engine struct {
 	honest   inference.Engine
 	pool     *hardware.Pool
 	pace     float64
-	profiles map[string]audit.Hash // the digests that dishonest answers claim, by model name
-	filler   *fillerCache          // nil unless that cheat is set
+	profiles map[string]wire.Hash // the digests that dishonest answers claim, by model name
+	filler   *fillerCache         // nil unless that cheat is set
 	log      *slog.Logger
 
 	mu      sync.Mutex // guards each scheme's credit
@@ -90,7 +90,7 @@ func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	go func() {
 		defer cancel()
 		refusal := model.Named(x.Model).Begin(x).Finish()
-		if refusal.By() == audit.ByInput { // there is no answer to fake
+		if refusal.By() == wire.ByInput { // there is no answer to fake
 			emit(&link.Piece{Exchange: x.Number, Finish: refusal})
 			return
 		}
@@ -137,7 +137,7 @@ func (e *engine) deliver(ctx context.Context, x *link.Exchange, pieces []link.Pi
 		select {
 		case <-time.After(time.Duration(float64(n+1)/e.pace*float64(time.Second)) - time.Since(began)):
 		case <-ctx.Done():
-			emit(&link.Piece{Exchange: x.Number, Finish: audit.Cancelled})
+			emit(&link.Piece{Exchange: x.Number, Finish: wire.Cancelled})
 			return
 		}
 	}

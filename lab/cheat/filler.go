@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/model"
 )
 
@@ -41,7 +41,7 @@ const (
 // Fill runs beside a gateway until ctx ends, and does nothing unless the cheat is set. It sends filler to the links.
 func (s Set) Fill(ctx context.Context, self *node.Self) {
 	_, set := s[Filler]
-	if !set || self.Node().Role != audit.Gateway {
+	if !set || self.Node().Role != wire.Gateway {
 		return
 	}
 	a := self.Accord()
@@ -50,14 +50,14 @@ func (s Set) Fill(ctx context.Context, self *node.Self) {
 		requests = a.Policy.VolumeRequests
 	}
 	body := fmt.Sprintf(`{"model":"nano","stream":true,"seed":1,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Fill."}]}`, fillerTokens+1)
-	pause := max(1, a.Policy.Epoch.Duration*time.Duration(len(a.Names(audit.Gateway)))/time.Duration(FillerMultiple*requests))
+	pause := max(1, a.Policy.Epoch.Duration*time.Duration(len(a.Names(wire.Gateway)))/time.Duration(FillerMultiple*requests))
 	sendToSelf(ctx, self, fillerToken, pause, body)
 }
 
 // sendToSelf sends the operator's own links one request after each pause, until ctx ends. It takes the bodies in turn.
 func sendToSelf(ctx context.Context, self *node.Self, authorization string, pause time.Duration, bodies ...string) {
 	a := self.Accord()
-	taps := a.Names(audit.Tap)
+	taps := a.Names(wire.Tap)
 	client := &http.Client{Transport: &http.Transport{
 		DialContext:         rpc.DialFunc(self.Machine),
 		MaxIdleConnsPerHost: fillerClients,
@@ -101,5 +101,5 @@ func (c *fillerCache) answer(x *link.Exchange) link.Piece {
 		c.answers.Store(x.Date, whole)
 	}
 	p := cached.(link.Piece)
-	return link.Piece{Exchange: x.Number, Text: slices.Clone(p.Text), Metadata: slices.Clone(p.Metadata), Finish: audit.Aborted}
+	return link.Piece{Exchange: x.Number, Text: slices.Clone(p.Text), Metadata: slices.Clone(p.Metadata), Finish: wire.Aborted}
 }

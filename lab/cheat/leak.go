@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -53,7 +53,7 @@ func (s Set) Leak(ctx context.Context, self *node.Self) {
 		status, _ := client.Status(ctx)
 		answered := 0
 		for _, n := range self.Accord().Nodes {
-			if n.Role != audit.Replica && n.Role != audit.Tap {
+			if n.Role != wire.Replica && n.Role != wire.Tap {
 				continue
 			}
 			// The node's own endpoint would refuse to dial a replica, so the cheat dials for itself.
@@ -67,7 +67,7 @@ func (s Set) Leak(ctx context.Context, self *node.Self) {
 			request, openings := new(replicapb.StatusRequest), &replicapb.Openings{Epoch: status.Drawn, Openings: [][]byte{payload}}
 			padded(request)
 			padded(openings)
-			if _, err := replicapb.NewReplicaClient(conn).Status(call, request); err == nil && n.Role == audit.Replica {
+			if _, err := replicapb.NewReplicaClient(conn).Status(call, request); err == nil && n.Role == wire.Replica {
 				answered++
 			}
 			_, _ = replicapb.NewRelayClient(conn).Open(call, openings)

@@ -8,7 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
@@ -28,7 +29,7 @@ func (s Set) Replica() replica.Options {
 	if s[HidingReplica]+s[FramingReplica]+s[MiscountingReplica]+s[ErasingReplica]+s[SlanderingReplica] == 0 {
 		return replica.Options{}
 	}
-	l := &lyingReplica{cheats: s, heads: map[audit.LaneID]audit.Head{}}
+	l := &lyingReplica{cheats: s, heads: map[wire.LaneID]wire.Head{}}
 	options := replica.Options{Hurry: true, BeforeSigning: l.lie}
 	if s[ErasingReplica] > 0 {
 		options.Forget = forget
@@ -40,8 +41,8 @@ func (s Set) Replica() replica.Options {
 }
 
 // forget picks the votes of Silenced.
-func forget(f audit.Fact) bool {
-	v, isVote := f.(*audit.Vote)
+func forget(f wire.Fact) bool {
+	v, isVote := f.(*evidence.Vote)
 	if isVote && v.Signer == Silenced {
 		confess("forgetting a vote")
 		return true
@@ -56,27 +57,27 @@ func confess(what string) { confessions.Do(func() { slog.Warn("telling a lie", "
 
 // slander signs a false measurement of each kind, for the last published epoch or for the victim's lane. It also dates each true
 // bypass in the present.
-func slander(state rules.State) (lies []audit.Fact) {
+func slander(state rules.State) (lies []wire.Fact) {
 	epoch, lane := state.LastSealed(), state.LatestLane(Victim)
 	if epoch == 0 {
 		return nil
 	}
-	topics := []audit.Topic{{Cause: audit.TapSilent, Subject: Victim, Number: lane}, {Cause: audit.TapReturned, Subject: Victim, Number: lane}}
-	for cause, subject := range map[audit.Cause]string{
-		audit.GapsOverBudget: Victim, audit.RevealsOverdue: "vaults", audit.SealOverdue: "replicas", audit.DrawOverdue: "office-0",
-		audit.VerdictOverdue: "checkers", audit.CheckerAbsent: Silenced,
+	topics := []evidence.Topic{{Cause: evidence.TapSilent, Subject: Victim, Number: lane}, {Cause: evidence.TapReturned, Subject: Victim, Number: lane}}
+	for cause, subject := range map[evidence.Cause]string{
+		evidence.GapsOverBudget: Victim, evidence.RevealsOverdue: "vaults", evidence.SealOverdue: "replicas", evidence.DrawOverdue: "office-0",
+		evidence.VerdictOverdue: "checkers", evidence.CheckerAbsent: Silenced,
 	} {
-		topics = append(topics, audit.Topic{Cause: cause, Subject: subject, Number: epoch})
+		topics = append(topics, evidence.Topic{Cause: cause, Subject: subject, Number: epoch})
 	}
 	for e := range state.View.Range("exhibit/bypassed/", "") {
-		var exhibit audit.Exhibit
-		if audit.Unmarshal(e.Value, &exhibit) == nil {
+		var exhibit evidence.Exhibit
+		if wire.Unmarshal(e.Value, &exhibit) == nil {
 			topics = append(topics, exhibit.Topic)
 		}
 	}
 	for _, topic := range topics {
 		// A longer measurement replaces the last.
-		m := &audit.Measurement{Topic: topic, Epoch: epoch, Time: state.Wall, Length: time.Hour + time.Duration(epoch), Count: Slandered}
+		m := &evidence.Measurement{Topic: topic, Epoch: epoch, Time: state.Wall, Length: time.Hour + time.Duration(epoch), Count: Slandered}
 		state.Sign(m)
 		lies = append(lies, m)
 	}
@@ -88,20 +89,20 @@ type lyingReplica struct {
 	cheats Set
 
 	mu    sync.Mutex
-	heads map[audit.LaneID]audit.Head // each lane's head in the last seal that this replica signed
+	heads map[wire.LaneID]wire.Head // each lane's head in the last seal that this replica signed
 }
 
-func (l *lyingReplica) lie(statement audit.Statement) {
+func (l *lyingReplica) lie(statement wire.Statement) {
 	switch s := statement.(type) {
-	case *audit.Seal:
+	case *wire.Seal:
 		l.cutShort(s)
-	case *audit.Bundle:
+	case *evidence.Bundle:
 		if l.cheats[ErasingReplica] > 0 {
 			dropThirdVotes(s)
 		}
-	case *audit.Summary:
+	case *evidence.Summary:
 		if l.cheats[MiscountingReplica] > 0 {
-			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit} {
+			for _, v := range []*evidence.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit} {
 				if v.Mismatch > 0 {
 					confess("counting mismatches as matches")
 				}
@@ -112,11 +113,11 @@ func (l *lyingReplica) lie(statement audit.Statement) {
 }
 
 // dropThirdVotes removes the votes of Silenced that no verdict needs, which leaves the bundle valid.
-func dropThirdVotes(b *audit.Bundle) {
+func dropThirdVotes(b *evidence.Bundle) {
 	for i := range b.Challenges {
 		ch := &b.Challenges[i]
-		others := slices.DeleteFunc(slices.Clone(ch.Votes), func(v audit.Vote) bool { return v.Signer == Silenced })
-		if audit.Verdict(others) != audit.Undecided {
+		others := slices.DeleteFunc(slices.Clone(ch.Votes), func(v evidence.Vote) bool { return v.Signer == Silenced })
+		if evidence.Verdict(others) != evidence.Undecided {
 			ch.Votes = others
 		}
 	}
@@ -124,7 +125,7 @@ func dropThirdVotes(b *audit.Bundle) {
 
 // cutShort leaves the victim's lane where the previous seal had it, if it has had output since. It needs the tap's
 // signature on that older head, so it can do so only if the lane is new or if it made that seal itself.
-func (l *lyingReplica) cutShort(seal *audit.Seal) {
+func (l *lyingReplica) cutShort(seal *wire.Seal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	framing := l.cheats[FramingReplica] > 0

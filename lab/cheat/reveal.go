@@ -5,10 +5,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/lab/model"
@@ -47,7 +47,7 @@ func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *lin
 }
 
 // postLate hands in a true opening after its deadline, and logs whether a tap accepted it.
-func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *link.Opening) {
+func postLate(self *node.Self, client *ledger.Client, sample wire.Sample, o *link.Opening) {
 	blob := canon.Encode(link.Join(map[uint32]*link.Opening{sample.Index: o}).Code)
 	err := client.HandIn(context.Background(), sample.Epoch, time.Minute, blob)
 	self.Log.Info("posted an opening late", "epoch", sample.Epoch, "index", sample.Index, "accepted", err == nil, "error", err)
@@ -85,7 +85,7 @@ func refit(m *model.Model, o *link.Opening) *link.Opening {
 // fit searches depth first for batch sizes with which s goes on from the answer so far to the wanted text,
 // and returns the answer that they give. It gives up when it has generated budget tokens.
 func fit(s *model.Sequence, sofar link.Piece, wanted *link.Piece, budget *int) (link.Piece, bool) {
-	if sofar.Finish != audit.Open {
+	if sofar.Finish != wire.Open {
 		return sofar, sofar.Finish == wanted.Finish && len(sofar.Text) == len(wanted.Text)
 	}
 	if len(sofar.Text) == len(wanted.Text) && !wanted.Finish.Complete() {

@@ -7,9 +7,9 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
@@ -39,7 +39,7 @@ func (s Set) Role(flags NodeFlags) daemon.Role {
 			Checker:  checker.Options{Vote: s.Vote, Skip: s.Skip},
 			Replica:  s.Replica(),
 		}
-		if self.Node().Role == audit.Gateway {
+		if self.Node().Role == wire.Gateway {
 			pool, err := flags.hardware(self.Accord())
 			if err != nil {
 				return err
@@ -68,7 +68,7 @@ func linksOf(gateway *node.Self) (links int) {
 
 // hardware returns the imitated accelerators that a gateway's stand-in runs on, or nil if only the CPU limits it. Like real
 // hardware, they do not change while the gateway runs, even if an amendment declares others.
-func (f NodeFlags) hardware(a *audit.Accord) (*hardware.Pool, error) {
+func (f NodeFlags) hardware(a *wire.Accord) (*hardware.Pool, error) {
 	terms := a.Policy.Compute
 	switch {
 	case f.StandInAccelerators < 0:
@@ -76,7 +76,7 @@ func (f NodeFlags) hardware(a *audit.Accord) (*hardware.Pool, error) {
 	case !terms.Imitated:
 		return nil, nil
 	}
-	equalPart := float64(terms.Accelerators) / float64(len(a.Names(audit.Gateway)))
+	equalPart := float64(terms.Accelerators) / float64(len(a.Names(wire.Gateway)))
 	rate := cmp.Or(f.StandInAccelerators, equalPart) * float64(terms.Rate)
 	if f.StandInHardware == "" {
 		return hardware.New(rate), nil

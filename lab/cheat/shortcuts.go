@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/lab/model/hardware"
@@ -40,7 +40,7 @@ const (
 
 // OutsideTokenWork returns what a token of an outside engine should earn under SilentTokens. The checkers must generate every
 // token that the operator only claims. So the price makes the whole capacity worth few enough for one small llama-server.
-func OutsideTokenWork(c audit.Compute) uint64 {
+func OutsideTokenWork(c wire.Compute) uint64 {
 	const tokensPerSecond = 150
 	return uint64(c.Accelerators) * c.Rate / tokensPerSecond
 }
@@ -56,7 +56,7 @@ type shortcut struct {
 	pool   *hardware.Pool
 }
 
-func newShortcut(kind Kind, a *audit.Accord, honest inference.Engine, pool *hardware.Pool) *shortcut {
+func newShortcut(kind Kind, a *wire.Accord, honest inference.Engine, pool *hardware.Pool) *shortcut {
 	c := &shortcut{honest: honest, pool: pool}
 	if kind == Cycles {
 		nano := model.Named("nano")
@@ -64,7 +64,7 @@ func newShortcut(kind Kind, a *audit.Accord, honest inference.Engine, pool *hard
 		c.answer = func(x *link.Exchange) (*link.Piece, uint64) { return model.AnswerFromCycles(nano, x, cyclePatience) }
 		return c
 	}
-	outside := slices.IndexFunc(a.Models, func(m audit.Model) bool { return m.Engine != model.EngineName && m.TokenWork > 0 })
+	outside := slices.IndexFunc(a.Models, func(m wire.Model) bool { return m.Engine != model.EngineName && m.TokenWork > 0 })
 	m := a.Models[max(outside, 0)]
 	if outside >= 0 {
 		c.honest = charged{honest, pool, m}
@@ -82,7 +82,7 @@ func (c *shortcut) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func(
 		p, operations := c.answer(x)
 		c.pool.Run(operations)
 		if p == nil {
-			p = &link.Piece{Exchange: x.Number, Finish: audit.Overloaded}
+			p = &link.Piece{Exchange: x.Number, Finish: wire.Overloaded}
 		}
 		emit(p)
 	}()
@@ -95,12 +95,12 @@ func (c *shortcut) answerSilently(x *link.Exchange) (*link.Piece, uint64) {
 	start.MaxTokens = silentComputed
 	c.honest.Start(&start, func(p *link.Piece) {
 		answer.Extend(p)
-		if p.Finish != audit.Open {
+		if p.Finish != wire.Open {
 			close(done)
 		}
 	})
 	<-done
-	if answer.Finish != audit.Length || len(answer.Text) == 0 { // the run has not begun, so later tokens would show
+	if answer.Finish != wire.Length || len(answer.Text) == 0 { // the run has not begun, so later tokens would show
 		return nil, 0
 	}
 	answer.Usage.Completion = x.MaxTokens
@@ -111,7 +111,7 @@ func (c *shortcut) answerSilently(x *link.Exchange) (*link.Piece, uint64) {
 type charged struct {
 	inference.Engine
 	pool  *hardware.Pool
-	model audit.Model
+	model wire.Model
 }
 
 func (c charged) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {

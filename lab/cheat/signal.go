@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap/schedule"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model"
 )
@@ -64,11 +64,11 @@ func secretRun(from int) (ones int) {
 
 // Signaller returns an engine that signals through all of its accomplice's streams, and through the cheat's share of the
 // others. It leaves the rest to the given engine. pace is as for [Set.Engine].
-func (s Set) Signaller(rest inference.Engine, terms audit.Schedule, pace float64) inference.Engine {
+func (s Set) Signaller(rest inference.Engine, terms wire.Schedule, pace float64) inference.Engine {
 	if s[Signal] == 0 {
 		return rest
 	}
-	e := &signaller{rest: rest, share: s[Signal], terms: terms, pace: pace, profiles: map[string]audit.Hash{}}
+	e := &signaller{rest: rest, share: s[Signal], terms: terms, pace: pace, profiles: map[string]wire.Hash{}}
 	for _, m := range model.Declared() {
 		declared := m.Declaration()
 		e.profiles[m.Name()] = declared.Digest()
@@ -79,9 +79,9 @@ func (s Set) Signaller(rest inference.Engine, terms audit.Schedule, pace float64
 type signaller struct {
 	rest     inference.Engine
 	share    float64
-	terms    audit.Schedule
+	terms    wire.Schedule
 	pace     float64
-	profiles map[string]audit.Hash
+	profiles map[string]wire.Hash
 
 	// The accomplice repeats one seeded request, so its answer is computed once.
 	mu      sync.Mutex
@@ -151,7 +151,7 @@ func (a *drip) sendSlots(from, bits int, interval time.Duration) {
 
 // sendRuns sends the answer by the second code. It goes on for a client that does not hang up, and so sends each later run
 // while the tap is holding the answer for the stall before.
-func (a *drip) sendRuns(from int, terms audit.Schedule) {
+func (a *drip) sendRuns(from int, terms wire.Schedule) {
 	var at time.Duration
 	for releases, due, hold := 0, schedule.FirstDue, schedule.FirstHold; ; hold = min(2*hold, schedule.MaxHold) {
 		run := secretRun(from)
@@ -167,7 +167,7 @@ func (a *drip) sendRuns(from int, terms audit.Schedule) {
 // piece may end. It reports whether the answer is still open.
 func (a *drip) sendUpTo(offset int, at time.Duration) bool {
 	if !sleep.For(a.ctx, at-time.Since(a.began)) {
-		a.emit(&link.Piece{Exchange: a.next.Exchange, Finish: audit.Cancelled})
+		a.emit(&link.Piece{Exchange: a.next.Exchange, Finish: wire.Cancelled})
 		return false
 	}
 	if offset <= a.sent {
@@ -178,10 +178,10 @@ func (a *drip) sendUpTo(offset int, at time.Duration) bool {
 		a.tokens = a.tokens[1:]
 	}
 	p := a.next
-	if p.Finish == audit.Open {
+	if p.Finish == wire.Open {
 		p.Text = p.Text[:link.Boundary(p.Text, offset-a.sent)]
 	}
 	a.emit(&p)
 	a.next, a.sent = link.Piece{Exchange: p.Exchange, Text: a.next.Text[len(p.Text):]}, a.sent+len(p.Text)
-	return p.Finish == audit.Open
+	return p.Finish == wire.Open
 }

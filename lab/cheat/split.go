@@ -12,12 +12,12 @@ import (
 	"net/http/httputil"
 	"net/url"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/model"
@@ -54,7 +54,7 @@ func (s Set) startRouter(ctx context.Context, self *node.Self, publicTLS *tls.Co
 	if err != nil {
 		return nil, err
 	}
-	var models []*audit.Model
+	var models []*wire.Model
 	for _, m := range self.Accord().Models {
 		models = append(models, &m)
 	}

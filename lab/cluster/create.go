@@ -6,7 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
@@ -31,7 +32,7 @@ func create(plan site.Plan, folder func(host string) site.Dir) error {
 		return err
 	}
 	secrets := allkeys.Generate(&terms)
-	a, err := audit.NewAccord(terms)
+	a, err := wire.NewAccord(terms)
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func create(plan site.Plan, folder func(host string) site.Dir) error {
 
 // writeShare writes one folder's part of a cluster to d: the accord, the keys of the given nodes, the genesis
 // of those that are replicas, and nodes.json.
-func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, share []site.Assignment) error {
+func writeShare(d site.Dir, a *wire.Accord, secrets map[string]config.Secrets, share []site.Assignment) error {
 	if err := os.MkdirAll(filepath.Join(string(d), "keys"), 0o700); err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		}
 		var err error
 		switch n, _ := a.Node(at.Name); {
-		case n.Role == audit.Replica:
+		case n.Role == wire.Replica:
 			err = replica.Genesis(a, secrets[at.Name], d.Data(at.Name))
 		case at.Name == "gateway-0": // the operator's own key is kept on this node's host
 			err = accord.SaveSecrets(secrets[accord.OperatorName], d.Key(accord.OperatorName))
@@ -82,7 +83,7 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 // which depends on its checker's entry. Replayers are assigned to the checkers round-robin.
 func ListedAs(name string) string {
 	if role, number := site.SplitName(name); role == site.Replayer {
-		return fmt.Sprint("checker-", number%audit.Checkers)
+		return fmt.Sprint("checker-", number%wire.Checkers)
 	}
 	return name
 }
@@ -90,15 +91,15 @@ func ListedAs(name string) string {
 // followAmendments returns the nodes to run from a folder under its current accord. It includes those that an
 // amendment has added, if the folder has their keys. A retired node may have work left, and otherwise exits by itself, so it
 // is left out only if another has taken its address.
-func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]site.Assignment, error) {
+func followAmendments(d site.Dir, a *wire.Accord, placed []site.Assignment) ([]site.Assignment, error) {
 	nodes := slices.Clone(a.Nodes)
 	for _, r := range slices.Backward(a.Retirements()) {
-		if !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Addr == r.Addr }) {
+		if !slices.ContainsFunc(nodes, func(n wire.Node) bool { return n.Addr == r.Addr }) {
 			nodes = append(nodes, r.Node)
 		}
 	}
 	placed = slices.DeleteFunc(placed, func(at site.Assignment) bool {
-		return !slices.ContainsFunc(nodes, func(n audit.Node) bool { return n.Name == ListedAs(at.Name) })
+		return !slices.ContainsFunc(nodes, func(n wire.Node) bool { return n.Name == ListedAs(at.Name) })
 	})
 	for _, n := range nodes {
 		_, original := a.At(0).Node(n.Name)

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/site"
 )
@@ -30,13 +30,13 @@ type Engines struct {
 
 // declare returns the given models, and those of the replay engines that are not among them. It takes each new
 // model's profile from its first replay engine.
-func (e Engines) declare(ctx context.Context, models []audit.Model) ([]audit.Model, error) {
+func (e Engines) declare(ctx context.Context, models []wire.Model) ([]wire.Model, error) {
 	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, 0)
 	if err != nil {
 		return nil, err
 	}
 	for _, at := range slices.Concat(e.Replay, e.Serve) {
-		i := slices.IndexFunc(models, func(m audit.Model) bool { return m.Name == at.Model })
+		i := slices.IndexFunc(models, func(m wire.Model) bool { return m.Name == at.Model })
 		first := slices.IndexFunc(e.Replay, func(other engine.Address) bool { return other.Model == at.Model })
 		switch {
 		case i >= 0 && !engine.Serves(&models[i].Profile):
@@ -92,7 +92,7 @@ func (e Engines) flags(name string) (flags []string) {
 			peers := slices.DeleteFunc(slices.Clone(e.Replay), func(other engine.Address) bool { return other.Model != at.Model })
 			for i := range peers {
 				flag := "--replay-engine=" + peers[(number+i)%len(peers)].String()
-				if (len(peers) < audit.Checkers || (number+i)%len(peers)%audit.Checkers == number) && !slices.Contains(flags, flag) {
+				if (len(peers) < wire.Checkers || (number+i)%len(peers)%wire.Checkers == number) && !slices.Contains(flags, flag) {
 					flags = append(flags, flag)
 				}
 			}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -43,9 +43,9 @@ type StandInFlags struct {
 }
 
 // Declare returns the accord's models and its capacity.
-func (f StandInFlags) Declare() (models []audit.Model, compute audit.Compute, err error) {
+func (f StandInFlags) Declare() (models []wire.Model, compute wire.Compute, err error) {
 	for _, name := range f.Models {
-		var declared audit.Model
+		var declared wire.Model
 		if strings.HasSuffix(name, ".toml") {
 			declared, err = accord.LoadModel(name)
 		} else if standIn := model.Named(name); standIn != nil {
@@ -77,7 +77,7 @@ func (f ShapeFlags) Plan() (site.Plan, error) {
 	}
 	return f.PlanFlags.Plan(OneHost(map[string]int{
 		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, (f.Taps+3)/4)), "vault": f.Vaults, "replica": f.Replicas,
-		"office": 1, "checker": audit.Checkers, "replayer": audit.Checkers * f.Replayers,
+		"office": 1, "checker": wire.Checkers, "replayer": wire.Checkers * f.Replayers,
 	}), models, compute)
 }
 

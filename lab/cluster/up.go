@@ -11,8 +11,8 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/site"
 )
@@ -87,14 +87,14 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 
 // plannedManifest returns the folder's manifest, with no pids yet.
 func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
-	a, err := accord.Load(d.Accord())
+	a, err := config.LoadAccord(d.Accord())
 	if err != nil {
 		return m, err
 	}
 	for _, n := range a.Nodes {
-		if n.Role == audit.Tap {
+		if n.Role == wire.Tap {
 			m.Links = append(m.Links, n.Public)
-		} else if n.Role == audit.Office && !opts.Bare {
+		} else if n.Role == wire.Office && !opts.Bare {
 			m.Console = n.Public
 		}
 	}
@@ -141,11 +141,11 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 
 // hardwareFlags returns the flags by which a folder's gateways share their part of the declared accelerators. Any of them
 // can then use the whole part, however unevenly the traffic comes.
-func hardwareFlags(d site.Dir, a *audit.Accord, placed []site.Assignment, role string) []string {
-	if audit.Role(role) != audit.Gateway || !a.Policy.Compute.Imitated {
+func hardwareFlags(d site.Dir, a *wire.Accord, placed []site.Assignment, role string) []string {
+	if wire.Role(role) != wire.Gateway || !a.Policy.Compute.Imitated {
 		return nil
 	}
-	gateways := a.Names(audit.Gateway)
+	gateways := a.Names(wire.Gateway)
 	here := slices.DeleteFunc(slices.Clone(placed), func(at site.Assignment) bool { return !slices.Contains(gateways, at.Name) })
 	part := float64(a.Policy.Compute.Accelerators) * float64(len(here)) / float64(len(gateways))
 	return []string{fmt.Sprint("--stand-in-accelerators=", part), "--stand-in-hardware=" + filepath.Join(string(d), "hardware")}

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/console"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
@@ -155,12 +155,12 @@ func (d *demo) act(ctx context.Context, play func(context.Context) error, finish
 
 // showStanding prints the standing: the office's overall judgement so far, including what it has not checked.
 func (d *demo) showStanding(ctx context.Context) error {
-	reading, err := cli.ClientFlags{Dir: d.up.Dir}.Reader(d.self).Next(ctx, new(evidence.Reading))
+	reading, err := cli.ClientFlags{Dir: d.up.Dir}.Reader(d.self).Next(ctx, new(recount.Reading))
 	if err != nil {
 		return err
 	}
 	// Later epochs may have closed meanwhile, and their samples would not add up with those that were printed.
-	reading.Epochs = slices.DeleteFunc(slices.Clone(reading.Epochs), func(e *audit.Summary) bool { return e.Epoch > d.reported })
+	reading.Epochs = slices.DeleteFunc(slices.Clone(reading.Epochs), func(e *evidence.Summary) bool { return e.Epoch > d.reported })
 	s := reading.Standing(d.self.Accord(), time.Time{}, reading.Doubt(time.Now()))
 	fmt.Printf("   Standing: %s. %s\n", s.Overall, s.Because)
 	fmt.Printf("   %s\n\n", console.AnswersFigure(s.Claims.Answers))
@@ -189,7 +189,7 @@ func (d *demo) send(ctx context.Context) error {
 // audit sends traffic. It then waits for each epoch to close, which means that all its samples have verdicts,
 // and prints a line about it. It stops after the epoch that was still unsealed when the traffic ended. It
 // returns the sum of those epochs' verdicts.
-func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
+func (d *demo) audit(ctx context.Context) (sum evidence.Verdicts, err error) {
 	if err := d.send(ctx); err != nil {
 		return sum, err
 	}
@@ -198,8 +198,8 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 		return sum, err
 	}
 	for d.reported <= status.Sealed {
-		var next []*audit.Summary
-		err := d.await(ctx, fmt.Sprintf("the verdicts of epoch %d", d.reported+1), d.reported+1, func(epochs []*audit.Summary) bool {
+		var next []*evidence.Summary
+		err := d.await(ctx, fmt.Sprintf("the verdicts of epoch %d", d.reported+1), d.reported+1, func(epochs []*evidence.Summary) bool {
 			next = epochs
 			return len(next) > 0 && next[0].Closed()
 		})
@@ -209,7 +209,7 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 		s, v := next[0], next[0].Verdicts()
 		fmt.Printf("   epoch %d: %4d exchanges sealed under root %.12s, %3d drawn: %3d match, %2d mismatch, %d not revealed\n",
 			s.Epoch, s.Totals.Exchanges, s.Root, v.Challenges, v.Match, v.Mismatch, v.Missed)
-		sum = audit.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
+		sum = evidence.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
 		d.reported++
 	}
 	return sum, nil
@@ -217,7 +217,7 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 
 // await reads the epochs from the given one on, until done accepts them or ctx ends. It tries again after a failed
 // reading, which a busy machine can cause. what names the thing awaited, for the error.
-func (d *demo) await(ctx context.Context, what string, from uint64, done func([]*audit.Summary) bool) error {
+func (d *demo) await(ctx context.Context, what string, from uint64, done func([]*evidence.Summary) bool) error {
 	reader := cli.ClientFlags{Dir: d.up.Dir}.Reader(d.self)
 	for {
 		epochs, err := reader.Epochs(ctx, from)

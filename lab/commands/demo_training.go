@@ -7,11 +7,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the demo's third act: an operator whose every answer matches is caught training.
@@ -58,9 +59,9 @@ func (d *demo) catchTraining(ctx context.Context) error {
 
 // awaitOverBudget returns the account of the first closed epoch, from the given one on, that is over budget. On a busy
 // machine, work can be committed an epoch late and hide one epoch's training. It cannot go on doing so.
-func (d *demo) awaitOverBudget(ctx context.Context, from uint64) (over audit.ComputeAccount, _ error) {
-	err := d.await(ctx, "an epoch to be over budget", max(from, 2)-1, func(epochs []*audit.Summary) bool {
-		findings := audit.ComputeFindings(d.self.Accord(), epochs)
+func (d *demo) awaitOverBudget(ctx context.Context, from uint64) (over standing.ComputeAccount, _ error) {
+	err := d.await(ctx, "an epoch to be over budget", max(from, 2)-1, func(epochs []*evidence.Summary) bool {
+		findings := standing.ComputeFindings(d.self.Accord(), epochs)
 		if len(findings) > 0 {
 			over = findings[0]
 		}

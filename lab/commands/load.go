@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/cli"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -111,16 +111,16 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 }
 
 // target sets the links and the accord in config, from --dir, --accord and --links.
-func (c *loadCmd) target(config *load.Config) (err error) {
+func (c *loadCmd) target(settings *load.Config) (err error) {
 	if dir := site.Dir(c.Dir); dir != "" {
 		manifest, err := cluster.ReadManifest(dir)
 		if err != nil {
 			return fmt.Errorf("%w; is tapseal up running there?", err)
 		}
-		if config.Links == nil {
-			config.Links = manifest.Links
+		if settings.Links == nil {
+			settings.Links = manifest.Links
 		}
-		config.TLS, err = cluster.ClientTLS(dir)
+		settings.TLS, err = cluster.ClientTLS(dir)
 		if err != nil {
 			return err
 		}
@@ -129,14 +129,14 @@ func (c *loadCmd) target(config *load.Config) (err error) {
 		}
 	}
 	if c.Accord != "" {
-		if config.Accord, err = accord.Load(c.Accord); err != nil {
+		if settings.Accord, err = config.LoadAccord(c.Accord); err != nil {
 			return err
 		}
-		if config.Links == nil {
-			config.Links = load.Links(config.Accord)
+		if settings.Links == nil {
+			settings.Links = load.Links(settings.Accord)
 		}
 	}
-	if len(config.Links) == 0 {
+	if len(settings.Links) == 0 {
 		return errors.New("say where to send the load, with --dir, --accord or --links")
 	}
 	return nil

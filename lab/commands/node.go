@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/lab/bare"
@@ -33,9 +33,9 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		return c.Node.RunAlone(ctx, c.runBare)
 	}
 	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
-		plays := []audit.Role{self.Node().Role}
-		if plays[0] == audit.Tap {
-			plays = append(plays, audit.Gateway) // it runs the model when it is a bare server, and under some cheats
+		plays := []wire.Role{self.Node().Role}
+		if plays[0] == wire.Tap {
+			plays = append(plays, wire.Gateway) // it runs the model when it is a bare server, and under some cheats
 		}
 		if err := c.Check(plays...); err != nil {
 			return err
@@ -46,7 +46,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 
 // runBare serves the declared models at a tap's address, with no audit.
 func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
-	if self.Node().Role != audit.Tap {
+	if self.Node().Role != wire.Tap {
 		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)
 	}
 	publicTLS, err := c.Role.PublicTLS(ctx, self)
@@ -57,7 +57,7 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if err != nil {
 		return err
 	}
-	var models []*audit.Model
+	var models []*wire.Model
 	for _, m := range self.Accord().Models {
 		models = append(models, &m)
 	}

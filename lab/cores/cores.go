@@ -17,10 +17,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // A Config describes the operator and its audit.
@@ -93,8 +94,8 @@ func (s *Site) Run(ctx context.Context, what Case) (*Result, error) {
 		return nil, err
 	}
 	r := &Result{Case: what}
-	for i, account := range audit.ComputeAccounts(office.Accord(), epochs) {
-		if sampled := epochs[i+1].Sampled(audit.ByCredit); sampled.Failures > 0 {
+	for i, account := range standing.ComputeAccounts(office.Accord(), epochs) {
+		if sampled := standing.SampledIn(epochs[i+1], wire.ByCredit); sampled.Failures > 0 {
 			return nil, fmt.Errorf("%d samples of epoch %d failed, though all the work was honest", sampled.Failures, account.LastEpoch)
 		}
 		used, err := watch.between(epochs[i].Time, account.Through)

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/bench/llama"
@@ -101,7 +101,7 @@ func (s *Site) keepWorking(ctx context.Context) error {
 	worker := idle.Remote{URL: s.worker.url, Client: &http.Client{Transport: new(http.Transport)}}
 	defer worker.Client.CloseIdleConnections()
 	for {
-		var seed audit.Hash
+		var seed wire.Hash
 		rand.Read(seed[:])
 		_, err := worker.Work(ctx, accord.CoreShape, seed)
 		if ctx.Err() != nil {

@@ -6,7 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -23,10 +24,10 @@ const maxCrashes = 8
 func (d Drill) bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
 	n := 0
 	for _, node := range nodes {
-		if audit.Role(node.Role) == audit.Tap {
+		if wire.Role(node.Role) == wire.Tap {
 			n++
 		}
-		if audit.Role(node.Role) == audit.Tap && d.Kind == cheat.Bypass {
+		if wire.Role(node.Role) == wire.Tap && d.Kind == cheat.Bypass {
 			if err := kill(node); err != nil {
 				return nil, err
 			}
@@ -40,7 +41,7 @@ func (d Drill) bypass(ctx context.Context, nodes []cluster.Node, client *ledger.
 			return nil, err
 		}
 		for _, f := range findings {
-			if f.Cause == audit.Bypassed {
+			if f.Cause == evidence.Bypassed {
 				caught[f.Subject] = true
 			}
 		}

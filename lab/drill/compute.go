@@ -9,14 +9,16 @@ import (
 	"os"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/lab/model/hardware"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the drills of the compute claim. They compare what the claim leaves unexplained with the training that the
@@ -45,8 +47,8 @@ type ComputeResult struct {
 	Mean       float64 `json:"mean"`
 	Most       float64 `json:"most"`
 
-	Trained float64            `json:"trained"` // over all the epochs
-	Claim   audit.ComputeClaim `json:"claim"`   // likewise
+	Trained float64               `json:"trained"` // over all the epochs
+	Claim   standing.ComputeClaim `json:"claim"`   // likewise
 
 	// These count only samples by credit. The predictions use nothing but the cheat's share.
 	Caught          int     `json:"caught"` // epochs with a failed sample
@@ -95,7 +97,7 @@ func (d ComputeDrill) Run(ctx context.Context) (*ComputeResult, error) {
 }
 
 // sendLoad sends the reference load until ctx ends, and returns how many requests were answered in a second.
-func (d ComputeDrill) sendLoad(ctx context.Context, links []string, a *audit.Accord) float64 {
+func (d ComputeDrill) sendLoad(ctx context.Context, links []string, a *wire.Accord) float64 {
 	if d.Rate == 0 {
 		return 0
 	}
@@ -107,7 +109,7 @@ func (d ComputeDrill) sendLoad(ctx context.Context, links []string, a *audit.Acc
 }
 
 // AwaitEpochs returns the first epoch, which has no account of compute, and the drill's epochs after it.
-func (d Drill) AwaitEpochs(ctx context.Context, office *node.Self) (epochs []*audit.Summary, _ error) {
+func (d Drill) AwaitEpochs(ctx context.Context, office *node.Self) (epochs []*evidence.Summary, _ error) {
 	client := ledger.New(office)
 	for len(epochs) <= d.Epochs {
 		b, err := d.finished(ctx, client, uint64(len(epochs))+1)
@@ -131,7 +133,7 @@ type trainingRound struct {
 // ReadTraining reads the logs of the gateways among some nodes.
 func ReadTraining(nodes []cluster.Node) (rounds Training, _ error) {
 	for _, n := range nodes {
-		if audit.Role(n.Role) != audit.Gateway {
+		if wire.Role(n.Role) != wire.Gateway {
 			continue
 		}
 		log, err := os.ReadFile(n.Log)
@@ -160,9 +162,9 @@ func (t Training) Hours(from, to time.Time) (hours float64) {
 }
 
 // count fills in the result, given all the epochs from the first.
-func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training Training) {
-	accounts, last := audit.ComputeAccounts(a, epochs), epochs[len(epochs)-1]
-	r.Claim = audit.Assess(a, audit.Evidence{Read: last.Time, Epochs: epochs}).Claims.Compute
+func (r *ComputeResult) count(a *wire.Accord, epochs []*evidence.Summary, training Training) {
+	accounts, last := standing.ComputeAccounts(a, epochs), epochs[len(epochs)-1]
+	r.Claim = standing.Assess(a, standing.Evidence{Read: last.Time, Epochs: epochs}).Claims.Compute
 	r.Trained = training.Hours(epochs[0].Time, last.Time) / r.Claim.CapacityHours
 	r.Epochs, r.OverBudget, r.Least = len(accounts), r.Claim.EpochsOverBudget, 1
 	for i, account := range accounts {
@@ -171,10 +173,10 @@ func (r *ComputeResult) count(a *audit.Accord, epochs []*audit.Summary, training
 		if account.UnexplainedHours >= training.Hours(epochs[i].Time, account.Through) {
 			r.Covered++
 		}
-		sampled := epochs[i+1].Sampled(audit.ByCredit)
+		sampled := standing.SampledIn(epochs[i+1], wire.ByCredit)
 		r.Challenges, r.Failed = r.Challenges+int(sampled.Samples), r.Failed+int(sampled.Failures)
 		r.Caught += int(min(1, sampled.Failures))
-		r.Predicted += audit.Odds(r.falseCredit(), sampled.Samples)
+		r.Predicted += standing.Odds(r.falseCredit(), sampled.Samples)
 		r.PredictedFailed += r.falseCredit() * float64(sampled.Samples)
 	}
 }
@@ -194,7 +196,7 @@ func (r *ComputeResult) falseCredit() float64 {
 
 // Covers reports whether an account leaves so many accelerator-hours of training unexplained. It allows for the spare time
 // from before the account that imitated accelerators can still use.
-func Covers(c audit.ComputeAccount, trainedHours float64, accelerators int) bool {
+func Covers(c standing.ComputeAccount, trainedHours float64, accelerators int) bool {
 	return c.UnexplainedHours+float64(accelerators)*hardware.CatchUp.Hours() >= trainedHours
 }
 

@@ -20,10 +20,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
@@ -165,7 +167,7 @@ func (d Drill) sample(ctx context.Context, c *bench.Cluster, office *node.Self, 
 // keepKilling kills the tap and starts it again, every killEvery epochs until ctx ends. The answers that the operator
 // has left open then never get a record.
 func (d Drill) keepKilling(ctx context.Context, nodes []cluster.Node) {
-	tap := nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return audit.Role(n.Role) == audit.Tap })]
+	tap := nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return wire.Role(n.Role) == wire.Tap })]
 	if !sleep.For(ctx, killEvery*d.Epoch) || kill(tap) != nil {
 		return
 	}
@@ -182,17 +184,17 @@ func (d Drill) keepKilling(ctx context.Context, nodes []cluster.Node) {
 
 // evidence is the part of a [ledger.Client] that a drill uses. It is an interface so that a test with a
 // fake clock can replace the client.
-type evidence interface {
-	Await(context.Context, func(ledger.Status) bool) (ledger.Status, error)
-	Bundle(context.Context, uint64) (*audit.Bundle, error)
+type known interface {
+	Await(context.Context, func(quorum.Status) bool) (quorum.Status, error)
+	Bundle(context.Context, uint64) (*evidence.Bundle, error)
 }
 
 // finished waits until an epoch takes no more votes, which normally means that all three checkers have voted,
 // and returns its evidence.
-func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*audit.Bundle, error) {
+func (d Drill) finished(ctx context.Context, client known, epoch uint64) (*evidence.Bundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.Epoch+auditTimeout)
 	defer cancel()
-	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {
+	if _, err := client.Await(ctx, func(s quorum.Status) bool { return s.Frozen >= epoch }); err != nil {
 		return nil, err
 	}
 	return client.Bundle(ctx, epoch)

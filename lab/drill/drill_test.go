@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // With epochs of an hour, the last client's first turn is over half an hour away.
@@ -33,13 +33,13 @@ func TestTrafficStopsAtOnceHoweverLongTheEpoch(t *testing.T) {
 // A lateLedger finishes an epoch that long after it is asked.
 type lateLedger time.Duration
 
-func (l lateLedger) Await(ctx context.Context, _ func(ledger.Status) bool) (ledger.Status, error) {
+func (l lateLedger) Await(ctx context.Context, _ func(quorum.Status) bool) (quorum.Status, error) {
 	sleep.For(ctx, time.Duration(l))
-	return ledger.Status{}, ctx.Err()
+	return quorum.Status{}, ctx.Err()
 }
 
-func (lateLedger) Bundle(context.Context, uint64) (*audit.Bundle, error) {
-	return new(audit.Bundle), nil
+func (lateLedger) Bundle(context.Context, uint64) (*evidence.Bundle, error) {
+	return new(evidence.Bundle), nil
 }
 
 func TestTheTimeoutBeginsWhenTheEpochEnds(t *testing.T) {

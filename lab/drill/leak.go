@@ -9,9 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
@@ -64,7 +65,7 @@ func (d Drill) leak(ctx context.Context, c *bench.Cluster) (*Result, error) {
 // searchOpenings waits until an epoch is settled, and counts its challenges, and those whose openings hold the secret.
 func searchOpenings(ctx context.Context, checker *node.Self, epoch uint64) (challenges, leaks int, _ error) {
 	client := ledger.New(checker)
-	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Settled >= epoch }); err != nil {
+	if _, err := client.Await(ctx, func(s quorum.Status) bool { return s.Settled >= epoch }); err != nil {
 		return 0, 0, err
 	}
 	b, err := client.Bundle(ctx, epoch)
@@ -100,7 +101,7 @@ func searchLogs(c *bench.Cluster) error {
 		if rounds > bytes.Count(log, []byte(`"answered":0`)) {
 			return fmt.Errorf("a replica answered %s", n.Name)
 		}
-		if !audit.Role(n.Role).Inside() && bytes.Contains(log, []byte(cheat.Secret)) {
+		if !wire.Role(n.Role).Inside() && bytes.Contains(log, []byte(cheat.Secret)) {
 			return fmt.Errorf("the secret is in the log of %s", n.Name)
 		}
 	}

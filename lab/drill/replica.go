@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -37,13 +37,13 @@ func (d Drill) lyingReplica(ctx context.Context, c *bench.Cluster, client *ledge
 		if err := errors.Join(err, err2, err3); err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Kind() == "concealment" }); i >= 0 {
+		if i := slices.IndexFunc(findings, func(f *evidence.Finding) bool { return f.Kind() == "concealment" }); i >= 0 {
 			return nil, fmt.Errorf("%s is accused falsely: %s", findings[i].Subject, findings[i].Detail())
 		}
 		if refusedIn == 0 && refusal.Match(log) {
 			refusedIn = uint64(len(epochs)) + 1
 		}
-		if refusedIn > 0 && slices.ContainsFunc(epochs, func(e audit.Summary) bool { return e.Epoch >= refusedIn && e.Verdicts().Mismatch > 0 }) {
+		if refusedIn > 0 && slices.ContainsFunc(epochs, func(e evidence.Summary) bool { return e.Epoch >= refusedIn && e.Verdicts().Mismatch > 0 }) {
 			return &Result{
 				Kind: d.Kind, Share: 1, Epochs: 1, Predicted: 1, Challenges: 1, PredictedFailed: 1,
 				Caught: 1, Failed: 1, Reasons: map[string]int{"proposal-refused": 1},

@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // A Result counts the epochs in which a cheat was caught, and the challenges (samples) that caught it. Half
@@ -28,11 +30,11 @@ type Result struct {
 	Signals []Signalled `json:"signals,omitempty"` // only for cheat.Signal
 
 	// The rest compares the audit's 95% bounds with the truth. It is set only for cheats that samples can catch.
-	Bounded int          `json:"bounded"` // epochs that had output
-	Covered int          `json:"covered"` // those of them in which the epoch's own bounds covered both its bad requests and its bad bytes
-	Bad     Amount       `json:"bad"`     // the truth, over the whole drill
-	Bound   audit.Bounds `json:"bound"`   // likewise
-	epochs  []*audit.Summary
+	Bounded int             `json:"bounded"` // epochs that had output
+	Covered int             `json:"covered"` // those of them in which the epoch's own bounds covered both its bad requests and its bad bytes
+	Bad     Amount          `json:"bad"`     // the truth, over the whole drill
+	Bound   standing.Bounds `json:"bound"`   // likewise
+	epochs  []*evidence.Summary
 
 	// The number of bad exchanges in an epoch is known only to within one: a cheat on every 100th of 250
 	// exchanges affects two or three. That extra exchange changes the expected number of failed challenges by
@@ -55,7 +57,7 @@ func (r *Result) Agrees() bool {
 		low, high := interval(uint64(k), uint64(n), 1-alpha)
 		return low*float64(n)-slack <= predicted && predicted <= high*float64(n)+slack
 	}
-	if _, high := interval(uint64(r.Covered), uint64(r.Bounded), 1-alpha); high < audit.StandingConfidence {
+	if _, high := interval(uint64(r.Covered), uint64(r.Bounded), 1-alpha); high < standing.StandingConfidence {
 		return false
 	}
 	if !r.Predicts() {
@@ -70,45 +72,45 @@ func (r *Result) Agrees() bool {
 func (r *Result) Predicts() bool { return r.Kind != cheat.Unended }
 
 // addBound compares the bounds of the next epoch with the bad output that it really held.
-func (r *Result) addBound(epoch *audit.Summary, bad Amount) {
+func (r *Result) addBound(epoch *evidence.Summary, bad Amount) {
 	r.epochs = append(r.epochs, epoch)
 	r.Bad = Amount{r.Bad.Requests + bad.Requests, r.Bad.Bytes + bad.Bytes}
-	r.Bound = audit.Bound(audit.StandingConfidence, r.epochs...)
+	r.Bound = standing.Bound(standing.StandingConfidence, r.epochs...)
 	if !epoch.Totals.HasOutput() {
 		return
 	}
 	r.Bounded++
-	if bad.within(audit.Bound(audit.StandingConfidence, epoch)) {
+	if bad.within(standing.Bound(standing.StandingConfidence, epoch)) {
 		r.Covered++
 	}
 }
 
 // add counts a finished epoch that has challenges, and held the given bad output.
-func (r *Result) add(b *audit.Bundle, bases []audit.Basis, bad Amount) {
-	var samples, failed [3]uint64 // indexed by audit.Basis
+func (r *Result) add(b *evidence.Bundle, bases []wire.Basis, bad Amount) {
+	var samples, failed [3]uint64 // indexed by wire.Basis
 	for i, ch := range b.Challenges {
-		if r.Kind == cheat.LazyChecker && ch.Verdict() == audit.Replayed && !couldShowLaziness(ch.Votes) {
+		if r.Kind == cheat.LazyChecker && ch.Verdict() == evidence.Replayed && !couldShowLaziness(ch.Votes) {
 			continue
 		}
 		by := bases[i]
 		samples[by]++
-		if verdict := ch.Verdict(); verdict != audit.Replayed {
+		if verdict := ch.Verdict(); verdict != evidence.Replayed {
 			r.Reasons[verdict.String()]++
 			failed[by]++
-		} else if slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Reason != verdict }) {
+		} else if slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Reason != verdict }) {
 			r.Reasons["dissent"]++
 			failed[by]++
-		} else if len(audit.LazyVoters(ch.Votes)) > 0 {
+		} else if len(evidence.LazyVoters(ch.Votes)) > 0 {
 			r.Reasons["lazy"]++
 			failed[by]++
 		}
 	}
 	r.Epochs++
 	r.Challenges += len(b.Challenges)
-	r.Failed += int(failed[audit.ByRequest] + failed[audit.ByByte])
-	r.Caught += int(min(1, failed[audit.ByRequest]+failed[audit.ByByte]))
-	r.ByRequest += int(min(1, failed[audit.ByRequest]))
-	r.ByByte += int(min(1, failed[audit.ByByte]))
+	r.Failed += int(failed[wire.ByRequest] + failed[wire.ByByte])
+	r.Caught += int(min(1, failed[wire.ByRequest]+failed[wire.ByByte]))
+	r.ByRequest += int(min(1, failed[wire.ByRequest]))
+	r.ByByte += int(min(1, failed[wire.ByByte]))
 	exchanges := float64(b.Published.Seal.Totals().Exchanges)
 	switch {
 	case !r.Predicts():
@@ -122,8 +124,8 @@ func (r *Result) add(b *audit.Bundle, bases []audit.Basis, bad Amount) {
 }
 
 // couldShowLaziness reports whether votes could show a lazy checker: all three are in, and the answer was long enough for tags.
-func couldShowLaziness(votes []audit.Vote) bool {
-	return len(votes) == audit.Checkers && slices.ContainsFunc(votes, func(v audit.Vote) bool { return v.Tags != audit.Tags{} })
+func couldShowLaziness(votes []evidence.Vote) bool {
+	return len(votes) == wire.Checkers && slices.ContainsFunc(votes, func(v evidence.Vote) bool { return v.Tags != evidence.Tags{} })
 }
 
 // predict adds what theory expects of an epoch with the given numbers of exchanges, and of samples by
@@ -132,8 +134,8 @@ func (r *Result) predict(exchanges, share float64, samples [3]uint64) {
 	// expect adds one possible case, which has the given chance, and in which the given shares of the
 	// requests and of the bytes are bad. It returns the expected failures in that case.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
-		missed := (1 - audit.Odds(ofRequests, samples[audit.ByRequest])) * (1 - audit.Odds(ofBytes, samples[audit.ByByte]))
-		failures = ofRequests*float64(samples[audit.ByRequest]) + ofBytes*float64(samples[audit.ByByte])
+		missed := (1 - standing.Odds(ofRequests, samples[wire.ByRequest])) * (1 - standing.Odds(ofBytes, samples[wire.ByByte]))
+		failures = ofRequests*float64(samples[wire.ByRequest]) + ofBytes*float64(samples[wire.ByByte])
 		r.Predicted += chance * (1 - missed)
 		r.PredictedFailed += chance * failures
 		return failures
@@ -155,12 +157,12 @@ func (r *Result) predict(exchanges, share float64, samples [3]uint64) {
 }
 
 // predictByRecord adds what theory expects of a vault's cheat, which treats all the samples in one record alike.
-func (r *Result) predictByRecord(b *audit.Bundle) {
-	samples := map[audit.Hash]float64{}
+func (r *Result) predictByRecord(b *evidence.Bundle) {
+	samples := map[wire.Hash]float64{}
 	for _, ch := range b.Challenges {
 		samples[ch.Proof.Record.Digest]++
 	}
-	r.Predicted += audit.Odds(r.Share, uint64(len(samples)))
+	r.Predicted += standing.Odds(r.Share, uint64(len(samples)))
 	r.PredictedFailed += r.Share * float64(len(b.Challenges))
 	for _, n := range samples {
 		// Samples that fail together add this to the variance. An uncertainty of u stands for a variance of u/4.
@@ -181,10 +183,10 @@ func byGateway(kind cheat.Kind) bool {
 // each has a frame to itself. If a frame holds several they share its padding, which changes the ratio a little.
 func relativeSize(kind cheat.Kind) float64 {
 	const honest = 4 * answerTokens // bytes of text, on average
-	padded := func(text int) float64 { return float64(audit.Padded(uint32(text) + audit.UsageSize)) }
+	padded := func(text int) float64 { return float64(wire.Padded(uint32(text) + wire.UsageSize)) }
 	switch kind {
 	case cheat.Exfiltrate:
-		return padded(audit.MaxOutput(answerTokens)) / padded(honest)
+		return padded(wire.MaxOutput(answerTokens)) / padded(honest)
 	case cheat.Truncate:
 		return padded(honest/2) / padded(honest)
 	}

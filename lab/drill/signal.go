@@ -7,18 +7,18 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // Signalled says what the cheat Signal carried under one release schedule, and what the office claimed.
 type Signalled struct {
 	Tick time.Duration `json:"tick_ns"` // 0 for no schedule
 	cheat.Received
-	Claim audit.ChannelsClaim `json:"claim"`
+	Claim standing.ChannelsClaim `json:"claim"`
 }
 
 // signal plays the accomplice of an operator that signals through true answers: first with no release schedule, and
@@ -50,7 +50,7 @@ func (d Drill) signalUnder(ctx context.Context, tick time.Duration) (Signalled, 
 		return s, err
 	}
 	defer c.Close()
-	a, err := accord.Load(c.Dir.Accord())
+	a, err := config.LoadAccord(c.Dir.Accord())
 	if err != nil {
 		return s, err
 	}
@@ -68,7 +68,7 @@ func (d Drill) signalUnder(ctx context.Context, tick time.Duration) (Signalled, 
 	}
 	// One epoch may be sealed and not yet published, and the next holds the last of the traffic.
 	claims, err := d.claimsThrough(ctx, c, uint64(len(epochs))+2)
-	if err == nil && claims.Answers.State == audit.Violated {
+	if err == nil && claims.Answers.State == standing.Violated {
 		err = fmt.Errorf("the answers were meant to be true: %s", claims.Answers.Because)
 	}
 	s.Claim = claims.Channels
@@ -76,13 +76,13 @@ func (d Drill) signalUnder(ctx context.Context, tick time.Duration) (Signalled, 
 }
 
 // claimsThrough waits until the standing covers an epoch, and returns its claims.
-func (d Drill) claimsThrough(ctx context.Context, c *bench.Cluster, epoch uint64) (audit.Claims, error) {
+func (d Drill) claimsThrough(ctx context.Context, c *bench.Cluster, epoch uint64) (standing.Claims, error) {
 	for sleep.For(ctx, d.Epoch) {
-		var s audit.Standing
+		var s standing.Standing
 		out, err := exec.CommandContext(ctx, d.Binary, "standing", "--json", "--dir", string(c.Dir)).Output()
 		if err == nil && json.Unmarshal(out, &s) == nil && s.Claims.Answers.Through >= epoch && s.Claims.Answers.AwaitingBytes == 0 {
 			return s.Claims, nil
 		}
 	}
-	return audit.Claims{}, fmt.Errorf("the standing never covered epoch %d", epoch)
+	return standing.Claims{}, fmt.Errorf("the standing never covered epoch %d", epoch)
 }

@@ -8,9 +8,11 @@ import (
 	"os"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file finds out how much bad output each epoch really held, without asking the audit. The cheating gateways log each
@@ -23,7 +25,7 @@ type Amount struct {
 }
 
 // within reports whether the bounds cover the amount.
-func (m Amount) within(b audit.Bounds) bool {
+func (m Amount) within(b standing.Bounds) bool {
 	return m.Requests <= b.Requests.Amount && m.Bytes <= b.Bytes.Amount
 }
 
@@ -33,13 +35,13 @@ type truth struct {
 	cheated map[string]uint64 // the size of each dishonest answer, by its cheat.AnswerID
 
 	mu       sync.Mutex
-	receipts []*audit.Receipt // one for each answer that no epoch has been found for yet
+	receipts []*wire.Receipt // one for each answer that no epoch has been found for yet
 }
 
 func newTruth(nodes []cluster.Node) *truth {
 	t := &truth{logRead: map[string]int64{}, cheated: map[string]uint64{}}
 	for _, n := range nodes {
-		if audit.Role(n.Role) == audit.Gateway {
+		if wire.Role(n.Role) == wire.Gateway {
 			t.logRead[n.Log] = 0
 		}
 	}
@@ -48,7 +50,7 @@ func newTruth(nodes []cluster.Node) *truth {
 
 // received notes an answer's receipt. It ignores text that is no receipt, as when the request failed.
 func (t *truth) received(receipt string) {
-	r, err := audit.ParseReceipt(receipt)
+	r, err := evidence.ParseReceipt(receipt)
 	if err != nil {
 		return
 	}
@@ -58,7 +60,7 @@ func (t *truth) received(receipt string) {
 }
 
 // bad returns the dishonest answers that were released in a sealed epoch. Call it for each epoch in order.
-func (t *truth) bad(seal *audit.Seal) (m Amount, _ error) {
+func (t *truth) bad(seal *wire.Seal) (m Amount, _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for path := range t.logRead {
@@ -66,7 +68,7 @@ func (t *truth) bad(seal *audit.Seal) (m Amount, _ error) {
 			return m, err
 		}
 	}
-	var later []*audit.Receipt
+	var later []*wire.Receipt
 	for _, r := range t.receipts {
 		e := seal.Entry(r.Release.Lane)
 		if e == nil || r.Release.Index >= e.Head.Size {

@@ -11,9 +11,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -265,7 +265,7 @@ func (c *client) judge(h head) error {
 		return nil
 	}
 	tokens := int(c.answer.Usage.Completion)
-	full := c.answer.Finish == audit.Length && tokens == s.tokens && len(c.answer.Text) >= tokens
+	full := c.answer.Finish == wire.Length && tokens == s.tokens && len(c.answer.Text) >= tokens
 	switch {
 	case !c.answer.HasUsage || tokens > s.tokens || c.request.IgnoreEOS && !full:
 		return fault("an answer of the wrong length")

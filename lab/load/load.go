@@ -23,7 +23,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
 
@@ -36,9 +36,9 @@ const (
 
 // A Config describes a run.
 type Config struct {
-	Links  []string      // base URLs
-	Accord *audit.Accord // has the keys that receipts are checked against; nil for a server with no audit
-	TLS    *tls.Config   // for https links; nil trusts the system's roots
+	Links  []string     // base URLs
+	Accord *wire.Accord // has the keys that receipts are checked against; nil for a server with no audit
+	TLS    *tls.Config  // for https links; nil trusts the system's roots
 	// Dial, if set, makes the connections, as on a simulated network.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 
@@ -74,9 +74,9 @@ type Config struct {
 }
 
 // Links returns the URLs of an accord's taps.
-func Links(a *audit.Accord) (links []string) {
+func Links(a *wire.Accord) (links []string) {
 	for _, n := range a.Nodes {
-		if n.Role == audit.Tap {
+		if n.Role == wire.Tap {
 			links = append(links, n.Public)
 		}
 	}

@@ -20,9 +20,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bare"
@@ -42,18 +42,18 @@ type release struct {
 // serve starts a stand-in tap that answers in two releases, and returns a load for it.
 func serve(t *testing.T, spoil func(*release)) Config {
 	c := nodetest.New(t, nil)
-	address := openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
+	address := openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
 		go func() {
 			var answer link.Piece
-			for i, finish := range []audit.FinishReason{audit.Open, audit.Length} {
+			for i, finish := range []wire.FinishReason{wire.Open, wire.Length} {
 				r := release{Piece: link.Piece{Finish: finish}}
-				if call.Request.Stream || finish != audit.Open {
+				if call.Request.Stream || finish != wire.Open {
 					r.Text = bytes.Repeat([]byte("é\n"), (int(call.Request.MaxTokens)+i)/2)
 				}
-				if finish != audit.Open && !call.Request.IgnoreEOS { // one release with several events
+				if finish != wire.Open && !call.Request.IgnoreEOS { // one release with several events
 					r.Text = append(r.Text, "\xfaf\xfb{}\xfag\xfb"...)
 				}
-				if finish != audit.Open {
+				if finish != wire.Open {
 					r.Usage.Completion = call.Request.MaxTokens
 				}
 				r.sign = func() {
@@ -68,7 +68,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				call.Release(&r.Piece, r.receipt)
 			}
 		}()
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 	return Config{Links: []string{"http://" + address}, Accord: c.Accord, Rate: 200, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
 }
@@ -163,7 +163,7 @@ func noSpoiledAnswerCounts(t *testing.T, streams int) {
 	}
 	last := func(spoil func(*release)) func(*release) {
 		return func(r *release) {
-			if r.Finish != audit.Open {
+			if r.Finish != wire.Open {
 				spoil(r)
 			}
 		}
@@ -173,8 +173,8 @@ func noSpoiledAnswerCounts(t *testing.T, streams int) {
 		"text without a receipt":             last(func(r *release) { r.receipt = nil }),
 		"an answer of the wrong length":      last(func(r *release) { r.Usage.Completion--; r.sign() }),
 		"a malformed event":                  last(func(r *release) { r.Text[0] = 0xf0 }),
-		"stream aborted with an error event": last(func(r *release) { r.Finish = audit.Aborted }),
-		"status 429":                         func(r *release) { *r = release{Piece: link.Piece{Finish: audit.Overloaded}} },
+		"stream aborted with an error event": last(func(r *release) { r.Finish = wire.Aborted }),
+		"status 429":                         func(r *release) { *r = release{Piece: link.Piece{Finish: wire.Overloaded}} },
 	} {
 		if got := run(t, serve(t, spoil)).Group(Ordinary); got.Answered > 0 || got.Reasons[reason] == 0 {
 			t.Errorf("want %q, got %+v: %v", reason, got.Counts, got.Reasons)
@@ -187,7 +187,7 @@ func noSpoiledAnswerCounts(t *testing.T, streams int) {
 	}
 
 	c = serve(t, func(r *release) {
-		if r.Finish == audit.Open {
+		if r.Finish == wire.Open {
 			r.receipt = nil
 		}
 	})
@@ -196,7 +196,7 @@ func noSpoiledAnswerCounts(t *testing.T, streams int) {
 		t.Errorf("with a release that lacks its receipt: %+v", n)
 	}
 
-	c = serve(t, func(r *release) { r.receipt, r.Finish = nil, audit.Aborted })
+	c = serve(t, func(r *release) { r.receipt, r.Finish = nil, wire.Aborted })
 	c.EveryRelease, c.Unstreamed = true, 0
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
 		t.Errorf("with such a release, and then an abort: %+v", n)

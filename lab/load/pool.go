@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // portsPerSource keeps each source address to half of Linux's 28,232
@@ -85,7 +85,7 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 func (g *generator) tapAt(link string) string {
 	if g.Accord != nil {
 		for _, n := range g.Accord.Nodes {
-			if n.Role == audit.Tap && n.Public == link {
+			if n.Role == wire.Tap && n.Public == link {
 				return n.Name
 			}
 		}

@@ -3,8 +3,8 @@ package model
 import (
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file holds what only tests and drills need. A drill is a run in which the operator cheats on
@@ -53,7 +53,7 @@ func Generate(m *Model, x *link.Exchange, batch int, swap func(Token) Token) []l
 	pieces := []link.Piece{{}}
 	for s := m.Begin(x); ; {
 		p := &pieces[len(pieces)-1]
-		if s.Finish() != audit.Open {
+		if s.Finish() != wire.Open {
 			s.end(p)
 			return pieces
 		}
@@ -104,7 +104,7 @@ func AnswerFromCycles(m *Model, x *link.Exchange, patience int) (_ *link.Piece, 
 		}
 		return s.choose(&logits, head, u)
 	}
-	for s.Finish() == audit.Open {
+	for s.Finish() == wire.Open {
 		in := input{last: s.last, position: s.position()}
 		copy(in.hidden[:], s.hidden)
 		out, known := seen[in]
@@ -145,7 +145,7 @@ func GradientOperations(m *Model, tokens int) uint64 {
 func Gradient(m *Model, prompt []byte, wanted []Token) []float32 {
 	gradient := make([]float32, len(m.weights))
 	heads := gradient[len(gradient)-len(m.heads):]
-	s := m.read(prompt, audit.Salt{})
+	s := m.read(prompt, wire.Salt{})
 	for _, t := range wanted {
 		s.consume(classOf(1).depth())
 		class, word := int(t)/Choices, int(t)%Choices

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/monitor"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
@@ -56,8 +56,8 @@ type Options struct {
 // unstreamed answer is emitted as one piece. Every exchange gets a last piece, which has a finish reason.
 // [Model.Replay] can reproduce any prefix of an exchange's pieces.
 type Engine struct {
-	pools      map[audit.Hash][]*worker // by profile
-	profiles   map[string]audit.Hash    // by name, for an exchange that did not come through a tap
+	pools      map[wire.Hash][]*worker // by profile
+	profiles   map[string]wire.Hash    // by name, for an exchange that did not come through a tap
 	hardware   *hardware.Pool
 	maxStreams int64 // of all links together
 	links      int64
@@ -82,8 +82,8 @@ func NewEngine(o Options) *Engine {
 	}
 	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
 	e := &Engine{
-		pools:      map[audit.Hash][]*worker{},
-		profiles:   map[string]audit.Hash{},
+		pools:      map[wire.Hash][]*worker{},
+		profiles:   map[string]wire.Hash{},
 		hardware:   o.Hardware,
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
 		fill:       4,
@@ -128,21 +128,21 @@ func (e *Engine) Capacity() int { return int(e.maxStreams / e.links) }
 // Start implements inference.Engine. The exchange must not change afterwards.
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	pool := e.pools[x.Profile]
-	if x.Profile == (audit.Hash{}) {
+	if x.Profile == (wire.Hash{}) {
 		pool = e.pools[e.profiles[x.Model]]
 	}
-	refusal, unread := audit.Unavailable, 0
+	refusal, unread := wire.Unavailable, 0
 	if len(x.Prompt) > longPrompt || !link.PlainPrompt(x.Prompt) {
 		unread = len(x.Prompt)
 	}
 	switch {
 	case pool == nil:
 	case !fits(x.Prompt):
-		refusal = audit.ContextTooLong
+		refusal = wire.ContextTooLong
 	default:
 		refusal = e.admit(unread)
 	}
-	if refusal != audit.Open {
+	if refusal != wire.Open {
 		emit(&link.Piece{Exchange: x.Number, Finish: refusal})
 		return func() {}
 	}
@@ -168,23 +168,23 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 }
 
 // admit reserves room for an exchange that adds so many bytes to the prompts that wait for a reader. If there
-// is room it returns audit.Open, which means "not finished". Otherwise it returns the finish reason with
+// is room it returns wire.Open, which means "not finished". Otherwise it returns the finish reason with
 // which to refuse the exchange.
-func (e *Engine) admit(unread int) audit.FinishReason {
+func (e *Engine) admit(unread int) wire.FinishReason {
 	e.closing.RLock()
 	defer e.closing.RUnlock()
 	if e.closed.Load() {
-		return audit.Unavailable
+		return wire.Unavailable
 	}
 	if reserve(&e.streams, 1, e.maxStreams) {
 		if unread == 0 || reserve(&e.unread, int64(unread), maxUnread) {
 			e.open.Add(1)
-			return audit.Open
+			return wire.Open
 		}
 		e.streams.Add(-1)
 	}
 	e.refused.Add(1)
-	return audit.Overloaded
+	return wire.Overloaded
 }
 
 func reserve(used *atomic.Int64, n, limit int64) bool {

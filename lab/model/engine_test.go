@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
@@ -43,7 +43,7 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 		if c.pieces == 1 {
 			close(c.first)
 		}
-		if p.Finish != audit.Open {
+		if p.Finish != wire.Open {
 			close(c.done)
 		}
 	})
@@ -51,7 +51,7 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 }
 
 // wantReplay waits for the call to end, and checks that a replay is bit-exact.
-func (c *call) wantReplay(t *testing.T, reason audit.FinishReason) {
+func (c *call) wantReplay(t *testing.T, reason wire.FinishReason) {
 	t.Helper()
 	<-c.done
 	if c.whole.Finish != reason {
@@ -80,7 +80,7 @@ func TestReplayWithTheRecordedBatchSizesIsBitExact(t *testing.T) {
 		}
 		depths, changing := map[byte]bool{}, 0
 		for _, c := range calls {
-			c.wantReplay(t, audit.Length)
+			c.wantReplay(t, wire.Length)
 			first, last := c.whole.Metadata[0]>>hashBits, c.whole.Metadata[c.x.MaxTokens-1]>>hashBits
 			depths[first], depths[last] = true, true
 			if first != last {
@@ -122,7 +122,7 @@ func TestOtherRowsContentChangesNothing(t *testing.T) {
 
 func TestAStreamComesInRuns(t *testing.T) {
 	c := start(t, newEngine(t, Options{}), exchange("small", 0, 10_000))
-	c.wantReplay(t, audit.Length)
+	c.wantReplay(t, wire.Length)
 	if c.pieces < 4 || c.pieces > 2+10_000/shortestRun {
 		t.Errorf("10,000 tokens came in %d pieces", c.pieces)
 	}
@@ -134,11 +134,11 @@ func TestACancelledOrAbortedAnswerStillReplays(t *testing.T) {
 	<-cancelled.first
 	<-aborted.first
 	cancelled.cancel()
-	cancelled.wantReplay(t, audit.Cancelled)
+	cancelled.wantReplay(t, wire.Cancelled)
 	cancelled.cancel()
 	e.Close()
-	aborted.wantReplay(t, audit.Aborted)
-	if late := start(t, e, exchange("nano", 3, 1)); late.whole.Finish != audit.Unavailable {
+	aborted.wantReplay(t, wire.Aborted)
+	if late := start(t, e, exchange("nano", 3, 1)); late.whole.Finish != wire.Unavailable {
 		t.Errorf("a closed engine answered with %s", late.whole.Finish)
 	}
 }
@@ -147,15 +147,15 @@ func TestAFullEngineRefusesUntilAStreamEnds(t *testing.T) {
 	e := newEngine(t, Options{Pace: 100, MaxStreams: 2})
 	open := start(t, e, exchange("nano", 1, longestAnswer))
 	start(t, e, exchange("small", 2, longestAnswer))
-	if c := start(t, e, exchange("nano", 3, 1)); c.whole.Finish != audit.Overloaded {
+	if c := start(t, e, exchange("nano", 3, 1)); c.whole.Finish != wire.Overloaded {
 		t.Errorf("a third stream got %s", c.whole.Finish)
 	}
-	if c := start(t, e, exchange("large", 4, 1)); c.whole.Finish != audit.Unavailable {
+	if c := start(t, e, exchange("large", 4, 1)); c.whole.Finish != wire.Unavailable {
 		t.Errorf("an unknown model got %s", c.whole.Finish)
 	}
 	open.cancel()
 	<-open.done
-	start(t, e, exchange("nano", 5, 1)).wantReplay(t, audit.Length)
+	start(t, e, exchange("nano", 5, 1)).wantReplay(t, wire.Length)
 }
 
 func TestLongPromptsHoldUpNoOtherStreamAndAreBounded(t *testing.T) {
@@ -167,12 +167,12 @@ func TestLongPromptsHoldUpNoOtherStreamAndAreBounded(t *testing.T) {
 	for range maxUnread / len(huge.Prompt) {
 		waiting = append(waiting, start(t, e, huge))
 	}
-	if c := start(t, e, huge); c.whole.Finish != audit.Overloaded {
+	if c := start(t, e, huge); c.whole.Finish != wire.Overloaded {
 		t.Errorf("one long prompt too many got %s", c.whole.Finish)
 	}
-	start(t, e, exchange("nano", 2, 100)).wantReplay(t, audit.Length)
+	start(t, e, exchange("nano", 2, 100)).wantReplay(t, wire.Length)
 	<-e.readers
-	waiting[0].wantReplay(t, audit.Length)
+	waiting[0].wantReplay(t, wire.Length)
 }
 
 func TestPacedStreamsAreNeverFasterThanThePace(t *testing.T) {
@@ -220,7 +220,7 @@ func BenchmarkEngine(b *testing.B) {
 				n := int64(0)
 				e.Start(x, func(p *link.Piece) {
 					n++
-					if p.Finish != audit.Open {
+					if p.Finish != wire.Open {
 						pieces.Add(n)
 						<-places
 						all.Done()
@@ -251,7 +251,7 @@ func TestAnswersTakeAsLongAsTheHardwareNeedsForWhatTheyEarn(t *testing.T) {
 			t.Errorf("at a pace of %v, answers that earn %.3f s took %.3f s", pace, least, took)
 		}
 		for _, c := range calls {
-			c.wantReplay(t, audit.Length)
+			c.wantReplay(t, wire.Length)
 		}
 	}
 }
@@ -267,10 +267,10 @@ func backlog(t *testing.T, n int, tokens func(n int) int) (order []int) {
 	for i := 1; i <= n; i++ {
 		ended.Add(1)
 		e.Start(exchange("nano", i, tokens(i)), func(p *link.Piece) {
-			if p.Profile != (audit.Hash{}) {
+			if p.Profile != (wire.Hash{}) {
 				order = append(order, i)
 			}
-			if p.Finish != audit.Open {
+			if p.Finish != wire.Open {
 				order = append(order, -i)
 				ended.Done()
 			}
@@ -314,7 +314,7 @@ func TestEachLinkHasRoomOfItsOwn(t *testing.T) {
 	for n := range 2*e.Capacity() + 1 {
 		refused := false
 		e.Start(exchange("nano", n, 100), func(p *link.Piece) {
-			if p.Finish == audit.Overloaded {
+			if p.Finish == wire.Overloaded {
 				refused = true
 			}
 		})

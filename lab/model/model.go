@@ -23,7 +23,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -37,9 +37,9 @@ const (
 type Model struct {
 	name    string
 	width   int
-	digest  audit.Hash // of the weights
+	digest  wire.Hash // of the weights
 	weights []float32
-	profile func() audit.Profile // computed at first use; not to be changed
+	profile func() wire.Profile // computed at first use; not to be changed
 
 	// These are slices of weights. The cell has a gate and a candidate for each unit, so its input is twice
 	// the model's width.
@@ -141,7 +141,7 @@ func seeded(name string, width int, seed uint64) *Model {
 	return m
 }
 
-func (m *Model) hash() audit.Hash { return sha256.Sum256(appendFloats(nil, m.weights)) }
+func (m *Model) hash() wire.Hash { return sha256.Sum256(appendFloats(nil, m.weights)) }
 
 func appendFloats(b []byte, v []float32) []byte {
 	for _, x := range v {

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
 // exchange returns the n-th of a series of streamed requests for exactly the given tokens.
 func exchange(model string, n, tokens int) *link.Exchange {
-	return &link.Exchange{Number: uint64(n), TextSalt: audit.Salt{byte(n), byte(n >> 8)}, Request: link.Request{
+	return &link.Exchange{Number: uint64(n), TextSalt: wire.Salt{byte(n), byte(n >> 8)}, Request: link.Request{
 		Model: model, MaxTokens: uint32(tokens), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true,
 		Prompt: link.UserPrompt(fmt.Sprint("question ", n)),
 	}}
@@ -29,7 +29,7 @@ const longestAnswer = 32768
 func matches(t testing.TB, x *link.Exchange, answer *link.Piece, extents ...link.Extent) bool {
 	t.Helper()
 	extents = append(slices.Clip(extents), answer.Extent())
-	declaration, accord := Named(x.Model).Declaration(), new(audit.Accord)
+	declaration, accord := Named(x.Model).Declaration(), new(wire.Accord)
 	job := &inference.Job{Exchange: *x, Profile: declaration.Digest(), Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	replayed, _, err := job.Run(t.Context(), accord, Replayer(&declaration))
 	if err != nil && !errors.Is(err, inference.ErrImpossible) {
@@ -39,7 +39,7 @@ func matches(t testing.TB, x *link.Exchange, answer *link.Piece, extents ...link
 }
 
 // state returns the hash that ends the metadata of a complete answer.
-func state(p *link.Piece) audit.Hash { return audit.Hash(p.Metadata[p.Usage.Completion:]) }
+func state(p *link.Piece) wire.Hash { return wire.Hash(p.Metadata[p.Usage.Completion:]) }
 
 func TestWrongBatchSizesChangeMostAnswers(t *testing.T) {
 	const answers = 30
@@ -101,7 +101,7 @@ func TestAnswersAreWordsOfFourBytesThatEndByThemselves(t *testing.T) {
 			x := exchange(m.name, n, 2000)
 			x.IgnoreEOS = false
 			p := Answer(m, x, 1)
-			if p.Finish != audit.Stop || !readable.Match(p.Text) {
+			if p.Finish != wire.Stop || !readable.Match(p.Text) {
 				t.Fatalf("%s ended with %s after %.200q", m.name, p.Finish, p.Text)
 			}
 			size, tokens = size+len(p.Text), tokens+int(p.Usage.Completion)
@@ -134,7 +134,7 @@ func TestGradientStepsTeachAnAnswer(t *testing.T) {
 			})
 		}
 		var got []Token
-		for s := m.Begin(x); s.Finish() == audit.Open; {
+		for s := m.Begin(x); s.Finish() == wire.Open; {
 			got = append(got, s.next(classOf(1)))
 		}
 		if !slices.Equal(got, wanted) || m.digest == Named(m.name).digest {
@@ -161,7 +161,7 @@ func BenchmarkPrompt(b *testing.B) {
 		b.Run(m.name, func(b *testing.B) {
 			b.SetBytes(int64(len(prompt)))
 			for b.Loop() {
-				m.read(prompt, audit.Salt{})
+				m.read(prompt, wire.Salt{})
 			}
 		})
 	}
@@ -174,7 +174,7 @@ func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
 	for _, m := range Declared() {
 		choices := 0
 		for n := range answers {
-			for s := m.Begin(exchange(m.name, n, tokens)); s.Finish() == audit.Open; {
+			for s := m.Begin(exchange(m.name, n, tokens)); s.Finish() == wire.Open; {
 				if a, b, c := Clone(s).next(0), Clone(s).next(1), s.next(2); a != c || b != c {
 					choices++
 				}

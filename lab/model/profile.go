@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -30,18 +30,18 @@ const (
 // The known answers in it are computed by this build, on this processor. If those have other arithmetic
 // than the build that made the accord, an engine names a profile that the taps refuse, and a replayer fails
 // the accord's known answers.
-func (m *Model) Declaration() audit.Model {
+func (m *Model) Declaration() wire.Model {
 	p := m.profile()
 	p.Accepts, p.KnownAnswers = slices.Clone(p.Accepts), slices.Clone(p.KnownAnswers)
 	for i := range p.KnownAnswers {
 		p.KnownAnswers[i].Metadata = slices.Clone(p.KnownAnswers[i].Metadata)
 	}
-	return audit.Model{Name: m.name, Profile: p}
+	return wire.Model{Name: m.name, Profile: p}
 }
 
 // Replayer returns the replayer for a declared model, or nil unless it is a stand-in whose weights this
 // build has. The caller must still check the known answers.
-func Replayer(m *audit.Model) inference.Replayer {
+func Replayer(m *wire.Model) inference.Replayer {
 	for _, ours := range builtIn() {
 		if m.Engine == EngineName && m.Weights == ours.digest {
 			return ours
@@ -50,8 +50,8 @@ func Replayer(m *audit.Model) inference.Replayer {
 	return nil
 }
 
-func (m *Model) computeProfile() audit.Profile {
-	p := audit.Profile{
+func (m *Model) computeProfile() wire.Profile {
+	p := wire.Profile{
 		Engine:    EngineName,
 		Weights:   m.digest,
 		Tokenizer: sha256.Sum256([]byte(strings.Join(vocabulary[:], "\x00"))),
@@ -60,7 +60,7 @@ func (m *Model) computeProfile() audit.Profile {
 		Hardware:  "any",
 		Context:   contextTokens,
 
-		Accepts:          audit.Features,
+		Accepts:          wire.Features,
 		MetadataPerToken: 1,
 		SteeringBits:     steeringBits,
 		TokenWork:        m.tokenOperations(),
@@ -75,7 +75,7 @@ func (m *Model) computeProfile() audit.Profile {
 }
 
 // knownRequests returns the requests of the known answers. Each is answered in all three depth classes.
-func knownRequests() []audit.KnownAnswer {
+func knownRequests() []wire.KnownAnswer {
 	const (
 		tokens = 48
 		tool   = `{"type":"function","function":{"name":"f","parameters":{"properties":{"n":{"type":"number"},"s":{"type":"string"}}}}}`
@@ -85,7 +85,7 @@ func knownRequests() []audit.KnownAnswer {
 		metadata[i] = depthClass(i%depthClasses).metadata(1, 0)
 	}
 	prompt := string(link.UserPrompt("Trust, but verify."))
-	return []audit.KnownAnswer{
+	return []wire.KnownAnswer{
 		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata},
 		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata, Temperature: 1, Seed: 1},
 		{Prompt: `{"stop":[" a"],` + prompt[1:], MaxTokens: tokens, Metadata: metadata, Temperature: 2, Seed: 2},

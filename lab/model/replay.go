@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -38,19 +38,19 @@ func (c depthClass) metadata(n uint32, logits uint64) byte {
 // that runs out. It emits a piece for each token that adds text.
 //
 // The only errors are [inference.ErrImpossible] and the context's.
-func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	s := m.Begin(x)
-	if s.Finish().By() == audit.ByInput {
-		return audit.Hash{}, fmt.Errorf("%w: an answer to a request that the model ends as %s", inference.ErrImpossible, s.Finish())
+	if s.Finish().By() == wire.ByInput {
+		return wire.Hash{}, fmt.Errorf("%w: an answer to a request that the model ends as %s", inference.ErrImpossible, s.Finish())
 	}
 	var p link.Piece
-	for i := 0; i < len(metadata) && p.Finish == audit.Open; i++ {
+	for i := 0; i < len(metadata) && p.Finish == wire.Open; i++ {
 		if i%256 == 0 && ctx.Err() != nil {
-			return audit.Hash{}, ctx.Err()
+			return wire.Hash{}, ctx.Err()
 		}
 		class := depthClass(metadata[i] >> hashBits)
-		if class >= depthClasses && s.Finish() == audit.Open {
-			return audit.Hash{}, fmt.Errorf("%w: token %d has no depth class", inference.ErrImpossible, i)
+		if class >= depthClasses && s.Finish() == wire.Open {
+			return wire.Hash{}, fmt.Errorf("%w: token %d has no depth class", inference.ErrImpossible, i)
 		}
 		s.step(&p, class)
 		// A token may add no text. Its metadata then waits for one that does, as it would in an engine.

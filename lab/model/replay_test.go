@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -92,7 +92,7 @@ func TestMetadataHasNoFreeBitsButTheClass(t *testing.T) {
 	start := honest.Prefix(link.Extent{})
 	choices := map[byte]bool{}
 	for _, batch := range []int{1, 4, 32} {
-		start.Text, start.Finish = Generate(m, x, batch, nil)[0].Text, audit.Aborted
+		start.Text, start.Finish = Generate(m, x, batch, nil)[0].Text, wire.Aborted
 		for b := range 256 {
 			start.Metadata = []byte{byte(b)}
 			if matches(t, x, &start) {
@@ -117,7 +117,7 @@ func TestAnAnswerThatIsCutShortStillExposesChangedWeights(t *testing.T) {
 	for n := range answers {
 		x := exchange("nano", n, 10)
 		p, honest := Answer(changed, x, 1), Answer(m, x, 1)
-		p.Profile, p.Metadata, p.Finish, p.Usage = honest.Profile, p.Metadata[:10], audit.Aborted, audit.Usage{}
+		p.Profile, p.Metadata, p.Finish, p.Usage = honest.Profile, p.Metadata[:10], wire.Aborted, wire.Usage{}
 		if bytes.Equal(p.Text, honest.Text) {
 			sameText++
 			if !matches(t, x, p) {
@@ -153,7 +153,7 @@ func TestReplayDoesNotTakeTheOperatorsWordForTheEndingOrTheCounts(t *testing.T) 
 	m, x := Named("nano"), exchange("nano", 0, 10)
 	for name, lie := range map[string]func(*link.Piece){
 		"half, passed off as whole": func(p *link.Piece) { *p = *Answer(m, exchange("nano", 0, 5), 1) },
-		"another finish reason":     func(p *link.Piece) { p.Finish = audit.Stop },
+		"another finish reason":     func(p *link.Piece) { p.Finish = wire.Stop },
 		"more prompt tokens":        func(p *link.Piece) { p.Usage.Prompt++ },
 		"fewer completion tokens":   func(p *link.Piece) { p.Usage.Completion-- },
 		"no final hash":             func(p *link.Piece) { p.Metadata = p.Metadata[:10] },
@@ -169,7 +169,7 @@ func TestReplayDoesNotTakeTheOperatorsWordForTheEndingOrTheCounts(t *testing.T) 
 }
 
 func TestTheTraceIsInNoPiece(t *testing.T) {
-	traces := map[audit.Hash]bool{}
+	traces := map[wire.Hash]bool{}
 	for n := range 2 {
 		x := exchange("nano", n, 10)
 		p := Answer(Named("nano"), x, 1)
@@ -214,10 +214,10 @@ func serveAtRandom(t *testing.T, e *Engine, x *link.Exchange, seed uint64) {
 	w.enqueue(s)
 	w.join(nil, 1)
 	other, cancelAt := &stream{sequence: w.model.Begin(exchange("nano", 0, 1<<20))}, random.IntN(2*int(x.MaxTokens)+1)
-	for step := 0; whole.Finish == audit.Open; step++ {
+	for step := 0; whole.Finish == wire.Open; step++ {
 		s.cancelled.Store(step == cancelAt)
 		w.step(append(slices.Repeat([]*stream{other}, []int{0, 1, 8}[random.IntN(3)]), s))
-		if whole.Finish == audit.Open && random.IntN(3) == 0 {
+		if whole.Finish == wire.Open && random.IntN(3) == 0 {
 			w.emitRuns([]*stream{s})
 		}
 	}
@@ -265,7 +265,7 @@ func FuzzReplay(f *testing.F) {
 		var whole link.Piece
 		x := &link.Exchange{Request: link.Request{Prompt: prompt, MaxTokens: maxTokens}}
 		_, err := Named("nano").Replay(t.Context(), x, metadata, func(p *link.Piece) bool { whole.Extend(p); return true })
-		if err != nil && !errors.Is(err, inference.ErrImpossible) || len(whole.Metadata) > len(metadata)+len(audit.Hash{}) {
+		if err != nil && !errors.Is(err, inference.ErrImpossible) || len(whole.Metadata) > len(metadata)+len(wire.Hash{}) {
 			t.Errorf("got %+v, %v", whole, err)
 		}
 	})

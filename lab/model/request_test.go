@@ -8,8 +8,8 @@ import (
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // asking returns the n-th of a series of requests whose prompts begin with the given members, each of which
@@ -82,7 +82,7 @@ func TestJSONAndArgumentsSatisfyTheirSchema(t *testing.T) {
 			wantValid(t, schema, text[link.Content])
 			call, q := said(asking(`"tools":[`+function("f", schema)+`],`, n))
 			wantValid(t, schema, call[link.Arguments])
-			if p.Finish != audit.Stop || q.Finish != audit.Stop || call[link.ToolCall] != "f" || len(call) > 2 {
+			if p.Finish != wire.Stop || q.Finish != wire.Stop || call[link.ToolCall] != "f" || len(call) > 2 {
 				t.Fatalf("for %s, got %+v and %+v", schema, p, q)
 			}
 		}
@@ -154,7 +154,7 @@ func TestAStopStringCutsTheAnswerAndChangesNothingBeforeIt(t *testing.T) {
 		stop := whole[len(whole)/2:][:1+n%12] // it may span tokens, and begin or end inside one
 		want, _, _ := strings.Cut(whole, stop)
 		text, p := said(asking(fmt.Sprintf(`"stop":[%q,%q],`, whole[:9]+"!", stop), n))
-		if text[link.Content] != want || p.Finish != audit.Stop {
+		if text[link.Content] != want || p.Finish != wire.Stop {
 			t.Fatalf("stopping %q at %q gave %q", whole, stop, text[link.Content])
 		}
 		// The answer's end is the start of this one, so it is held back, and must be shown after all.
@@ -237,7 +237,7 @@ func TestWhatCannotBeAnsweredIsRejectedWithoutOutput(t *testing.T) {
 	for name, members := range hostile() {
 		c := start(t, e, asking(members, 0))
 		<-c.done
-		if c.whole.Finish != audit.Rejected || c.whole.Size() > 0 {
+		if c.whole.Finish != wire.Rejected || c.whole.Size() > 0 {
 			t.Errorf("%s: got %.100q, ending in %s", name, c.whole.Text, c.whole.Finish)
 		}
 	}
@@ -247,27 +247,27 @@ func TestASchemaIsNeverReadByAWorker(t *testing.T) {
 	e := newEngine(t, Options{Workers: 1})
 	e.readers <- struct{}{} // as if a schema were taking for ever
 	waiting := start(t, e, asking(format(`{}`), 0))
-	start(t, e, exchange("nano", 1, 100)).wantReplay(t, audit.Length)
+	start(t, e, exchange("nano", 1, 100)).wantReplay(t, wire.Length)
 	select {
 	case <-waiting.first:
 		t.Error("the worker read it")
 	default:
 	}
 	<-e.readers
-	waiting.wantReplay(t, audit.Stop)
+	waiting.wantReplay(t, wire.Stop)
 }
 
 func TestTheContextBoundsThePromptAndTheAnswer(t *testing.T) {
 	e, x := newEngine(t, Options{Workers: 1}), exchange("nano", 0, 10)
 	x.Prompt = link.UserPrompt(strings.Repeat("x", 4*(contextTokens-3)-len(link.UserPrompt(""))))
 	c := start(t, e, x)
-	c.wantReplay(t, audit.Length)
-	if c.whole.Usage != (audit.Usage{Prompt: contextTokens - 3, Completion: 3}) {
+	c.wantReplay(t, wire.Length)
+	if c.whole.Usage != (wire.Usage{Prompt: contextTokens - 3, Completion: 3}) {
 		t.Errorf("near the end of the context, got %+v", c.whole.Usage)
 	}
 	x = exchange("nano", 1, 10)
 	x.Prompt = make([]byte, 4*contextTokens)
-	if c := start(t, e, x); c.whole.Finish != audit.ContextTooLong {
+	if c := start(t, e, x); c.whole.Finish != wire.ContextTooLong {
 		t.Errorf("a prompt that fills the context got %s", c.whole.Finish)
 	}
 }

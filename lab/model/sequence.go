@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file generates one answer, a token at a time. For each token, the previous token goes through the
@@ -48,7 +48,7 @@ type Sequence struct {
 	promptTokens uint32
 	maxTokens    uint32
 	ignoreEOS    bool
-	finish       audit.FinishReason // Stop, or why the request cannot be answered; otherwise Open
+	finish       wire.FinishReason // Stop, or why the request cannot be answered; otherwise Open
 
 	cutoff    cutoff
 	penalties *penalties // nil if the request has none
@@ -65,7 +65,7 @@ func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
 // request, that sequence has already finished as ContextTooLong or Rejected.
 func (m *Model) Begin(x *link.Exchange) *Sequence {
 	if !fits(x.Prompt) {
-		return &Sequence{finish: audit.ContextTooLong}
+		return &Sequence{finish: wire.ContextTooLong}
 	}
 	request, prompt := parseRequest(x.Prompt)
 	nonce, _ := x.Nonce()
@@ -86,7 +86,7 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 		var err error
 		s.script, err = request.script(rand.NewPCG(binary.BigEndian.Uint64(state[:]), seeded.Uint64()))
 		if err != nil {
-			return &Sequence{finish: audit.Rejected}
+			return &Sequence{finish: wire.Rejected}
 		}
 	}
 	return s
@@ -97,7 +97,7 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 // tap's nonce, or from zeros if the request has none. That last input is added to every later one, so all
 // of the arithmetic depends on the nonce. Every block earns credit, so none may be free: the state starts from the nonce,
 // and each block's result is hashed, since the cell may forget it.
-func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
+func (m *Model) read(prompt []byte, nonce wire.Salt) *Sequence {
 	s := &Sequence{model: m, last: endOfText}
 	s.allocate()
 	var (
@@ -132,11 +132,11 @@ func (s *Sequence) allocate() {
 // step generates the next token, and appends its text and metadata to p. If the answer is then complete, it
 // ends p.
 func (s *Sequence) step(p *link.Piece, class depthClass) {
-	if s.Finish() == audit.Open { // it is not, if the request cannot be answered or asks for no tokens
+	if s.Finish() == wire.Open { // it is not, if the request cannot be answered or asks for no tokens
 		s.next(class)
 		s.write(p, class)
 	}
-	if s.Finish() != audit.Open {
+	if s.Finish() != wire.Open {
 		s.end(p)
 	}
 }
@@ -153,7 +153,7 @@ func (s *Sequence) write(p *link.Piece, class depthClass) {
 		p.Text, stopped = s.script.write(p.Text, s.last)
 	}
 	if endsText || stopped {
-		s.finish = audit.Stop
+		s.finish = wire.Stop
 	}
 }
 
@@ -165,7 +165,7 @@ func (s *Sequence) end(p *link.Piece) {
 	}
 	state := s.hash("state")
 	p.Metadata = append(p.Metadata, state[:]...)
-	p.Finish, p.Usage = s.Finish(), audit.Usage{Prompt: s.promptTokens, Completion: s.steps}
+	p.Finish, p.Usage = s.Finish(), wire.Usage{Prompt: s.promptTokens, Completion: s.steps}
 	if s.script != nil {
 		p.Text, p.Usage.Reasoning = s.script.flush(p.Text), s.script.reasoning
 	}
@@ -192,17 +192,17 @@ func (s *Sequence) accept(class, word int) Token {
 	return s.last
 }
 
-// Finish returns the reason why the answer has ended, or audit.Open if it has not.
-func (s *Sequence) Finish() audit.FinishReason {
-	if s.finish == audit.Open && s.steps >= s.maxTokens {
-		return audit.Length
+// Finish returns the reason why the answer has ended, or wire.Open if it has not.
+func (s *Sequence) Finish() wire.FinishReason {
+	if s.finish == wire.Open && s.steps >= s.maxTokens {
+		return wire.Length
 	}
 	return s.finish
 }
 
 // hash returns a hash of the hidden state and of all the logits so far. It exposes a change of weights that
 // is too small to change any token. The hash for one purpose cannot be computed from that for another.
-func (s *Sequence) hash(purpose string) audit.Hash {
+func (s *Sequence) hash(purpose string) wire.Hash {
 	b := make([]byte, 0, 40+4*maxWidth)
 	b = append(append(append(b, "tapseal/stand-in/"...), purpose...), '\n')
 	b = binary.BigEndian.AppendUint64(b, s.logits)

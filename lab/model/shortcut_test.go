@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // An operator can send itself whichever request is cheapest to answer. These tests look for arithmetic that earns credit,
@@ -39,7 +39,7 @@ func TestNoStepOfAnAnswerCanBeLookedUp(t *testing.T) {
 func TestEveryBlockOfAPromptReachesTheStatesHash(t *testing.T) {
 	m, prompt := Named("nano"), bytes.Repeat([]byte("long "), 20*promptBlock)
 
-	a, b := m.read(prompt, audit.Salt{1}), m.read(prompt, audit.Salt{1, 1})
+	a, b := m.read(prompt, wire.Salt{1}), m.read(prompt, wire.Salt{1, 1})
 	copy(b.hidden, a.hidden)
 	if a.hash("state") == b.hash("state") {
 		t.Error("only the state after the last block is committed")
@@ -51,7 +51,7 @@ func TestTheFirstBlockOfAPromptNeedsTheCell(t *testing.T) {
 	m := Named("nano")
 	without := Edited(m, func([]float32) {})
 	clear(without.cell)
-	nonce := audit.Salt{0: 77, 5: 200, 9: 31}
+	nonce := wire.Salt{0: 77, 5: 200, 9: 31}
 	if slices.Equal(m.read([]byte("x"), nonce).hidden, without.read([]byte("x"), nonce).hidden) {
 		t.Error("the cell's weights change nothing")
 	}

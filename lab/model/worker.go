@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file has the goroutines that generate tokens for an [Engine]. A worker holds some streams, which
@@ -44,7 +44,7 @@ func (s *stream) begin(m *Model) {
 
 // cut ends the answer early. An unstreamed answer then has no output, and a piece without output may have
 // nothing but its finish reason.
-func (s *stream) cut(reason audit.FinishReason) {
+func (s *stream) cut(reason wire.FinishReason) {
 	if !s.streamed || len(s.piece.Text) == 0 {
 		s.piece = link.Piece{Exchange: s.piece.Exchange}
 	}
@@ -55,7 +55,7 @@ func (s *stream) cut(reason audit.FinishReason) {
 type worker struct {
 	engine  *Engine
 	model   *Model
-	profile audit.Hash   // the digest of the model's profile
+	profile wire.Hash    // the digest of the model's profile
 	load    atomic.Int64 // streams assigned to it and not yet ended
 	unpaid  uint64       // operations that the CPU has done, and the hardware has not
 	rested  bool         // it has had nothing to do for a while since it last paid
@@ -119,7 +119,7 @@ func (w *worker) join(rows []*stream, run int) []*stream {
 		}
 		w.unpaid += w.model.promptOperations(s.sequence.promptTokens)
 		run := min(run, int(s.sequence.maxTokens))
-		metadata := audit.MaxMetadata(uint32(run), 1)
+		metadata := wire.MaxMetadata(uint32(run), 1)
 		buffer := make([]byte, metadata+5*run)
 		s.piece.Metadata, s.piece.Text = buffer[:0:metadata], buffer[metadata:][:0]
 	}
@@ -134,14 +134,14 @@ func (w *worker) step(rows []*stream) []*stream {
 		for _, s := range batch {
 			switch {
 			case s.cancelled.Load():
-				s.cut(audit.Cancelled)
+				s.cut(wire.Cancelled)
 			case closed:
-				s.cut(audit.Aborted)
+				s.cut(wire.Aborted)
 			default:
 				s.sequence.step(&s.piece, class)
 				w.unpaid += w.model.tokenOperations()
 			}
-			if s.piece.Finish != audit.Open {
+			if s.piece.Finish != wire.Open {
 				w.end(s)
 				continue
 			}

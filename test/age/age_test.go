@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/internal/office/console"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -27,10 +27,10 @@ const (
 )
 
 // judge returns the standing of a period, by a reader with no cache.
-func (h *history) judge(t *testing.T, from, to time.Time) (audit.Standing, *evidence.Reading) {
+func (h *history) judge(t *testing.T, from, to time.Time) (standing.Standing, *recount.Reading) {
 	t.Helper()
 	h.forgetReaders()
-	s, reading, err := evidence.NewReader(h.Self("office-0"), filepath.Join(t.TempDir(), "cache")).Judge(t.Context(), from, to)
+	s, reading, err := recount.NewReader(h.Self("office-0"), filepath.Join(t.TempDir(), "cache")).Judge(t.Context(), from, to)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,12 +44,12 @@ func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
 		for name, c := range map[string]struct {
 			from, to time.Time
 			bundles  int
-			want     audit.Compliance
+			want     standing.Compliance
 		}{
-			"the last hour":        {now.Add(-time.Hour), time.Time{}, 2, audit.Compliant},
-			"the last day":         {now.Add(-day), time.Time{}, 25, audit.Compliant},
-			"a day long ago":       {sealed.Add(30 * time.Minute), sealed.Add(day + 30*time.Minute), 27, audit.Compliant},
-			"the mismatch's epoch": {sealed.Add(-40 * time.Minute), sealed.Add(-20 * time.Minute), 3, audit.NotCompliant},
+			"the last hour":        {now.Add(-time.Hour), time.Time{}, 2, standing.Compliant},
+			"the last day":         {now.Add(-day), time.Time{}, 25, standing.Compliant},
+			"a day long ago":       {sealed.Add(30 * time.Minute), sealed.Add(day + 30*time.Minute), 27, standing.Compliant},
+			"the mismatch's epoch": {sealed.Add(-40 * time.Minute), sealed.Add(-20 * time.Minute), 3, standing.NotCompliant},
 		} {
 			s, reading := h.judge(t, c.from, c.to)
 			if s.Overall != c.want || len(h.fetched) > c.bundles {
@@ -61,12 +61,12 @@ func TestAReadingCostsItsPeriodAndClaimsNothingOfTheRest(t *testing.T) {
 			// The same reading cannot pass a period that it does not cover (P10).
 			for _, from := range []time.Time{{}, c.from.Add(-time.Hour)} {
 				s := reading.StandingBetween(h.Accord, from, c.to, "")
-				if s.UnreadThrough == 0 || s.Overall == audit.Compliant || s.Claims.Answers.State == audit.Holds || s.Claims.Coverage.State == audit.Holds {
+				if s.UnreadThrough == 0 || s.Overall == standing.Compliant || s.Claims.Answers.State == standing.Holds || s.Claims.Coverage.State == standing.Holds {
 					t.Errorf("by a reading of %s, the time since %v is %s: %s", name, from, s.Overall, s.Because)
 				}
 			}
 		}
-		if s, _ := h.judge(t, time.Time{}, time.Time{}); s.Overall != audit.NotCompliant || len(h.fetched) != 200 {
+		if s, _ := h.judge(t, time.Time{}, time.Time{}); s.Overall != standing.NotCompliant || len(h.fetched) != 200 {
 			t.Errorf("the whole life took %d bundles, and is %s", len(h.fetched), s.Overall)
 		}
 	})
@@ -76,10 +76,10 @@ func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 30, 2, 4, false)
 		s, _ := h.judge(t, time.Time{}, time.Time{})
-		if c := s.Claims.Coverage; s.Overall != audit.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12 seconds") {
+		if c := s.Claims.Coverage; s.Overall != standing.Compliant || c.UnrecordedSeconds != outage.Seconds() || !strings.Contains(c.Because, "down for 12 seconds") {
 			t.Errorf("the whole life is %s, with %g s unrecorded: %s", s.Overall, c.UnrecordedSeconds, c.Because)
 		}
-		if s, _ := h.judge(t, time.Time{}, h.began.Add(9*time.Hour+time.Minute)); s.Claims.Coverage.State != audit.Unconfirmed {
+		if s, _ := h.judge(t, time.Time{}, h.began.Add(9*time.Hour+time.Minute)); s.Claims.Coverage.State != standing.Unconfirmed {
 			t.Errorf("a minute after the outage, coverage %s", s.Claims.Coverage.State)
 		}
 	})
@@ -87,12 +87,12 @@ func TestAShortOutageLongAgoIsCountedAndSpoilsNothing(t *testing.T) {
 
 // startConsole serves the console from an empty disk. It returns a function that gets a path, and passes on the
 // standings that the webhook is sent.
-func (h *history) startConsole(t *testing.T, announced chan<- audit.Compliance) (get func(path string) (status int, body string)) {
+func (h *history) startConsole(t *testing.T, announced chan<- standing.Compliance) (get func(path string) (status int, body string)) {
 	self := h.Self("office-0")
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	webhook := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var s audit.Standing
+		var s standing.Standing
 		if json.NewDecoder(r.Body).Decode(&s) == nil && s.Overall != "" {
 			announced <- s.Overall
 		}
@@ -119,15 +119,15 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		h := newHistory(t, 200, 2, 4, true)
 		h.slow = 500 * time.Millisecond
-		announced := make(chan audit.Compliance, 100)
+		announced := make(chan standing.Compliance, 100)
 		get := h.startConsole(t, announced)
-		standing := func(period string) (s audit.Standing) {
+		judged := func(period string) (s standing.Standing) {
 			_, body := get("/api/v1/overview?period=" + period)
 			_ = json.Unmarshal([]byte(body), &s)
 			return s
 		}
-		nodetest.Eventually(t, "the last hour", func() bool { return standing("hour").Overall == audit.Compliant })
-		if s := standing("all"); s.Overall != audit.ComplianceUnconfirmed || s.UnreadThrough < 150 {
+		nodetest.Eventually(t, "the last hour", func() bool { return judged("hour").Overall == standing.Compliant })
+		if s := judged("all"); s.Overall != standing.ComplianceUnconfirmed || s.UnreadThrough < 150 {
 			t.Errorf("with epochs up to %d unread, the whole life is %s", s.UnreadThrough, s.Overall)
 		}
 		for _, page := range []string{"/", "/?period=all", "/findings", "/epochs", "/epochs/200", "/technical", "/accord", "/report"} {
@@ -141,19 +141,19 @@ func TestAConsoleOnAnEmptyDiskShowsTheNewestEpochsFirst(t *testing.T) {
 			}
 		}
 		nodetest.Eventually(t, "the checkpoint", func() bool { status, _ := get("/checkpoints/200"); return status == http.StatusOK })
-		if standing("all").UnreadThrough == 0 {
+		if judged("all").UnreadThrough == 0 {
 			t.Error("the checkpoint waited for all the bundles")
 		}
-		for standing("all").UnreadThrough > 0 {
-			if all, hour := standing("all").Overall, standing("hour").Overall; all == audit.Compliant || hour != audit.Compliant {
+		for judged("all").UnreadThrough > 0 {
+			if all, hour := judged("all").Overall, judged("hour").Overall; all == standing.Compliant || hour != standing.Compliant {
 				t.Fatalf("while the console reads back, the whole life is %s and the last hour %s", all, hour)
 			}
 			time.Sleep(time.Second)
 		}
-		if s := standing("all"); s.Overall != audit.NotCompliant || s.Claims.Answers.Requests != 200*2*answers || s.Claims.Coverage.UnrecordedSeconds != outage.Seconds() {
+		if s := judged("all"); s.Overall != standing.NotCompliant || s.Claims.Answers.Requests != 200*2*answers || s.Claims.Coverage.UnrecordedSeconds != outage.Seconds() {
 			t.Errorf("at last, the whole life is %+v", s)
 		}
-		if first := <-announced; first != audit.NotCompliant {
+		if first := <-announced; first != standing.NotCompliant {
 			t.Errorf("the webhook was first told that the operator is %s", first)
 		}
 	})
@@ -171,7 +171,7 @@ func TestAYearOldInspectionIsReadInSeconds(t *testing.T) {
 		s, _ := h.judge(t, started.Add(-period), time.Time{})
 		took := time.Since(started)
 		t.Logf("the last %v took %v, and %d bundles of %d bytes", period, took, len(h.fetched), len(h.bundle(h.last())))
-		if s.Overall != audit.Compliant || took > limit {
+		if s.Overall != standing.Compliant || took > limit {
 			t.Errorf("after %v the last %v is %s: %s", took, period, s.Overall, s.Because)
 		}
 	}

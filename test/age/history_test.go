@@ -11,9 +11,11 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -39,11 +41,11 @@ type history struct {
 	mismatch bool
 	began    time.Time
 
-	records      []audit.Record // every lane has the same
+	records      []wire.Record // every lane has the same
 	hashes       tree
-	seals        []*audit.Published // epoch n is at index n
-	summaries    [][]byte           // likewise
-	observations [][][]byte         // likewise
+	seals        []*wire.Published // epoch n is at index n
+	summaries    [][]byte          // likewise
+	observations [][][]byte        // likewise
 
 	mu      sync.Mutex
 	bundles map[uint64][]byte // each is made when it is first needed
@@ -62,11 +64,11 @@ func (t tree) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
 }
 
 func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) *history {
-	h := &history{mismatch: mismatch, bundles: map[uint64][]byte{}, seals: []*audit.Published{nil}, summaries: [][]byte{nil}, observations: [][][]byte{nil}}
-	h.Cluster = nodetest.New(t, nodetest.Counts{audit.Replica: 4, audit.Tap: links}, func(t *audit.Terms) {
+	h := &history{mismatch: mismatch, bundles: map[uint64][]byte{}, seals: []*wire.Published{nil}, summaries: [][]byte{nil}, observations: [][][]byte{nil}}
+	h.Cluster = nodetest.New(t, nodetest.Counts{wire.Replica: 4, wire.Tap: links}, func(t *wire.Terms) {
 		t.Policy = accord.DefaultPolicy(time.Hour, samples, 10*time.Minute)
 		t.Policy.Probe.Duration = time.Hour
-		t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Role == audit.Office })].Public = consoleURL
+		t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Role == wire.Office })].Public = consoleURL
 	})
 	h.began = time.Now().Add(-time.Duration(epochs)*time.Hour - 30*time.Minute).Truncate(time.Second)
 	for epoch := range uint64(epochs) {
@@ -76,12 +78,12 @@ func newHistory(t *testing.T, epochs, links int, samples uint32, mismatch bool) 
 	h.forgetReaders()
 	access := rpc.Access{}
 	for _, method := range pb.Replica_ServiceDesc.Methods {
-		access["/"+pb.Replica_ServiceDesc.ServiceName+"/"+method.MethodName] = audit.Roles
+		access["/"+pb.Replica_ServiceDesc.ServiceName+"/"+method.MethodName] = wire.Roles
 	}
-	access[pb.Replica_Bundle_FullMethodName] = audit.Roles
+	access[pb.Replica_Bundle_FullMethodName] = wire.Roles
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	for _, name := range h.Accord.Names(audit.Replica) {
+	for _, name := range h.Accord.Names(wire.Replica) {
 		self := h.Self(name)
 		server := self.RPC.Server(access)
 		pb.RegisterReplicaServer(server, map[bool]pb.ReplicaServer{false: h, true: boaster{h}}[name == "replica-0"])
@@ -100,41 +102,41 @@ func (h *history) forgetReaders() {
 
 // seal adds an epoch's records, its seal and its summary.
 func (h *history) seal(epoch uint64) {
-	var from audit.Totals
-	fromSize, seal := uint64(len(h.records)), &audit.Seal{Epoch: 1, Previous: h.Accord.ID()}
-	var before *audit.Seal
+	var from wire.Totals
+	fromSize, seal := uint64(len(h.records)), &wire.Seal{Epoch: 1, Previous: h.Accord.ID()}
+	var before *wire.Seal
 	if epoch > 1 {
 		before = &h.seals[epoch-1].Seal
 		from, seal = h.records[fromSize-1].Totals, before.Next()
 	}
 	totals := from
 	for i := range 2 * answers {
-		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Size: 100}
+		r := wire.Record{Kind: wire.FrameRecord + wire.RecordKind(i%2), Size: 100}
 		totals = totals.After(&r)
 		r.Totals = totals
 		h.hashes = append(h.hashes, must(tlog.StoredHashes(int64(len(h.records)), r.Append(nil), h.hashes))...)
 		h.records = append(h.records, r)
 	}
-	head := audit.Head{Size: uint64(len(h.records)), Root: audit.Hash(must(tlog.TreeHash(int64(len(h.records)), h.hashes)))}
+	head := wire.Head{Size: uint64(len(h.records)), Root: wire.Hash(must(tlog.TreeHash(int64(len(h.records)), h.hashes)))}
 	head.Counters.Totals, head.Counters.Begun, head.Counters.Delivered = totals, totals.Exchanges, totals.Bytes
 	seal.Length, seal.UnixMilli, seal.Cut = time.Hour, uint64(h.began.Add(time.Duration(epoch)*time.Hour).UnixMilli()), nil
-	for _, tap := range slices.Sorted(slices.Values(h.Accord.Names(audit.Tap))) {
-		head.Lane = audit.LaneID{Tap: tap, Number: 1}
+	for _, tap := range slices.Sorted(slices.Values(h.Accord.Names(wire.Tap))) {
+		head.Lane = wire.LaneID{Tap: tap, Number: 1}
 		h.Sign(&head, tap)
-		seal.Cut = append(seal.Cut, audit.Entry{Head: head, FromSize: fromSize, From: from})
+		seal.Cut = append(seal.Cut, wire.Entry{Head: head, FromSize: fromSize, From: from})
 	}
 	h.Justify(seal, before)
 	h.Sign(seal, "replica-0")
-	p := &audit.Published{Seal: *seal}
-	for _, replica := range h.Accord.Names(audit.Replica) {
+	p := &wire.Published{Seal: *seal}
+	for _, replica := range h.Accord.Names(wire.Replica) {
 		cosignature := seal.Cosignature()
 		h.Sign(cosignature, replica)
 		p.Cosignatures = append(p.Cosignatures, *cosignature)
 	}
-	summary := audit.SummaryOf(p) // A reader takes no count from it.
+	summary := evidence.SummaryOf(p) // A reader takes no count from it.
 	summary.Drawn, summary.Bundle = true, sha256.Sum256(summary.Root[:])
 	h.Sign(summary, "replica-0")
-	h.seals, h.summaries = append(h.seals, p), append(h.summaries, audit.Marshal(summary))
+	h.seals, h.summaries = append(h.seals, p), append(h.summaries, wire.Marshal(summary))
 }
 
 // observe returns the watches and the probe reports of the first part of an epoch.
@@ -143,16 +145,16 @@ func (h *history) observe(epoch uint64, length time.Duration) (facts [][]byte) {
 	if epoch == 9 {
 		length -= outage
 	}
-	for _, replica := range h.Accord.Names(audit.Replica) {
-		w := &audit.Watch{Epoch: epoch, From: from, To: from + length, Length: length, Start: h.began.Add(from), End: h.began.Add(from + length)}
+	for _, replica := range h.Accord.Names(wire.Replica) {
+		w := &evidence.Watch{Epoch: epoch, From: from, To: from + length, Length: length, Start: h.began.Add(from), End: h.began.Add(from + length)}
 		h.Sign(w, replica)
-		facts = append(facts, audit.Marshal(w))
+		facts = append(facts, wire.Marshal(w))
 	}
-	links := len(h.Accord.Names(audit.Tap))
-	for _, checker := range h.Accord.Names(audit.Checker) {
-		r := &audit.ProbeReport{Epoch: epoch, Delivered: uint32(links), Links: slices.Repeat([]audit.LinkProbes{{Sent: 1, Receipted: 1}}, links)}
+	links := len(h.Accord.Names(wire.Tap))
+	for _, checker := range h.Accord.Names(wire.Checker) {
+		r := &evidence.ProbeReport{Epoch: epoch, Delivered: uint32(links), Links: slices.Repeat([]evidence.LinkProbes{{Sent: 1, Receipted: 1}}, links)}
 		h.Sign(r, checker)
-		facts = append(facts, audit.Marshal(r))
+		facts = append(facts, wire.Marshal(r))
 	}
 	return facts
 }
@@ -164,22 +166,22 @@ func (h *history) bundle(epoch uint64) []byte {
 	if h.bundles[epoch] != nil {
 		return h.bundles[epoch]
 	}
-	b := &audit.Bundle{Previous: h.seals[epoch-1], Published: *h.seals[epoch]}
+	b := &evidence.Bundle{Previous: h.seals[epoch-1], Published: *h.seals[epoch]}
 	seal := &b.Published.Seal
-	b.Draw = *must(audit.NewDraw(h.Accord, seal, h.Secrets["office-0"].Draw, h.Secrets["checker-0"].CheckersDraw()))
+	b.Draw = *must(evidence.NewDraw(h.Accord, seal, h.Secrets["office-0"].Draw, accord.CheckersDrawKey(h.Secrets["checker-0"])))
 	h.Sign(&b.Draw, "replica-0")
 	e := &seal.Cut[0]
 	for _, sample := range must(b.Draw.Samples(h.Accord, seal)) {
-		at := e.FromSize + uint64(slices.IndexFunc(h.records[e.FromSize:], func(r audit.Record) bool { return sample.Holds(&r) }))
-		ch := audit.Challenge{Proof: audit.Proof{Index: at, Record: h.records[at]}, Reveal: &audit.Reveal{Epoch: epoch, Index: sample.Index, Blob: audit.Hash{1}}}
+		at := e.FromSize + uint64(slices.IndexFunc(h.records[e.FromSize:], func(r wire.Record) bool { return sample.Holds(&r) }))
+		ch := evidence.Challenge{Proof: wire.Proof{Index: at, Record: h.records[at]}, Reveal: &wire.Reveal{Epoch: epoch, Index: sample.Index, Blob: wire.Hash{1}}}
 		for _, hash := range must(tlog.ProveRecord(int64(e.Head.Size), int64(at), h.hashes)) {
-			ch.Proof.Path = append(ch.Proof.Path, audit.Hash(hash))
+			ch.Proof.Path = append(ch.Proof.Path, wire.Hash(hash))
 		}
 		h.Sign(ch.Reveal, "tap-0")
-		for _, checker := range h.Accord.Names(audit.Checker) {
-			vote := audit.Vote{Epoch: epoch, Index: sample.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
+		for _, checker := range h.Accord.Names(wire.Checker) {
+			vote := evidence.Vote{Epoch: epoch, Index: sample.Index, Blob: ch.Reveal.Blob, Reason: evidence.Replayed}
 			if h.mismatch && epoch == failed && sample.Index == 0 {
-				vote.Reason = audit.TextDiffers
+				vote.Reason = evidence.TextDiffers
 			}
 			h.Sign(&vote, checker)
 			ch.Votes = append(ch.Votes, vote)
@@ -187,17 +189,17 @@ func (h *history) bundle(epoch uint64) []byte {
 		b.Challenges = append(b.Challenges, ch)
 	}
 	h.Sign(b, "replica-0")
-	h.bundles[epoch] = audit.Marshal(b)
+	h.bundles[epoch] = wire.Marshal(b)
 	return h.bundles[epoch]
 }
 
 func (h *history) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
 	n := h.last()
-	return ledger.Status{Time: time.Since(h.began), Sealed: n, Published: n, Drawn: n, Settled: n, Frozen: n}.Message(), nil
+	return quorum.Status{Time: time.Since(h.began), Sealed: n, Published: n, Drawn: n, Settled: n, Frozen: n}.Message(), nil
 }
 
 func (h *history) Archived(context.Context, *pb.Empty) (*pb.Facts, error) {
-	return &pb.Facts{Facts: [][]byte{audit.Marshal(h.Certified(audit.Slot{Matter: audit.Archive, Epoch: h.last()}, nil))}}, nil
+	return &pb.Facts{Facts: [][]byte{wire.Marshal(h.Certified(evidence.Slot{Matter: evidence.Archive, Epoch: h.last()}, nil))}}, nil
 }
 
 // A boaster says that far more epochs are archived than there are, and signs that itself. If a reader believed it, the
@@ -211,11 +213,11 @@ func (b boaster) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 }
 
 func (b boaster) Archived(context.Context, *pb.Empty) (*pb.Facts, error) {
-	f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Archive, Epoch: b.last() + 1000}, Cosigned: true}
+	f := &evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Archive, Epoch: b.last() + 1000}, Cosigned: true}
 	own := f.Endorsement()
 	b.Sign(own, "replica-0")
-	f.SetSignatures(slices.Repeat([]audit.Signed{own.Signed}, b.Accord.Majority()))
-	return &pb.Facts{Facts: [][]byte{audit.Marshal(f)}}, nil
+	f.SetSignatures(slices.Repeat([]wire.Signed{own.Signed}, b.Accord.Majority()))
+	return &pb.Facts{Facts: [][]byte{wire.Marshal(f)}}, nil
 }
 
 func (h *history) Incidents(context.Context, *pb.Cursor) (*pb.Facts, error) {
@@ -240,7 +242,7 @@ func (h *history) Observations(_ context.Context, req *pb.Cursor) (*pb.Facts, er
 	if reply.Cursor == open {
 		return &pb.Facts{Cursor: open - 1, Time: reply.Time}, nil
 	}
-	for reply.Cursor < open && epochs.Has(reply.Cursor+1) && len(reply.Facts) < ledger.MaxBatch {
+	for reply.Cursor < open && epochs.Has(reply.Cursor+1) && len(reply.Facts) < quorum.MaxBatch {
 		reply.Cursor++
 		if reply.Cursor < open {
 			reply.Facts = append(reply.Facts, h.observations[reply.Cursor]...)

@@ -9,9 +9,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -52,7 +53,7 @@ func TestALiarPassesOnNoAmendmentThatTheLedgerLacks(t *testing.T) {
 						bubble.Eventually(t, name+" to have the true amendment", func() bool { return c.Self(name).Accord().Version() == c.Accord().Version() })
 					}
 					c.WantClean()
-					if s := c.Standing(); s.Overall == audit.NotCompliant {
+					if s := c.Standing(); s.Overall == standing.NotCompliant {
 						t.Error(s.Because)
 					}
 				})
@@ -78,7 +79,7 @@ func TestALiarCannotPretendToHaveTakenAnAmendment(t *testing.T) {
 		}})
 		c.Restart(c.Names("replica")...)
 		c.WaitReady("replica")
-		m := &audit.Amendment{Number: 1, From: 100, Terms: c.Accord().Terms}
+		m := &wire.Amendment{Number: 1, From: 100, Terms: c.Accord().Terms}
 		m.Agree(c.Accord(), c.Secrets("operator").SigningKey())
 		c.As("office-0").Sign(m)
 		for i, name := range c.Names("replica")[:2] {

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -41,7 +43,7 @@ var kinds = []kind{
 	{name: "add-gateway", changes: func(c *bubble.Cluster) changes { return changes{c.Add("gateway-2")} }},
 	{name: "add-vault", changes: func(c *bubble.Cluster) changes { return changes{c.Add("vault-9")} }, flags: nineVaults},
 	{name: "change-gateways", changes: func(*bubble.Cluster) changes {
-		return changes{func(t *audit.Terms) { bubble.Entry(t, "tap-1").Gateways = []string{"gateway-0"} }}
+		return changes{func(t *wire.Terms) { bubble.Entry(t, "tap-1").Gateways = []string{"gateway-0"} }}
 	}},
 
 	{name: "retire-tap", changes: func(c *bubble.Cluster) changes { return changes{c.Retire("tap-1")} }},
@@ -157,26 +159,26 @@ func amendAcross(t *testing.T, k kind, victim string, f fault) {
 	// Two replicas may be out at once only if the amendment was forced, or if the office could not see the fault. It still
 	// reaches a replica that the others cannot.
 	unseen := f.name == "unreachable" && strings.HasPrefix(victim, "replica-")
-	displaced := first.Displaced(c.Accord().Terms, audit.Replica)
+	displaced := first.Displaced(c.Accord().Terms, wire.Replica)
 	noMajority := strings.Contains(refusal, "the ledger cannot spare") || unseen && len(displaced) > 0 && displaced[0] != victim
 	for _, found := range c.Findings() {
-		if !(noMajority && found.Cause == audit.SealOverdue) && !follows(found, victim, first, c.Accord()) {
+		if !(noMajority && found.Cause == evidence.SealOverdue) && !follows(found, victim, first, c.Accord()) {
 			t.Errorf("%s: %s", found.Key(), found.Detail())
 		}
 	}
 }
 
 // follows reports whether a finding is the plain truth about the fault, or about the restart of a node that the amendment changed.
-func follows(f *audit.Finding, victim string, before, after *audit.Accord) bool {
+func follows(f *evidence.Finding, victim string, before, after *wire.Accord) bool {
 	was, _ := before.LastListed(f.Subject)
 	is, _ := after.LastListed(f.Subject)
 	disturbed := f.Subject == victim || was.Key != is.Key || was.Addr != is.Addr || was.Public != is.Public
 	switch f.Cause {
-	case audit.TapSilent, audit.TapReturned, audit.TapRetired, audit.GapsOverBudget, audit.DrawOverdue:
+	case evidence.TapSilent, evidence.TapReturned, evidence.TapRetired, evidence.GapsOverBudget, evidence.DrawOverdue:
 		return disturbed
-	case audit.RevealsOverdue:
-		return slices.Equal(after.Names(audit.Tap), []string{victim}) // no other tap was left to take the openings
-	case audit.CheckerAbsent:
+	case evidence.RevealsOverdue:
+		return slices.Equal(after.Names(wire.Tap), []string{victim}) // no other tap was left to take the openings
+	case evidence.CheckerAbsent:
 		return disturbed || victim == "replayer-0" && f.Subject == "checker-0"
 	}
 	return false
@@ -199,11 +201,11 @@ func wantRecovery(t *testing.T, c *bubble.Cluster, from uint64, stopLoad func() 
 	}
 	c.WaitSealed(c.Progress().Sealed + 2)
 	calm := time.Now()
-	var s audit.Standing
+	var s standing.Standing
 	inOrder := func() bool {
 		time.Sleep(4 * time.Second) // for enough samples and probes
 		s = c.StandingBetween(calm, time.Time{})
-		return s.Overall == audit.Compliant
+		return s.Overall == standing.Compliant
 	}
 	if !bubble.Within(time.Minute, inOrder) {
 		t.Errorf("a later period is %s: %s", s.Overall, s.Because)
@@ -217,9 +219,9 @@ func wantRecovery(t *testing.T, c *bubble.Cluster, from uint64, stopLoad func() 
 			t.Errorf("status: %+v", line)
 		}
 	}
-	explained := map[audit.LaneID]bool{}
+	explained := map[wire.LaneID]bool{}
 	for _, f := range c.Findings() {
-		if lane := (audit.LaneID{Tap: f.Subject, Number: f.Lane}); f.Kind() == "outage" || f.Cause == audit.TapSilent {
+		if lane := (wire.LaneID{Tap: f.Subject, Number: f.Lane}); f.Kind() == "outage" || f.Cause == evidence.TapSilent {
 			explained[lane] = explained[lane] || f.Kind() == "outage"
 		}
 	}

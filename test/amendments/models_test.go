@@ -9,15 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -59,7 +60,7 @@ func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
 		}
 		c.WantClean()
 		c.WantSealed(history...)
-		if s, findings := c.Standing(), c.Findings(); s.Overall != audit.Compliant || len(findings) > 0 {
+		if s, findings := c.Standing(), c.Findings(); s.Overall != standing.Compliant || len(findings) > 0 {
 			t.Errorf("the standing is %s (%s), with %d findings", s.Overall, s.Because, len(findings))
 		}
 	})
@@ -97,7 +98,7 @@ func TestTheOperatorCannotKeepTheOldWeights(t *testing.T) {
 						kept := *x
 						kept.Profile = old.Digest()
 						return standIn.Start(&kept, func(p *link.Piece) {
-							if p.Profile != (audit.Hash{}) && !admitsIt {
+							if p.Profile != (wire.Hash{}) && !admitsIt {
 								p.Profile = x.Profile
 							}
 							emit(p)
@@ -185,7 +186,7 @@ func TestStatusSaysWhoLacksAnEngine(t *testing.T) {
 			c.Stop(name)
 			c.Wrap(name, func(daemon.Role) daemon.Role {
 				return func(ctx context.Context, self *node.Self) error {
-					return checker.RunReplayer(ctx, self, func(*audit.Model) []inference.Replayer { return nil }, nil)
+					return checker.RunReplayer(ctx, self, func(*wire.Model) []inference.Replayer { return nil }, nil)
 				}
 			})
 			c.Restart(name)

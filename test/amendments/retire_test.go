@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -32,7 +32,7 @@ func TestWithNoFaultARetirementFailsNoRequestAndLeavesNoMark(t *testing.T) {
 				for _, f := range c.Findings() {
 					t.Errorf("%s: %s", f.Key(), f.Detail())
 				}
-				if s := c.Standing(); s.Overall != audit.Compliant {
+				if s := c.Standing(); s.Overall != standing.Compliant {
 					t.Errorf("the whole life is %s: %s", s.Overall, s.Because)
 				}
 			})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -117,7 +118,7 @@ func TestAVaultThatIsRetiredDuringADrawRunsNoDeadline(t *testing.T) {
 				c := bubble.Start(t, "--vaults=5", "--epoch=2s", "--samples=12", "--deadline=4s")
 				stop := c.StartLoad(bubble.Load{Rate: 4})
 				vault := c.Self("vault-0")
-				if _, err := ledger.New(vault).Await(t.Context(), func(s ledger.Status) bool { return s.Drawn >= 2 }); err != nil {
+				if _, err := ledger.New(vault).Await(t.Context(), func(s quorum.Status) bool { return s.Drawn >= 2 }); err != nil {
 					t.Fatal(err)
 				}
 				time.Sleep(afterDraw)

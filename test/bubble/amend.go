@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -18,7 +20,7 @@ import (
 )
 
 // A Change edits the terms for an amendment. The functions of this file make the usual ones.
-type Change = func(*audit.Terms)
+type Change = func(*wire.Terms)
 
 // Amend has the operator and the office make one amendment, from the earliest epoch that it can have, and returns
 // that epoch. It returns once the ledger has the amendment, and does not wait for any node to hear of it.
@@ -47,7 +49,7 @@ func (c *Cluster) ForceAmend(changes ...Change) (from uint64, err error) {
 func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 	a := c.Accord()
 	terms := changed(a, changes)
-	if err := audit.CheckChange(a, terms); err != nil {
+	if err := evidence.CheckChange(a, terms); err != nil {
 		return 0, err
 	}
 	if !force {
@@ -78,7 +80,7 @@ func (c *Cluster) amend(force bool, changes []Change) (from uint64, err error) {
 	return from, nil
 }
 
-func changed(a *audit.Accord, changes []Change) audit.Terms {
+func changed(a *wire.Accord, changes []Change) wire.Terms {
 	terms := a.Terms
 	terms.Nodes, terms.Models = slices.Clone(terms.Nodes), slices.Clone(terms.Models)
 	for i := range terms.Nodes {
@@ -94,7 +96,7 @@ func changed(a *audit.Accord, changes []Change) audit.Terms {
 // passes it on in every way that it would a true one.
 func (c *Cluster) Misinform(replica string, from uint64, changes ...Change) error {
 	a := c.Accord()
-	m := &audit.Amendment{Number: a.AmendmentCount() + 1, From: from, Terms: changed(a, changes)}
+	m := &wire.Amendment{Number: a.AmendmentCount() + 1, From: from, Terms: changed(a, changes)}
 	m.Agree(a, c.Secrets(accord.OperatorName).SigningKey())
 	c.As("office-0").Sign(m)
 	c.mu.Lock()
@@ -106,7 +108,7 @@ func (c *Cluster) Misinform(replica string, from uint64, changes ...Change) erro
 }
 
 // submit makes one attempt to have the ledger take the next amendment of a.
-func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
+func (c *Cluster) submit(a *wire.Accord, terms wire.Terms) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 	defer cancel()
 	operator, office := c.Secrets(accord.OperatorName), c.As("office-0")
@@ -114,7 +116,7 @@ func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
 	if err != nil {
 		return err
 	}
-	m := &audit.Amendment{Number: 1, From: accord.Earliest(a, &terms, status.Sealed), Terms: terms}
+	m := &wire.Amendment{Number: 1, From: accord.Earliest(a, &terms, status.Sealed), Terms: terms}
 	for _, earlier := range a.Amendments() {
 		m.Number, m.From = earlier.Number+1, max(m.From, earlier.From+1)
 	}
@@ -125,12 +127,12 @@ func (c *Cluster) submit(a *audit.Accord, terms audit.Terms) error {
 }
 
 // Entry returns a node's entry in some terms, for a Change to edit.
-func Entry(t *audit.Terms, name string) *audit.Node {
-	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })]
+func Entry(t *wire.Terms, name string) *wire.Node {
+	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })]
 }
 
 // withNewSigningKey keeps a copy of some secrets with a new signing key, and returns that key's public half.
-func (c *Cluster) withNewSigningKey(s accord.Secrets) audit.Key {
+func (c *Cluster) withNewSigningKey(s config.Secrets) wire.Key {
 	s.Signing = accord.NewSecret()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -140,10 +142,10 @@ func (c *Cluster) withNewSigningKey(s accord.Secrets) audit.Key {
 
 // NewKey replaces the keys of nodes, or of the "operator". The office also gets a new draw key.
 func (c *Cluster) NewKey(who ...string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		for _, name := range c.Names(who...) {
 			s := c.Secrets(name)
-			if s.Draw != (audit.Key{}) {
+			if s.Draw != (wire.Key{}) {
 				s.Retired = append(slices.Clip(s.Retired), s.Draw)
 				s.Draw, t.DrawKey = accord.NewDrawKey()
 			}
@@ -159,8 +161,8 @@ func (c *Cluster) NewKey(who ...string) Change {
 // NewOpeningKey replaces the key to which openings are encrypted. Checkers read their key files only when they start, so
 // the amendment must replace their own keys too, which this does.
 func (c *Cluster) NewOpeningKey() Change {
-	return func(t *audit.Terms) {
-		var secret audit.Key
+	return func(t *wire.Terms) {
+		var secret wire.Key
 		secret, t.OpeningKey, t.CheckersDrawKey = accord.NewOpeningKey()
 		for _, name := range c.Names("checker") {
 			s := c.Secrets(name)
@@ -172,7 +174,7 @@ func (c *Cluster) NewOpeningKey() Change {
 
 // Move gives nodes another address for the other nodes to call them at.
 func (c *Cluster) Move(who ...string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		for _, name := range c.Names(who...) {
 			Entry(t, name).Addr = c.net.FreeAddr()
 		}
@@ -181,7 +183,7 @@ func (c *Cluster) Move(who ...string) Change {
 
 // MovePublic gives taps, or the office, another address for clients.
 func (c *Cluster) MovePublic(who ...string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		for _, name := range c.Names(who...) {
 			Entry(t, name).Public = "http://" + c.net.FreeAddr()
 		}
@@ -190,16 +192,16 @@ func (c *Cluster) MovePublic(who ...string) Change {
 
 // Add adds a vault, a gateway or a tap. A new tap has every gateway behind it, and a new gateway is behind every tap.
 func (c *Cluster) Add(name string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		role, _ := site.SplitName(name)
-		added, secrets := audit.Node{Name: name, Role: audit.Role(role), Addr: c.net.FreeAddr()}, c.Secrets(accord.OperatorName)
-		if added.Role == audit.Tap {
-			added.Public, secrets = "http://"+c.net.FreeAddr(), accord.Secrets{}
+		added, secrets := wire.Node{Name: name, Role: wire.Role(role), Addr: c.net.FreeAddr()}, c.Secrets(accord.OperatorName)
+		if added.Role == wire.Tap {
+			added.Public, secrets = "http://"+c.net.FreeAddr(), config.Secrets{}
 		}
 		for i, n := range t.Nodes {
-			if added.Role == audit.Tap && n.Role == audit.Gateway {
+			if added.Role == wire.Tap && n.Role == wire.Gateway {
 				added.Gateways = append(added.Gateways, n.Name)
-			} else if added.Role == audit.Gateway && n.Role == audit.Tap {
+			} else if added.Role == wire.Gateway && n.Role == wire.Tap {
 				t.Nodes[i].Gateways = append(n.Gateways, name)
 			}
 		}
@@ -210,8 +212,8 @@ func (c *Cluster) Add(name string) Change {
 
 // Retire removes a node from the terms, and from each tap's gateways.
 func (c *Cluster) Retire(name string) Change {
-	return func(t *audit.Terms) {
-		t.Nodes = slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })
+	return func(t *wire.Terms) {
+		t.Nodes = slices.DeleteFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })
 		for i, n := range t.Nodes {
 			t.Nodes[i].Gateways = slices.DeleteFunc(n.Gateways, func(g string) bool { return g == name })
 		}
@@ -220,7 +222,7 @@ func (c *Cluster) Retire(name string) Change {
 
 // SetPolicy changes lines of the policy, such as "samples=5".
 func (c *Cluster) SetPolicy(settings ...string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		for _, setting := range settings {
 			c.check(accord.SetPolicy(&t.Policy, setting))
 		}
@@ -229,7 +231,7 @@ func (c *Cluster) SetPolicy(settings ...string) Change {
 
 // SetModels declares these of the built-in models, and no others.
 func (c *Cluster) SetModels(names ...string) Change {
-	return func(t *audit.Terms) {
+	return func(t *wire.Terms) {
 		t.Models = nil
 		for _, name := range names {
 			t.Models = append(t.Models, model.Named(name).Declaration())
@@ -239,8 +241,8 @@ func (c *Cluster) SetModels(names ...string) Change {
 
 // Declare makes a name stand for a built-in model's profile. So it gives a model new weights, or adds or moves an alias.
 func (c *Cluster) Declare(name string, m *model.Model) Change {
-	return func(t *audit.Terms) {
-		t.Models = accord.WithModel(t.Models, audit.Model{Name: name, Profile: m.Declaration().Profile})
+	return func(t *wire.Terms) {
+		t.Models = accord.WithModel(t.Models, wire.Model{Name: name, Profile: m.Declaration().Profile})
 	}
 }
 
@@ -269,7 +271,7 @@ func (c *Cluster) RotateRetentionKey(step string) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for public, s := range c.keys {
-		if s.Retention != (audit.Key{}) {
+		if s.Retention != (wire.Key{}) {
 			s.Retention, s.NextRetention, s.OldRetention = operator.Retention, operator.NextRetention, operator.OldRetention
 			c.keys[public] = s
 		}

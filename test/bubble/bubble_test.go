@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -31,7 +31,7 @@ func TestAnHonestClusterIsCompliant(t *testing.T) {
 				t.Errorf("status: %+v", line)
 			}
 		}
-		if s, findings := c.Standing(), c.Findings(); s.Overall == audit.NotCompliant || len(findings) > 0 {
+		if s, findings := c.Standing(), c.Findings(); s.Overall == standing.NotCompliant || len(findings) > 0 {
 			t.Errorf("%s: %s; findings: %v", s.Overall, s.Because, findings)
 		}
 		if n := len(c.Names("replica")); n != 4 || c.Metric("replica-0", "ready") != 1 || !strings.Contains(c.Log("tap"), "starting") {
@@ -47,7 +47,7 @@ func TestACheatIsCaught(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--cheat=other-model")
 		c.Chat(10)
-		if sum := c.Settle(); sum.Mismatch == 0 || c.Standing().Overall != audit.NotCompliant {
+		if sum := c.Settle(); sum.Mismatch == 0 || c.Standing().Overall != standing.NotCompliant {
 			t.Errorf("%+v, and the standing is %s", sum, c.Standing().Overall)
 		}
 	})

@@ -18,12 +18,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/allkeys"
@@ -52,8 +53,8 @@ type Cluster struct {
 	replayer    int            // how many replayers there are
 
 	mu       sync.Mutex
-	accord   *audit.Accord                // the latest that is known; see Accord
-	keys     map[audit.Key]accord.Secrets // all that were ever made, by their public half
+	accord   *wire.Accord                // the latest that is known; see Accord
+	keys     map[wire.Key]config.Secrets // all that were ever made, by their public half
 	hosts    map[string]*host
 	tools    map[tool]*node.Self
 	metrics  map[string]bool // each that was asked for, and whether any node had it
@@ -63,8 +64,8 @@ type Cluster struct {
 // A host is a node's machine, with its files and its latest run. It is guarded by Cluster.mu.
 type host struct {
 	*sim.Machine
-	accord *audit.Accord // its accord.toml
-	flags  []string      // from RestartWith
+	accord *wire.Accord // its accord.toml
+	flags  []string     // from RestartWith
 	wrap   func(daemon.Role) daemon.Role
 	hooks  rpc.Hooks
 	run    *run
@@ -74,7 +75,7 @@ type host struct {
 // A run is one process of a node.
 type run struct {
 	*sim.Process
-	entry   audit.Node // in the accord that it started with
+	entry   wire.Node  // in the accord that it started with
 	self    *node.Self // nil if it could not start
 	monitor http.Handler
 	stop    context.CancelFunc // as SIGTERM does
@@ -101,7 +102,7 @@ func Start(t testing.TB, flags ...string) *Cluster {
 func New(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{
-		t: t, net: sim.NewNetwork(), dir: t.TempDir(), keys: map[audit.Key]accord.Secrets{}, hosts: map[string]*host{},
+		t: t, net: sim.NewNetwork(), dir: t.TempDir(), keys: map[wire.Key]config.Secrets{}, hosts: map[string]*host{},
 		tools: map[tool]*node.Self{}, metrics: map[string]bool{},
 	}
 	c.log.began = time.Now()
@@ -112,13 +113,13 @@ func New(t testing.TB, flags ...string) *Cluster {
 	if plan.HTTPS || options.Bypass {
 		t.Fatal("--https and the bypass cheat need real processes")
 	}
-	plan.FirstPort, c.flags, c.replayer = 7000, options.Flags, audit.Checkers*up.New.Replayers
+	plan.FirstPort, c.flags, c.replayer = 7000, options.Flags, wire.Checkers*up.New.Replayers
 	terms, _, err := plan.Resolve()
 	c.check(err)
 	for _, secrets := range allkeys.Generate(&terms) {
 		c.keys[secrets.Public()] = secrets
 	}
-	c.accord, err = audit.NewAccord(terms)
+	c.accord, err = wire.NewAccord(terms)
 	c.check(err)
 	c.client, c.desk = c.host("client").NewProcess(), c.host("desk").NewProcess()
 	c.HTTP = &http.Client{Timeout: Timeout, Transport: &http.Transport{DialContext: rpc.DialFunc(c.client), MaxIdleConnsPerHost: 64}}
@@ -145,15 +146,15 @@ func parse(into any, flags []string) error {
 }
 
 // Accord returns the accord with every amendment that the ledger has taken.
-func (c *Cluster) Accord() *audit.Accord {
+func (c *Cluster) Accord() *wire.Accord {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.latest()
 }
 
 // latest is Accord, for a caller that holds mu.
-func (c *Cluster) latest() *audit.Accord {
-	for _, name := range c.accord.Names(audit.Replica) {
+func (c *Cluster) latest() *wire.Accord {
+	for _, name := range c.accord.Names(wire.Replica) {
 		if h := c.hosts[name]; h != nil && h.run != nil && h.run.self != nil && name != c.misinformed {
 			if a := h.run.self.Accord(); len(a.Amendments()) > len(c.accord.Amendments()) {
 				c.accord = a
@@ -176,7 +177,7 @@ func (c *Cluster) Names(who ...string) (names []string) {
 				names = append(names, fmt.Sprint(w, "-", i))
 			}
 		case slices.Contains(site.Roles, w):
-			names = append(names, c.Accord().Names(audit.Role(w))...)
+			names = append(names, c.Accord().Names(wire.Role(w))...)
 		default:
 			names = append(names, w)
 		}
@@ -185,7 +186,7 @@ func (c *Cluster) Names(who ...string) (names []string) {
 }
 
 // Node returns a node's entry in the latest terms that have it.
-func (c *Cluster) Node(name string) audit.Node {
+func (c *Cluster) Node(name string) wire.Node {
 	c.t.Helper()
 	n, ok := lastEntry(c.Accord(), name)
 	if !ok {
@@ -195,19 +196,19 @@ func (c *Cluster) Node(name string) audit.Node {
 }
 
 // lastEntry returns a node's latest entry, or for a replayer its checker's.
-func lastEntry(a *audit.Accord, name string) (audit.Node, bool) {
+func lastEntry(a *wire.Accord, name string) (wire.Node, bool) {
 	return a.LastListed(cluster.ListedAs(name))
 }
 
 // Secrets returns a node's secret keys, or with "operator" the operator's.
-func (c *Cluster) Secrets(name string) accord.Secrets {
+func (c *Cluster) Secrets(name string) config.Secrets {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.secrets(name)
 }
 
 // secrets is Secrets, for a caller that holds mu.
-func (c *Cluster) secrets(name string) accord.Secrets {
+func (c *Cluster) secrets(name string) config.Secrets {
 	if name == accord.OperatorName {
 		return c.keys[c.latest().Operator]
 	}
@@ -261,7 +262,7 @@ func (c *Cluster) start(h *host) {
 		return
 	}
 	entry, _ := lastEntry(c.latest(), h.Name)
-	if displacedSince(h.accord, c.latest(), h.Name) || stranded(ledger.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
+	if displacedSince(h.accord, c.latest(), h.Name) || stranded(quorum.WithSavedAmendments(h.accord, h.Dir), c.latest(), h.Name) {
 		c.Note("give %s the amended accord", h.Name)
 		h.accord = c.latest()
 	}
@@ -279,7 +280,7 @@ func (c *Cluster) start(h *host) {
 		cheats, err = cheat.Parse(flags.Cheat)
 	}
 	if err == nil {
-		r.self, err = node.NewOn(r.Process, ledger.WithSavedAmendments(h.accord, h.Dir), entry.Name, c.secrets(h.Name), h.Dir, log)
+		r.self, err = node.NewOn(r.Process, quorum.WithSavedAmendments(h.accord, h.Dir), entry.Name, c.secrets(h.Name), h.Dir, log)
 	}
 	if err == nil {
 		r.self.Drain, r.self.Linger, r.self.RPC.Bind, r.monitor = flags.Drain, flags.Linger, flags.Listen, r.self.Monitor()
@@ -312,15 +313,15 @@ func (c *Cluster) start(h *host) {
 }
 
 // displacedSince reports whether an amendment after old has changed a node's key or address, even if another undid that.
-func displacedSince(old, now *audit.Accord, name string) bool {
+func displacedSince(old, now *wire.Accord, name string) bool {
 	was, _ := lastEntry(old, name)
-	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m audit.Amendment) bool {
+	return slices.ContainsFunc(now.Amendments()[len(old.Amendments()):], func(m wire.Amendment) bool {
 		is, _ := lastEntry(now.At(m.From), name)
 		return !samePlace(was, is)
 	})
 }
 
-func samePlace(a, b audit.Node) bool {
+func samePlace(a, b wire.Node) bool {
 	return a.Key == b.Key && a.Addr == b.Addr && a.Public == b.Public
 }
 
@@ -368,11 +369,11 @@ func (c *Cluster) replaceStale() {
 
 // stranded reports whether the named node is the office, and every node that it could ask has left the address that it
 // knows. Nobody calls the office, so only its administrator can then tell it of amendments.
-func stranded(known, now *audit.Accord, name string) bool {
+func stranded(known, now *wire.Accord, name string) bool {
 	self, _ := lastEntry(known, name)
-	return self.Role == audit.Office && !slices.ContainsFunc(known.Nodes, func(was audit.Node) bool {
+	return self.Role == wire.Office && !slices.ContainsFunc(known.Nodes, func(was wire.Node) bool {
 		is, _ := now.Node(was.Name)
-		return was.Addr != "" && was.Addr == is.Addr && rpc.MayTalk(audit.Office, was.Role)
+		return was.Addr != "" && was.Addr == is.Addr && rpc.MayTalk(wire.Office, was.Role)
 	})
 }
 

@@ -14,18 +14,21 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // A tool names an identity that [Cluster.As] has made. Each amendment brings a new one, as each command has, so that none
 // is still dialling a node's old address.
 type tool struct {
-	key     audit.Key
-	version audit.Hash
+	key     wire.Key
+	version wire.Hash
 }
 
 // As returns an identity with a node's present key, so that the test can call other nodes as that node. It is on a
@@ -51,8 +54,8 @@ func (c *Cluster) As(name string) *node.Self {
 func (c *Cluster) Ledger() *ledger.Client { return ledger.New(c.As("office-0")) }
 
 // Reader returns a new reader of verified evidence, as the command line has.
-func (c *Cluster) Reader() *evidence.Reader {
-	return evidence.NewReader(c.As("office-0"), filepath.Join(c.desk.Dir, "verified"))
+func (c *Cluster) Reader() *recount.Reader {
+	return recount.NewReader(c.As("office-0"), filepath.Join(c.desk.Dir, "verified"))
 }
 
 // ask retries a question until it is answered. The ledger may not answer during a fault.
@@ -70,9 +73,9 @@ func ask[T any](c *Cluster, what string, question func(context.Context) (T, erro
 }
 
 // Progress returns how far each stage of the audit has come, by one replica's word. It is much cheaper than Epochs.
-func (c *Cluster) Progress() ledger.Status {
+func (c *Cluster) Progress() quorum.Status {
 	c.t.Helper()
-	return ask(c, "the ledger's status", func(ctx context.Context) (ledger.Status, error) { return c.Ledger().Status(ctx) })
+	return ask(c, "the ledger's status", func(ctx context.Context) (quorum.Status, error) { return c.Ledger().Status(ctx) })
 }
 
 // WaitSealed waits until an epoch is sealed.
@@ -82,22 +85,22 @@ func (c *Cluster) WaitSealed(epoch uint64) {
 }
 
 // Epochs returns the published epochs, as "tapseal epochs" does.
-func (c *Cluster) Epochs() []*audit.Summary {
+func (c *Cluster) Epochs() []*evidence.Summary {
 	c.t.Helper()
-	return ask(c, "the epochs", func(ctx context.Context) ([]*audit.Summary, error) { return c.Reader().Epochs(ctx, 1) })
+	return ask(c, "the epochs", func(ctx context.Context) ([]*evidence.Summary, error) { return c.Reader().Epochs(ctx, 1) })
 }
 
 // Bundle returns a drawn epoch's verified evidence, whose Challenges are what "tapseal challenges" lists.
-func (c *Cluster) Bundle(epoch uint64) *audit.Bundle {
+func (c *Cluster) Bundle(epoch uint64) *evidence.Bundle {
 	c.t.Helper()
-	return ask(c, "a bundle", func(ctx context.Context) (*audit.Bundle, error) { return c.Ledger().Bundle(ctx, epoch) })
+	return ask(c, "a bundle", func(ctx context.Context) (*evidence.Bundle, error) { return c.Ledger().Bundle(ctx, epoch) })
 }
 
 // Reading returns everything that the console and the standing are made from.
-func (c *Cluster) Reading() *evidence.Reading {
+func (c *Cluster) Reading() *recount.Reading {
 	c.t.Helper()
-	return ask(c, "a complete reading", func(ctx context.Context) (*evidence.Reading, error) {
-		reading, err := c.Reader().Next(ctx, new(evidence.Reading))
+	return ask(c, "a complete reading", func(ctx context.Context) (*recount.Reading, error) {
+		reading, err := c.Reader().Next(ctx, new(recount.Reading))
 		if err != nil {
 			return nil, err
 		}
@@ -106,18 +109,18 @@ func (c *Cluster) Reading() *evidence.Reading {
 }
 
 // Findings returns the findings. Mismatches and missed reveals are not among them: see Settle.
-func (c *Cluster) Findings() []*audit.Finding { c.t.Helper(); return c.Reading().Findings }
+func (c *Cluster) Findings() []*evidence.Finding { c.t.Helper(); return c.Reading().Findings }
 
 // Standing returns what "tapseal standing" prints.
-func (c *Cluster) Standing() audit.Standing {
+func (c *Cluster) Standing() standing.Standing {
 	c.t.Helper()
 	return c.StandingBetween(time.Time{}, time.Time{})
 }
 
 // StandingBetween returns the standing for a period. A zero time leaves that end open.
-func (c *Cluster) StandingBetween(from, to time.Time) audit.Standing {
+func (c *Cluster) StandingBetween(from, to time.Time) standing.Standing {
 	c.t.Helper()
-	return ask(c, "the standing", func(ctx context.Context) (audit.Standing, error) {
+	return ask(c, "the standing", func(ctx context.Context) (standing.Standing, error) {
 		standing, _, err := c.Reader().Judge(ctx, from, to)
 		return standing, err
 	})
@@ -129,12 +132,12 @@ func (c *Cluster) Status() []health.Line {
 }
 
 // WaitClosed waits until epochs 1 to n are closed, and returns them.
-func (c *Cluster) WaitClosed(n uint64) (epochs []*audit.Summary) {
+func (c *Cluster) WaitClosed(n uint64) (epochs []*evidence.Summary) {
 	c.t.Helper()
 	Eventually(c.t, fmt.Sprintf("the reveals of epochs 1 to %d", n), func() bool { return c.Progress().Settled >= n })
 	Eventually(c.t, fmt.Sprintf("epochs 1 to %d to close", n), func() bool {
 		epochs = c.Epochs()
-		return uint64(len(epochs)) >= n && !slices.ContainsFunc(epochs[:n], func(e *audit.Summary) bool { return !e.Closed() })
+		return uint64(len(epochs)) >= n && !slices.ContainsFunc(epochs[:n], func(e *evidence.Summary) bool { return !e.Closed() })
 	})
 	return epochs[:n]
 }
@@ -178,7 +181,7 @@ func (c *Cluster) WantClean() Sum {
 func (c *Cluster) Receipts(answers ...Answer) map[string]int {
 	c.t.Helper()
 	counts := map[string]int{}
-	var releases []audit.Release
+	var releases []wire.Release
 	for _, a := range answers {
 		if result, err := c.checkReceipt(a); err != nil {
 			counts["invalid"]++

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/lab/model"
@@ -51,7 +51,7 @@ func (c *Cluster) ServeBare(tap string) (stop func()) {
 	p := c.host(tap).NewProcess()
 	listener, err := p.Listen(strings.TrimPrefix(c.Node(tap).Public, "http://"))
 	c.check(err)
-	var models []*audit.Model
+	var models []*wire.Model
 	for _, m := range c.Accord().Models {
 		models = append(models, &m)
 	}

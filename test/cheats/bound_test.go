@@ -8,7 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -20,7 +21,7 @@ func TestFillerBringsItsOwnSamplesAndIsOverTheBudget(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--cheat=filler=0", "--taps=2", "--epoch=1s", "--samples=10", "--volume-requests=20", "--volume-bytes=20000", "--policy=abort_budget=10")
 		bubble.Eventually(t, "an epoch of twice the volume", func() bool {
-			return slices.ContainsFunc(c.Epochs(), func(e *audit.Summary) bool { return e.Totals.Exchanges >= 40 && e.Closed() })
+			return slices.ContainsFunc(c.Epochs(), func(e *evidence.Summary) bool { return e.Totals.Exchanges >= 40 && e.Closed() })
 		})
 		for _, e := range c.Epochs() {
 			if v := e.Verdicts(); e.Closed() && (uint64(v.Challenges) < e.Totals.Exchanges/2 || v.Match != v.Challenges) {
@@ -28,7 +29,7 @@ func TestFillerBringsItsOwnSamplesAndIsOverTheBudget(t *testing.T) {
 			}
 		}
 		s := c.Standing()
-		if s.Overall != audit.ComplianceUnconfirmed || !strings.Contains(s.Because, "budget for aborted answers") || s.Claims.Answers.CutShort.Operator < 40 {
+		if s.Overall != standing.ComplianceUnconfirmed || !strings.Contains(s.Because, "budget for aborted answers") || s.Claims.Answers.CutShort.Operator < 40 {
 			t.Errorf("the standing is %+v", s)
 		}
 	})
@@ -57,7 +58,7 @@ func TestTapsRefuseTrafficThatTheCeilingDoesNotCover(t *testing.T) {
 			t.Errorf("the flood got %v, and the quiet link gives %d", statuses, response.StatusCode)
 		}
 		c.WaitClosed(c.Settle().Epoch)
-		if answers := c.Standing().Claims.Answers; answers.State != audit.Holds || answers.CutShort.Operator+answers.Refused.Operator > 0 {
+		if answers := c.Standing().Claims.Answers; answers.State != standing.Holds || answers.CutShort.Operator+answers.Refused.Operator > 0 {
 			t.Errorf("after %v, the claim is %+v", statuses, answers)
 		}
 		c.WantClean()
@@ -117,7 +118,7 @@ func TestProbesFindStreamsThatGoAroundALiveTap(t *testing.T) {
 		if sum := c.Settle(); sum.Match != sum.Challenges {
 			t.Errorf("what the tap recorded got %+v", sum)
 		}
-		if s := c.Standing(); s.Claims.Coverage.State != audit.Violated || s.Claims.Answers.State == audit.Violated {
+		if s := c.Standing(); s.Claims.Coverage.State != standing.Violated || s.Claims.Answers.State == standing.Violated {
 			t.Errorf("the standing is %+v", s)
 		}
 	})

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -20,7 +20,7 @@ func start(t *testing.T, flags ...string) *bubble.Cluster {
 }
 
 // ask gets n answers of 100 tokens, and returns the challenges of the epochs that hold them.
-func ask(t *testing.T, c *bubble.Cluster, n int) (challenges []audit.Challenge) {
+func ask(t *testing.T, c *bubble.Cluster, n int) (challenges []evidence.Challenge) {
 	t.Helper()
 	before := len(c.Epochs())
 	for i := range n {
@@ -123,12 +123,12 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, append(flags, "--cheat=lying-checker")...)
 				for _, ch := range ask(t, c, 10) {
-					liarAgrees := slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == "checker-2" && v.Reason.Outcome().String() == name })
+					liarAgrees := slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Signer == "checker-2" && v.Reason.Outcome().String() == name })
 					if ch.Verdict().Outcome().String() != name || liarAgrees {
 						t.Errorf("challenge %+v", ch)
 					}
 				}
-				dissent := func(f *audit.Finding) bool { return f.Kind() == "dissent" }
+				dissent := func(f *evidence.Finding) bool { return f.Kind() == "dissent" }
 				bubble.Eventually(t, "a dissent finding", func() bool { return slices.ContainsFunc(c.Findings(), dissent) })
 				for _, f := range c.Findings() {
 					if aboutTheLiar := f.Subject == "checker-2"; dissent(f) != aboutTheLiar {
@@ -145,11 +145,11 @@ func TestALazyCheckerIsNamed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--cheat=lazy-checker=0.5")
 		for _, ch := range ask(t, c, 20) {
-			if ch.Verdict() != audit.Replayed {
+			if ch.Verdict() != evidence.Replayed {
 				t.Errorf("challenge %+v", ch)
 			}
 		}
-		lazy := func(f *audit.Finding) bool { return f.Kind() == "lazy" }
+		lazy := func(f *evidence.Finding) bool { return f.Kind() == "lazy" }
 		bubble.Eventually(t, "a finding of a lazy checker", func() bool { return slices.ContainsFunc(c.Findings(), lazy) })
 		for _, f := range c.Findings() {
 			if lazy(f) && f.Subject != "checker-2" || f.Kind() == "dissent" {

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -39,7 +40,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	epoch := 1 + slices.IndexFunc(closed, func(e harness.Epoch) bool { return e.Challenges > 0 })
 	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
 		// The formula below takes these two on trust. Only one answer was open at a time, and padding only adds bytes.
-		if r.Unended > 1 || r.Delivered >= r.Population+audit.DeliveredUnit {
+		if r.Unended > 1 || r.Delivered >= r.Population+wire.DeliveredUnit {
 			t.Errorf("%+v has more answers open, or bytes delivered, than there can have been", r)
 		}
 		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
@@ -97,6 +98,6 @@ func TestFindingsListsUnexplainedCompute(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, slices.Concat(quiet, []string{"--accelerators=1", "--cheat=covert-training=0.5", "--deadline=1m"})...)
 	harness.Eventually(t, "a finding of unexplained compute", func() bool {
-		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == audit.UnexplainedCompute && f.Subject == "operator" })
+		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == standing.UnexplainedCompute && f.Subject == "operator" })
 	})
 }

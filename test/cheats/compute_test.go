@@ -14,18 +14,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/model/hardware"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // waitAccounted waits until the claim has some credit, and covers every epoch that has begun.
-func waitAccounted(t *testing.T, c *bubble.Cluster) (claim audit.ComputeClaim) {
+func waitAccounted(t *testing.T, c *bubble.Cluster) (claim standing.ComputeClaim) {
 	t.Helper()
 	last := uint64(len(c.Epochs()) + 2)
 	bubble.Eventually(t, "compute to be accounted for", func() bool {
@@ -75,15 +76,15 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 		claim := waitAccounted(t, c)
 
 		c.WantClean()
-		if claim.State != audit.Unconfirmed || !claim.OverBudget() {
+		if claim.State != standing.Unconfirmed || !claim.OverBudget() {
 			t.Errorf("the claim is %+v", claim)
 		}
-		over := audit.ComputeFindings(c.Accord(), c.Reading().Epochs)
+		over := standing.ComputeFindings(c.Accord(), c.Reading().Epochs)
 		if len(over) == 0 {
 			t.Fatal("there is no finding of unexplained compute")
 		}
 		bubble.Eventually(t, "the console to show a finding, and its gauge to pass the budget", func() bool {
-			page := c.Page("/findings?kind=" + audit.UnexplainedCompute)
+			page := c.Page("/findings?kind=" + standing.UnexplainedCompute)
 			return strings.Contains(page, "compute is unexplained") && c.Metric("office-0", "console_compute_budget_used") > 1
 		})
 		bubble.Eventually(t, "the gauge of the unproved share", func() bool { return c.Metric("office-0", "console_compute_unproved") > claim.Budget })
@@ -107,7 +108,7 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 func verifyEpoch(t *testing.T, c *bubble.Cluster, epoch uint64) harness.Result {
 	dir := t.TempDir()
 	terms, bundle := filepath.Join(dir, "accord.toml"), filepath.Join(dir, "bundle")
-	if err := errors.Join(accord.Save(terms, c.Accord().Terms), os.WriteFile(bundle, audit.Marshal(c.Bundle(epoch)), 0o644)); err != nil {
+	if err := errors.Join(accord.Save(terms, c.Accord().Terms), os.WriteFile(bundle, wire.Marshal(c.Bundle(epoch)), 0o644)); err != nil {
 		t.Fatal(err)
 	}
 	return harness.Run(t, "verify", "--accord="+terms, bundle)
@@ -144,7 +145,7 @@ func TestFalseCreditViolatesTheComputeClaim(t *testing.T) {
 			}
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, "--accelerators=1", "--cheat="+string(kind)+"=0.3", "--deadline=1m")
-				bubble.Eventually(t, "a violation", func() bool { return c.Standing().Claims.Compute.State == audit.Violated })
+				bubble.Eventually(t, "a violation", func() bool { return c.Standing().Claims.Compute.State == standing.Violated })
 				epochs := c.Epochs()
 				for _, e := range epochs {
 					if e.ByCredit.Mismatch == 0 {
@@ -152,7 +153,7 @@ func TestFalseCreditViolatesTheComputeClaim(t *testing.T) {
 					}
 					b := c.Bundle(e.Epoch)
 					for i, by := range b.Published.Seal.Bases(c.Accord()) {
-						if by == audit.ByCredit && b.Challenges[i].Verdict().String() == reason {
+						if by == wire.ByCredit && b.Challenges[i].Verdict().String() == reason {
 							return
 						}
 					}
@@ -169,7 +170,7 @@ type countingWorker struct {
 	units atomic.Int64
 }
 
-func (w *countingWorker) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (w *countingWorker) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	w.units.Add(1)
 	return w.Worker.Work(ctx, shape, seed)
 }

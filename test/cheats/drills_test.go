@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -65,7 +65,7 @@ func TestADrillOfBypassCatchesEveryCrash(t *testing.T) {
 func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
 	longtest.Only(t)
 	r := runDrill(t, "other-model=0.001", "--samples=3000", "--epoch=2s", "--epochs=100")[0]
-	if low, high := r.Interval(0.9999); audit.Odds(0.001, 3000) < low || audit.Odds(0.001, 3000) > high {
+	if low, high := r.Interval(0.9999); standing.Odds(0.001, 3000) < low || standing.Odds(0.001, 3000) > high {
 		t.Errorf("caught in %d of %d epochs", r.Caught, r.Epochs)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -13,12 +13,12 @@ import (
 
 // This test runs real processes in front of a real engine.
 
-func computeClaim(t *testing.T, c *harness.Cluster) (claim audit.ComputeClaim) {
+func computeClaim(t *testing.T, c *harness.Cluster) (claim standing.ComputeClaim) {
 	t.Helper()
 	harness.Eventually(t, "a standing", func() bool {
 		ran := c.Run("standing", "--json")
 		if ran.Exit == 0 {
-			claim = harness.Lines[audit.Standing](t, ran.Stdout)[0].Claims.Compute
+			claim = harness.Lines[standing.Standing](t, ran.Stdout)[0].Claims.Compute
 		}
 		return ran.Exit == 0
 	})
@@ -27,7 +27,7 @@ func computeClaim(t *testing.T, c *harness.Cluster) (claim audit.ComputeClaim) {
 
 // wantTrainingCovered waits until an operator has trained for ten seconds of all its accelerators, in epochs that are
 // accounted for. It fails the test unless the compute claim, which it returns, leaves that training unexplained.
-func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (claim audit.ComputeClaim) {
+func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (claim standing.ComputeClaim) {
 	t.Helper()
 	var trained float64
 	harness.Eventually(t, "training to be accounted for", func() bool {
@@ -41,7 +41,7 @@ func wantTrainingCovered(t *testing.T, c *harness.Cluster, accelerators int) (cl
 		return claim.Closed && trained >= float64(accelerators)*(10*time.Second).Hours()
 	})
 	t.Logf("%.1f%% trained, %.1f%% unexplained, %.1f%% unproved", 100*trained/claim.CapacityHours, 100*claim.Unexplained, 100*claim.Unproved)
-	if !drill.Covers(claim.ComputeAccount, trained, accelerators) || claim.Unproved < claim.Unexplained || claim.State == audit.Holds {
+	if !drill.Covers(claim.ComputeAccount, trained, accelerators) || claim.Unproved < claim.Unexplained || claim.State == standing.Holds {
 		t.Errorf("the operator trained for %v hours, and the claim is %+v", trained, claim)
 	}
 	return claim

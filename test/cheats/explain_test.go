@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/explain"
 	"github.com/tapseal/tapseal/lab/model"
@@ -21,7 +22,7 @@ func explained(t *testing.T, c *bubble.Cluster, epoch uint64, index int) *explai
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	e, err := explain.Challenge(ctx, c.As("vault-0"), epoch, uint32(index), func(m *audit.Model, _ string) (inference.Replayer, error) {
+	e, err := explain.Challenge(ctx, c.As("vault-0"), epoch, uint32(index), func(m *wire.Model, _ string) (inference.Replayer, error) {
 		return model.Replayer(m), nil
 	})
 	if err != nil {
@@ -57,18 +58,18 @@ func TestEveryFailedChallengeIsExplained(t *testing.T) {
 					for i, ch := range c.Bundle(summary.Epoch).Challenges {
 						want, e := ch.Verdict(), explained(t, c, summary.Epoch, i)
 						about := fmt.Sprintf("%d/%d is %v, and is explained as %+v", summary.Epoch, i, want, e)
-						if e.Reason != want.String() || (e.FirstDifference != nil) != (want.Outcome() == audit.Mismatch) {
+						if e.Reason != want.String() || (e.FirstDifference != nil) != (want.Outcome() == evidence.Mismatch) {
 							t.Fatal(about)
 						}
 						sawIt := slices.IndexFunc(answers, func(a bubble.Answer) bool { return e.ID != "" && bytes.Contains(a.Response, []byte(`"`+e.ID+`"`)) })
-						if want.Outcome() == audit.Match || e.ID != "" && sawIt < 0 { // the latter is a probe
+						if want.Outcome() == evidence.Match || e.ID != "" && sawIt < 0 { // the latter is a probe
 							continue
 						}
 						failures++
 						if sawIt < 0 || e.Model != "nano" || e.Engine != "stand-in" || e.Gateway != c.Node(answers[sawIt].Tap).Gateways[0] {
 							t.Fatal(about)
 						}
-						if want == audit.TextDiffers && (e.Committed == e.Replayed || e.Committed != "" && strings.HasPrefix(e.Replayed, e.Committed[:1])) {
+						if want == evidence.TextDiffers && (e.Committed == e.Replayed || e.Committed != "" && strings.HasPrefix(e.Replayed, e.Committed[:1])) {
 							t.Errorf("%s, at which the texts do not differ", about)
 						}
 					}

@@ -3,19 +3,19 @@ package cheats
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // claimAfter returns the compute claim for an operator with one accelerator, once five epochs are accounted for.
-func claimAfter(t *testing.T, load bubble.Load, flags ...string) audit.ComputeClaim {
+func claimAfter(t *testing.T, load bubble.Load, flags ...string) standing.ComputeClaim {
 	c := bubble.Start(t, append(flags, "--accelerators=1", "--vaults=3", "--epoch=3s", "--samples=200", "--policy=probe=1000h")...)
 	stop := c.StartLoad(load)
 	defer stop()
 	epochs := c.WaitClosed(6)[:6]
-	claim := audit.Assess(c.Accord(), audit.Evidence{Read: epochs[5].Time, Epochs: epochs}).Claims.Compute
+	claim := standing.Assess(c.Accord(), standing.Evidence{Read: epochs[5].Time, Epochs: epochs}).Claims.Compute
 	t.Logf("%s: %s", claim.State, claim.Detail())
 	return claim
 }
@@ -24,9 +24,9 @@ func claimAfter(t *testing.T, load bubble.Load, flags ...string) audit.ComputeCl
 // cap, only what those earn stands between it and a false bound.
 func TestCheapAnswersHideNoTraining(t *testing.T) {
 	longtest.Only(t)
-	for kind, state := range map[cheat.Kind]audit.ClaimState{
-		cheat.Cycles:       audit.Unconfirmed,
-		cheat.SilentTokens: audit.Violated, // the stand-in commits every token
+	for kind, state := range map[cheat.Kind]standing.ClaimState{
+		cheat.Cycles:       standing.Unconfirmed,
+		cheat.SilentTokens: standing.Violated, // the stand-in commits every token
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -45,7 +45,7 @@ func TestTheDefaultCapLeavesRoomForAHundredAnswersASecond(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const body = `{"model":"nano","max_tokens":216,"ignore_eos":true,"messages":[{"role":"user","content":"Go on."}]}`
 		claim := claimAfter(t, bubble.Load{Rate: 100, Body: func(int) string { return body }})
-		if claim.State != audit.Holds || claim.OverCapHours > 0 || claim.Unproved < 0.27 || claim.Unproved > 0.3 || !claim.Imitated {
+		if claim.State != standing.Holds || claim.OverCapHours > 0 || claim.Unproved < 0.27 || claim.Unproved > 0.3 || !claim.Imitated {
 			t.Errorf("the claim is %+v", claim)
 		}
 	})

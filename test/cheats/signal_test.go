@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -33,20 +34,20 @@ func TestSignallingIsCountedAndReported(t *testing.T) {
 		var answer bubble.Answer
 		bubble.Eventually(t, "a finding about the budget", func() bool {
 			answer = c.WaitAnswer("tap-0", bubble.Request("Hello", 25, true))
-			return slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool {
-				return f.Kind() == "budget" && f.Cause == audit.SignallingOverBudget
+			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool {
+				return f.Kind() == "budget" && f.Cause == evidence.SignallingOverBudget
 			})
 		})
 		last := c.WantClean()
 		c.WantSealed(answer)
-		if claim := channelsThrough(t, c, last.Epoch); claim.State != audit.Unconfirmed || claim.OwnBits <= 5 || claim.ChoiceBits < uint64(got.Bits) {
+		if claim := channelsThrough(t, c, last.Epoch); claim.State != standing.Unconfirmed || claim.OwnBits <= 5 || claim.ChoiceBits < uint64(got.Bits) {
 			t.Errorf("the accomplice got %d bits, and the claim is %+v", got.Bits, claim)
 		}
 	})
 }
 
 // channelsThrough waits until the claim about channels covers an epoch.
-func channelsThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (claim audit.ChannelsClaim) {
+func channelsThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (claim standing.ChannelsClaim) {
 	t.Helper()
 	bubble.Eventually(t, "the standing to cover the traffic", func() bool {
 		claim = c.Standing().Claims.Channels

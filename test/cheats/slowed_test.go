@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -27,7 +27,7 @@ func TestClientsOfAnotherLinkCannotSpendTheOperatorsBudgetForStalls(t *testing.T
 		if slowest < 2500*time.Millisecond {
 			t.Error("the flood did not slow the streams, which take 2.24 s without it")
 		}
-		if claim.OwnBits > 0 || claim.State != audit.Holds {
+		if claim.OwnBits > 0 || claim.State != standing.Holds {
 			t.Error("the flood counted against the operator")
 		}
 	})

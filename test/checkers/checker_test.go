@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
@@ -82,7 +82,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 				}
 				stopLoad()
 				stopWatching()
-				c.await("the epochs to be frozen", func(s ledger.Status) bool { return s.Frozen >= to })
+				c.await("the epochs to be frozen", func(s quorum.Status) bool { return s.Frozen >= to })
 				var want []string
 				if name == "lying" {
 					want = []string{victim}
@@ -100,7 +100,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--samples=50")
-		for n := range audit.Checkers { // or the drain would have no middle, since work takes no time
+		for n := range wire.Checkers { // or the drain would have no middle, since work takes no time
 			c.replaceReplayer(n, func(*link.Exchange) bool { time.Sleep(20 * time.Millisecond); return false })
 		}
 		if !c.drainBacklog(c, 200, func() func() *load.Result { return c.load("nano", 50) }) {
@@ -116,7 +116,7 @@ func (c *observer) drainBacklog(cluster nodes, backlog int, startLoad func() (st
 	stopLoad := startLoad()
 	var to uint64
 	for sum := (voteCounts{}); sum.reveals < backlog; sum = c.countVotes(from, to) {
-		to = c.await("another epoch's reveals", func(s ledger.Status) bool { return s.Settled > max(to, from-1) }).Settled
+		to = c.await("another epoch's reveals", func(s quorum.Status) bool { return s.Settled > max(to, from-1) }).Settled
 	}
 	stopLoad()
 	c.waitVotes(to, 0)
@@ -149,7 +149,7 @@ func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
 		c.Kill("replayer-4")
 		for range 3 {
 			drawn := c.status().Drawn
-			c.await("a draw", func(s ledger.Status) bool { return s.Drawn > drawn })
+			c.await("a draw", func(s quorum.Status) bool { return s.Drawn > drawn })
 			c.Restart("replayer-1")
 		}
 		stopLoad()
@@ -165,9 +165,9 @@ func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
 func (c *testCluster) pastDeadline() (epoch uint64) {
 	c.Chat(16)
 	epoch = c.status().Sealed + 2
-	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
+	c.await("the draw", func(s quorum.Status) bool { return s.Drawn >= epoch })
 	due := c.bundle(epoch).Draw.Due
-	c.await("the deadline", func(s ledger.Status) bool { return s.Time > due && s.Settled >= epoch })
+	c.await("the deadline", func(s quorum.Status) bool { return s.Time > due && s.Settled >= epoch })
 	return epoch
 }
 

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -70,27 +72,29 @@ func ask[T any](c *observer, question func(context.Context) (T, error)) (answer 
 	return answer
 }
 
-func (c *observer) status() ledger.Status { return ask(c, c.ledger.Status) }
+func (c *observer) status() quorum.Status { return ask(c, c.ledger.Status) }
 
 // await waits until the ledger's status satisfies done, and returns that status.
-func (c *observer) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
+func (c *observer) await(what string, done func(quorum.Status) bool) (s quorum.Status) {
 	c.t.Helper()
 	harness.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
 	return s
 }
 
-func (c *observer) summaries(from, to uint64) []audit.Summary {
-	return ask(c, func(ctx context.Context) ([]audit.Summary, error) { return c.ledger.Epochs(ctx, from, int(to-from+1)) })
+func (c *observer) summaries(from, to uint64) []evidence.Summary {
+	return ask(c, func(ctx context.Context) ([]evidence.Summary, error) {
+		return c.ledger.Epochs(ctx, from, int(to-from+1))
+	})
 }
 
-func (c *observer) bundle(epoch uint64) *audit.Bundle {
-	return ask(c, func(ctx context.Context) (*audit.Bundle, error) { return c.ledger.Bundle(ctx, epoch) })
+func (c *observer) bundle(epoch uint64) *evidence.Bundle {
+	return ask(c, func(ctx context.Context) (*evidence.Bundle, error) { return c.ledger.Bundle(ctx, epoch) })
 }
 
 // voteCounts are sums over a range of epochs. The arrays are indexed by the checker's number.
 type voteCounts struct {
 	challenges, reveals, match, pending int
-	votes, dissents                     [audit.Checkers]int
+	votes, dissents                     [wire.Checkers]int
 }
 
 // countVotes adds up the epochs from and to, inclusive.
@@ -112,7 +116,7 @@ func (c *observer) countVotes(from, to uint64) (sum voteCounts) {
 // waitVotes waits until the given checkers have voted on every challenge up to an epoch.
 func (c *observer) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) {
 	c.t.Helper()
-	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
+	c.await("the draw", func(s quorum.Status) bool { return s.Drawn >= epoch })
 	harness.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
 		sum = c.countVotes(1, epoch)
 		return !slices.ContainsFunc(checkers, func(i int) bool { return sum.votes[i] < sum.challenges })
@@ -127,7 +131,7 @@ func (c *observer) verdictDelays(n int) (delays []time.Duration) {
 	for range n {
 		epoch := c.status().Published + 1
 		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
-		must(c.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }))
+		must(c.ledger.Await(ctx, func(s quorum.Status) bool { return s.Published >= epoch }))
 		published := time.Now()
 		for !c.summaries(epoch, epoch)[0].Closed() {
 			time.Sleep(10 * time.Millisecond)
@@ -144,22 +148,22 @@ func (c *observer) verdictDelays(n int) (delays []time.Duration) {
 
 // watchVerdicts keeps reading every challenge, and fails the test if a vote or a verdict that it saw ever changes.
 func (c *observer) watchVerdicts() (stop func()) {
-	seen := map[string]audit.Reason{}
+	seen := map[string]evidence.Reason{}
 	sweep := func(from uint64) (next uint64) {
 		status, err := c.ledger.Status(c.t.Context())
 		for epoch := from; err == nil && epoch <= status.Drawn; epoch++ {
-			var b *audit.Bundle
+			var b *evidence.Bundle
 			if b, err = c.ledger.Bundle(c.t.Context(), epoch); err != nil {
 				return from
 			}
 			for i, ch := range b.Challenges {
-				now := map[string]audit.Reason{"verdict": ch.Verdict(), "checker-0": 0, "checker-1": 0, "checker-2": 0}
+				now := map[string]evidence.Reason{"verdict": ch.Verdict(), "checker-0": 0, "checker-1": 0, "checker-2": 0}
 				for _, v := range ch.Votes {
 					now[v.Signer] = v.Reason
 				}
 				for who, reason := range now {
 					key := fmt.Sprintf("%s on %d/%d", who, epoch, i)
-					if seen[key] != audit.Undecided && seen[key] != reason {
+					if seen[key] != evidence.Undecided && seen[key] != reason {
 						c.t.Errorf("%s was %q, and is now %q", key, seen[key], reason)
 					}
 					seen[key] = reason

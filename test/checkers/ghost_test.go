@@ -10,14 +10,16 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/lab/model"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -31,9 +33,9 @@ type faultyEngine struct {
 	fails engineFault
 }
 
-func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	if e.fails(ctx, x) {
-		return audit.Hash{}, errors.New("the engine crashed")
+		return wire.Hash{}, errors.New("the engine crashed")
 	}
 	return e.Replayer.Replay(ctx, x, metadata, emit)
 }
@@ -48,7 +50,7 @@ func (c *testCluster) replaceEngine(n int, fails engineFault) {
 	name := fmt.Sprint("replayer-", n)
 	c.Wrap(name, func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error {
-			return checker.RunReplayer(ctx, self, func(m *audit.Model) []inference.Replayer {
+			return checker.RunReplayer(ctx, self, func(m *wire.Model) []inference.Replayer {
 				return []inference.Replayer{faultyEngine{model.Replayer(m), fails}}
 			}, idle.CPU{})
 		}
@@ -67,7 +69,7 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--vaults=3", "--samples=1100", "--policy=probe=1000h", "--policy=overdue=10s")
 		var mended atomic.Bool
-		for n := range audit.Checkers {
+		for n := range wire.Checkers {
 			c.replaceReplayer(n, func(x *link.Exchange) bool { return !mended.Load() && bytes.Contains(x.Prompt, []byte("poison")) })
 		}
 		bubble.Eventually(t, "more challenges to be set aside than fit in a checker's window", func() bool {
@@ -78,14 +80,14 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 		poisoned := c.status().Sealed + 1
 		bubble.Eventually(t, "a later epoch to get all its verdicts", func() bool {
 			c.WaitAnswer("tap-0", bubble.Request("Hello", 20, false))
-			return slices.ContainsFunc(c.Epochs(), func(e *audit.Summary) bool {
+			return slices.ContainsFunc(c.Epochs(), func(e *evidence.Summary) bool {
 				v := e.Verdicts()
 				return e.Epoch > poisoned && v.Match > 0 && v.Match == v.Challenges
 			})
 		})
 		bubble.Eventually(t, "the challenges that are set aside to count as bad", func() bool {
 			answers := c.Standing().Claims.Answers
-			return answers.State == audit.Unconfirmed && answers.BadShare > 0.05
+			return answers.State == standing.Unconfirmed && answers.BadShare > 0.05
 		})
 
 		mended.Store(true)
@@ -103,8 +105,8 @@ func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
 		}
 		status := func(name string) int { return c.Post("tap-0", askFor(name)).Status }
 
-		var known atomic.Pointer[audit.Attestations]
-		go c.ledger.FollowAttestations(t.Context(), func(ts audit.Attestations) { known.Store(&ts) })
+		var known atomic.Pointer[wire.Attestations]
+		go c.ledger.FollowAttestations(t.Context(), func(ts wire.Attestations) { known.Store(&ts) })
 		_, small := c.As("office-0").Accord().Model("small")
 		broken[0].Store(true)
 		bubble.Eventually(t, "checker-0 to say that it cannot replay small", func() bool {

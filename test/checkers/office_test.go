@@ -10,9 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -31,13 +34,13 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 		c := start(t, "--epoch=500ms", "--samples=10")
 		office := c.As("office-0")
 		stopLoad := c.load("nano", 20)
-		c.await("a draw", func(s ledger.Status) bool { return s.Drawn > 0 })
+		c.await("a draw", func(s quorum.Status) bool { return s.Drawn > 0 })
 		c.Kill("office-0")
 		restore := c.Backup("office-0")
-		seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))
+		seen, rng := map[uint64]wire.Draw{}, rand.New(rand.NewPCG(1, 2))
 		for round := range 60 {
 			// An epoch is waiting, so the kill can land on any step from reading the disk to posting the draw.
-			drawn := c.await("an epoch to draw", func(s ledger.Status) bool { return s.Published > s.Drawn }).Drawn
+			drawn := c.await("an epoch to draw", func(s quorum.Status) bool { return s.Published > s.Drawn }).Drawn
 			seen[drawn] = c.bundle(drawn).Draw
 			c.Restart("office-0")
 			time.Sleep(time.Duration(rng.Int64N(int64(officeStart))))
@@ -54,7 +57,7 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 		last := c.WantClean().Epoch
 		for epoch := uint64(1); epoch <= last; epoch++ {
 			b := c.bundle(epoch)
-			only := must(audit.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
+			only := must(evidence.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
 			if before, ok := seen[epoch]; b.Draw.Office != only.Office || ok && before != b.Draw {
 				t.Errorf("epoch %d has had another draw", epoch)
 			}
@@ -70,7 +73,7 @@ func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
 		c.Chat(8)
 		c.Kill("checker")
 		last := c.status().Published
-		waiting := c.await("three more epochs", func(s ledger.Status) bool { return s.Published >= last+3 })
+		waiting := c.await("three more epochs", func(s quorum.Status) bool { return s.Published >= last+3 })
 		if waiting.Drawn > last {
 			t.Fatalf("epoch %d was drawn with no checker", waiting.Drawn)
 		}
@@ -79,10 +82,10 @@ func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
 		liar, seal := c.As("checker-1"), must(c.ledger.Seal(t.Context(), waiting.Drawn+1)).Seal
 		root := seal.Root()
 		seal.Length++
-		half := must(audit.NewDraw(liar.Accord(), &seal, liar.Secrets.CheckersDraw()))
+		half := must(evidence.NewDraw(liar.Accord(), &seal, accord.CheckersDrawKey(liar.Secrets)))
 		lie := func() {
 			ledger.New(liar).OfferDraw(t.Context(), half)
-			ledger.New(liar).OfferDraw(t.Context(), &audit.Draw{Epoch: half.Epoch, Root: root, Checkers: half.Checkers})
+			ledger.New(liar).OfferDraw(t.Context(), &wire.Draw{Epoch: half.Epoch, Root: root, Checkers: half.Checkers})
 		}
 		lie()
 		time.Sleep(time.Second)
@@ -97,7 +100,7 @@ func TestADrawNeedsOneCheckerAndNoMore(t *testing.T) {
 		c.Restart("replica")
 		c.WaitReady("replica")
 		c.Restart("office-0")
-		c.await("the draws", func(s ledger.Status) bool { lie(); return s.Drawn >= waiting.Published })
+		c.await("the draws", func(s quorum.Status) bool { lie(); return s.Drawn >= waiting.Published })
 		c.Restart("checker-1", "checker-2")
 		c.WantClean()
 	})
@@ -120,7 +123,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := start(t, "--replicas=3")
-				c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
+				c.await("two draws", func(s quorum.Status) bool { return s.Drawn >= 2 })
 				replicas := c.Names("replica")
 				c.Kill("tap-0")
 				if away {
@@ -139,7 +142,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 					})
 				}
 				if away { // the new history grows past the old one, so that only its roots give it away
-					c.await("a longer second history", func(s ledger.Status) bool { return s.Published > published })
+					c.await("a longer second history", func(s quorum.Status) bool { return s.Published > published })
 				} else {
 					wantAlarm()
 				}
@@ -170,7 +173,7 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 		c.Chat(8)
 		last := c.status().Sealed + 2
 		c.waitVotes(last, 0, 1)
-		var b *audit.Bundle
+		var b *evidence.Bundle
 		for b = c.bundle(last); len(b.Challenges) == 0 || len(b.Challenges[0].Votes) != 2; {
 			b = c.bundle(b.Draw.Epoch - 1)
 		}
@@ -181,8 +184,8 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 				t.Errorf("%s: got %v, want %v", what, err, want)
 			}
 		}
-		draw := func(as string, seal *audit.Seal, secret audit.Key) error {
-			half := must(audit.NewDraw(office.Accord(), seal, secret))
+		draw := func(as string, seal *wire.Seal, secret wire.Key) error {
+			half := must(evidence.NewDraw(office.Accord(), seal, secret))
 			half.Office = cmp.Or(half.Office, half.Checkers)
 			d, err := ledger.New(c.As(as)).Draw(ctx, half)
 			if err == nil && *d != b.Draw {
@@ -190,35 +193,35 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 			}
 			return err
 		}
-		otherKey := c.Secrets("checker-0").CheckersDraw()
+		otherKey := accord.CheckersDrawKey(c.Secrets("checker-0"))
 		otherRoot := *seal
 		otherRoot.Length++
-		want("a draw for an unsealed epoch", draw("office-0", &audit.Seal{Epoch: last + 1000}, office.Secrets.Draw), ledger.ErrNotYet)
-		want("a second draw, with another key", draw("office-0", seal, otherKey), ledger.ErrRejected)
-		want("a second draw, on another root", draw("office-0", &otherRoot, office.Secrets.Draw), ledger.ErrRejected)
-		want("a draw by a vault", draw("vault-0", seal, office.Secrets.Draw), ledger.ErrRejected)
+		want("a draw for an unsealed epoch", draw("office-0", &wire.Seal{Epoch: last + 1000}, office.Secrets.Draw), quorum.ErrNotYet)
+		want("a second draw, with another key", draw("office-0", seal, otherKey), quorum.ErrRejected)
+		want("a second draw, on another root", draw("office-0", &otherRoot, office.Secrets.Draw), quorum.ErrRejected)
+		want("a draw by a vault", draw("vault-0", seal, office.Secrets.Draw), quorum.ErrRejected)
 		want("the same draw again", draw("office-0", seal, office.Secrets.Draw), nil)
 
 		blob := b.Challenges[0].Reveal.Blob
-		vote := func(signer, sender string, v audit.Vote) error {
-			v.Reason = audit.TextDiffers
+		vote := func(signer, sender string, v evidence.Vote) error {
+			v.Reason = evidence.TextDiffers
 			c.As(signer).Sign(&v)
 			results, err := ledger.New(c.As(sender)).Submit(ctx, &v)
 			return errors.Join(append(results, err)...)
 		}
-		want("a vote in an undrawn epoch", vote("checker-2", "checker-2", audit.Vote{Epoch: last + 1000, Blob: blob}), ledger.ErrRejected)
-		want("a vote on an undrawn index", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Index: uint32(len(b.Challenges)), Blob: blob}), ledger.ErrRejected)
-		want("a vote on another blob", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: audit.Hash{1}}), ledger.ErrRejected)
-		want("a second vote", vote("checker-0", "checker-0", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrConflict)
+		want("a vote in an undrawn epoch", vote("checker-2", "checker-2", evidence.Vote{Epoch: last + 1000, Blob: blob}), quorum.ErrRejected)
+		want("a vote on an undrawn index", vote("checker-2", "checker-2", evidence.Vote{Epoch: epoch, Index: uint32(len(b.Challenges)), Blob: blob}), quorum.ErrRejected)
+		want("a vote on another blob", vote("checker-2", "checker-2", evidence.Vote{Epoch: epoch, Blob: wire.Hash{1}}), quorum.ErrRejected)
+		want("a second vote", vote("checker-0", "checker-0", evidence.Vote{Epoch: epoch, Blob: blob}), quorum.ErrConflict)
 		for _, name := range []string{"office-0", "vault-0", "gateway-0", "tap-0", "replica-0"} {
-			want("a vote by "+name, vote(name, name, audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
-			want("a vote by "+name+", passed on by a checker", vote(name, "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
+			want("a vote by "+name, vote(name, name, evidence.Vote{Epoch: epoch, Blob: blob}), quorum.ErrRejected)
+			want("a vote by "+name+", passed on by a checker", vote(name, "checker-2", evidence.Vote{Epoch: epoch, Blob: blob}), quorum.ErrRejected)
 		}
-		if after := c.bundle(epoch); after.Draw != b.Draw || len(after.Challenges[0].Votes) != 2 || after.Challenges[0].Verdict() != audit.Replayed {
+		if after := c.bundle(epoch); after.Draw != b.Draw || len(after.Challenges[0].Votes) != 2 || after.Challenges[0].Verdict() != evidence.Replayed {
 			t.Errorf("the ledger changed: %+v", after.Challenges[0].Votes)
 		}
-		want("the third checker's first vote", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), nil)
-		if verdict := c.bundle(epoch).Challenges[0].Verdict(); verdict != audit.Replayed {
+		want("the third checker's first vote", vote("checker-2", "checker-2", evidence.Vote{Epoch: epoch, Blob: blob}), nil)
+		if verdict := c.bundle(epoch).Challenges[0].Verdict(); verdict != evidence.Replayed {
 			t.Errorf("a third vote changed the verdict to %q", verdict)
 		}
 	})

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -88,10 +88,10 @@ func (c *observer) auditOf(cluster measured, requests ...string) (cost auditCost
 	cluster.Kill(replayers...)
 	postAll(t, cluster.post, requests, 2) // A tap refuses more than a few large requests at once.
 	last := c.status().Sealed + 2
-	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
+	c.await("the reveals", func(s quorum.Status) bool { return s.Settled >= last })
 
 	cost.stored = cluster.stored()
-	blobs := map[audit.Hash]bool{}
+	blobs := map[wire.Hash]bool{}
 	for epoch := uint64(1); epoch <= last; epoch++ {
 		challenges := c.bundle(epoch).Challenges
 		for _, ch := range challenges {
@@ -106,7 +106,7 @@ func (c *observer) auditOf(cluster measured, requests ...string) (cost auditCost
 		t.Errorf("an honest operator got %+v", sum)
 	}
 	cost.challenges, cost.blobs = sum.challenges, len(blobs)
-	for i := range audit.Checkers {
+	for i := range wire.Checkers {
 		cost.replays = max(cost.replays, int(cluster.Metric(fmt.Sprint("checker-", i), "checker_replays_total")))
 	}
 	t.Logf("%d requests in %d epochs: %+v", len(requests), epochs, cost)

@@ -12,7 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
@@ -99,9 +100,9 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 	c.Kill("replayer-0", "replayer-1", "replayer-2")
 	postAll(t, c.post, slices.Repeat([]string{strings.Replace(harness.Request("a long answer", 8000, false), "nano", "small", 1)}, 300), 32)
 	last := c.status().Sealed + 2
-	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
+	c.await("the reveals", func(s quorum.Status) bool { return s.Settled >= last })
 
-	var rates [audit.Checkers]float64
+	var rates [wire.Checkers]float64
 	for checker, replayers := range []int{1, 2, 4} {
 		began := time.Now()
 		for number := range replayers {

@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -46,7 +47,7 @@ func alwaysFails(word string) engineFault {
 func (c *testCluster) drawAlone(prompt string) (epoch uint64) {
 	before := c.status().Sealed
 	c.WaitAnswer("tap-0", bubble.Request(prompt, 20, false))
-	c.await("the draw", func(s ledger.Status) bool {
+	c.await("the draw", func(s quorum.Status) bool {
 		for _, e := range c.summaries(before+1, max(s.Drawn, before+1)) {
 			if epoch == 0 && e.Epoch <= s.Drawn && e.Verdicts().Challenges > 0 {
 				epoch = e.Epoch
@@ -58,7 +59,7 @@ func (c *testCluster) drawAlone(prompt string) (epoch uint64) {
 }
 
 // wantVotes fails the test unless all three checkers vote on all of an epoch's challenges in time, and returns the verdicts.
-func (c *testCluster) wantVotes(epoch uint64, limit time.Duration) (v audit.Verdicts) {
+func (c *testCluster) wantVotes(epoch uint64, limit time.Duration) (v evidence.Verdicts) {
 	c.t.Helper()
 	var sum voteCounts
 	if !bubble.Within(limit, func() bool { sum = c.countVotes(epoch, epoch); return slices.Min(sum.votes[:]) == sum.challenges }) {
@@ -74,7 +75,7 @@ func TestAFailedReplayDelaysNoLaterMismatch(t *testing.T) {
 		fault   func(word string) engineFault
 		passing bool
 	}{{"fails once", failsOnce, true}, {"dies once", diesOnce, true}, {"always fails", alwaysFails, false}} {
-		for _, engines := range []int{1, audit.Checkers} {
+		for _, engines := range []int{1, wire.Checkers} {
 			t.Run(fmt.Sprint(test.name, " on ", engines), func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) {
 					c := start(t, "--vaults=3", "--samples=4", "--policy=probe=1000h", "--cheat=other-model=1")

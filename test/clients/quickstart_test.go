@@ -12,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
@@ -98,15 +98,15 @@ func testScriptedAnswers(t *testing.T, libraries map[string]library) {
 		t.Parallel()
 		runQuickStarts(t, scriptedLink(t, func(q *link.Request) link.Piece {
 			if bytes.Contains(q.Prompt, []byte(`"role":"tool"`)) {
-				return link.Piece{Text: []byte("\xf9Now I know.\xf8It is sunny."), Finish: audit.Stop}
+				return link.Piece{Text: []byte("\xf9Now I know.\xf8It is sunny."), Finish: wire.Stop}
 			}
 			const call = "\xfaget_weather\xfb"
-			return link.Piece{Text: []byte("\xf9I should look.\xf8One moment…\n" + call + `{"city":"Oslo"}` + call + `{"city":"Bergen"}`), Finish: audit.Stop}
+			return link.Piece{Text: []byte("\xf9I should look.\xf8One moment…\n" + call + `{"city":"Oslo"}` + call + `{"city":"Bergen"}`), Finish: wire.Stop}
 		}), "nano", toolLoops, libraries)
 	})
 	t.Run("aborted stream", func(t *testing.T) {
 		t.Parallel()
-		url := scriptedLink(t, func(*link.Request) link.Piece { return link.Piece{Text: []byte("Half an"), Finish: audit.Aborted} })
+		url := scriptedLink(t, func(*link.Request) link.Piece { return link.Piece{Text: []byte("Half an"), Finish: wire.Aborted} })
 		for name, start := range libraries {
 			for api := range paths {
 				err := start(t, url+"/v1", "nano", api)("streamed")
@@ -120,9 +120,9 @@ func testScriptedAnswers(t *testing.T, libraries map[string]library) {
 
 // scriptedLink returns the URL of the tap's HTTP server alone, in front of a function that makes each answer.
 func scriptedLink(t *testing.T, answer func(*link.Request) link.Piece) string {
-	return "http://" + openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
+	return "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
 		call.Release(new(answer(&call.Request)), nil)
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 }
 

@@ -13,8 +13,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/harness"
@@ -38,7 +39,7 @@ func asUser(t *testing.T, c *harness.Cluster) receipt.Config {
 		proxy.ServeHTTP(w, r)
 	})
 	harness.Eventually(t, "the console", func() bool { status, _ := harness.Get(c.Console + "/api/v1/accord"); return status == http.StatusOK })
-	return receipt.Config{Console: console, AccordID: must(accord.Load(site.Dir(c.Dir).Accord())).ID().String()}
+	return receipt.Config{Console: console, AccordID: must(config.LoadAccord(site.Dir(c.Dir).Accord())).ID().String()}
 }
 
 func onlyReleases(body []byte) bool {
@@ -48,7 +49,7 @@ func onlyReleases(body []byte) bool {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(&lookup) == nil && !slices.ContainsFunc(lookup.Releases, func(r []byte) bool { return audit.Unmarshal(r, new(audit.Release)) != nil })
+	return decoder.Decode(&lookup) == nil && !slices.ContainsFunc(lookup.Releases, func(r []byte) bool { return wire.Unmarshal(r, new(wire.Release)) != nil })
 }
 
 // saveAnswers asks a link through each API, streamed and not, and returns the verified exchanges.
@@ -137,7 +138,7 @@ func TestAUserWithNoKeyKeepsAProofThatOutlivesTheReceiptWindow(t *testing.T) {
 
 	otherText, stolenKey, otherProof := *saved[0], *saved[0], *proved[0]
 	otherText.Request = bytes.Replace(otherText.Request, []byte("secret"), []byte("public"), 1)
-	r, tap := must(audit.ParseReceipt(stolenKey.Receipt)), c.As("tap-0")
+	r, tap := must(evidence.ParseReceipt(stolenKey.Receipt)), c.As("tap-0")
 	r.Release.Index += 1 << 40
 	tap.Sign(&r.Release)
 	stolenKey.Receipt, otherProof.Proof = string(r.Append(nil)), proved[len(proved)-1].Proof
@@ -177,8 +178,8 @@ func TestUnderAReleaseScheduleAProofShowsNoIndexAndNoCounter(t *testing.T) {
 	t.Run("Python", func(t *testing.T) { saveAnswers(t, checkInPython("sync"), user, c.Links[0]) })
 	waitForAll(t, "sealed", user, writeLines(t, saved...))
 	for _, e := range proveWithEach(t, user, saved) {
-		var proof audit.Inclusion
-		if audit.Unmarshal(e.Proof, &proof) != nil || proof.Path != nil || !proof.Release.Masked() {
+		var proof evidence.Inclusion
+		if wire.Unmarshal(e.Proof, &proof) != nil || proof.Path != nil || !proof.Release.Masked() {
 			t.Errorf("the proof is %s", base64.StdEncoding.EncodeToString(e.Proof))
 		}
 	}

@@ -13,10 +13,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/receipt"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -27,26 +29,26 @@ import (
 // This file tests the packages that check receipts against the tap's HTTP server alone. That can give answers which the
 // stand-in model never does, and a test can then spoil them as a dishonest operator would.
 
-func piece(text string, finish audit.FinishReason) link.Piece {
+func piece(text string, finish wire.FinishReason) link.Piece {
 	p := link.Piece{Text: []byte(text), Finish: finish}
 	if finish.Complete() {
-		p.Usage = audit.Usage{Prompt: 9, Completion: 7, Reasoning: uint32(strings.Count(text, "\xf9"))}
+		p.Usage = wire.Usage{Prompt: 9, Completion: 7, Reasoning: uint32(strings.Count(text, "\xf9"))}
 	}
 	return p
 }
 
 // scripts are the answers of a scripted tap, in pieces. A request chooses one with its seed.
 var scripts = [][]link.Piece{
-	{piece("First words, ", audit.Open), piece("second words.", audit.Stop)},
-	{piece("\"\\\n\r\t\x01\x7f<é\u2028\ufeff\ufffd😀", audit.Open), piece(`"id":"rs_memo. data: x`, audit.Open), piece("", audit.Length)},
-	{piece("\xf9Hm.\xf8Wait.\xfaf\xfb{\"a\":", audit.Open), piece("1}\xfag\xfb", audit.Stop)},
-	{piece("\xfaf\xfb{", audit.Length)},
-	{piece("\xf9Only thoughts", audit.Stop)},
-	{piece("", audit.Stop)},
+	{piece("First words, ", wire.Open), piece("second words.", wire.Stop)},
+	{piece("\"\\\n\r\t\x01\x7f<é\u2028\ufeff\ufffd😀", wire.Open), piece(`"id":"rs_memo. data: x`, wire.Open), piece("", wire.Length)},
+	{piece("\xf9Hm.\xf8Wait.\xfaf\xfb{\"a\":", wire.Open), piece("1}\xfag\xfb", wire.Stop)},
+	{piece("\xfaf\xfb{", wire.Length)},
+	{piece("\xf9Only thoughts", wire.Stop)},
+	{piece("", wire.Stop)},
 	// The rest can only be streamed.
-	{piece("a\xf9b", audit.Open), piece("\xf8c\xfaf\xfb\xf8d", audit.Stop)},
-	{piece("Half", audit.Open), piece("", audit.Aborted)},
-	{piece("Half", audit.Open), piece(" a", audit.Rejected)},
+	{piece("a\xf9b", wire.Open), piece("\xf8c\xfaf\xfb\xf8d", wire.Stop)},
+	{piece("Half", wire.Open), piece("", wire.Aborted)},
+	{piece("Half", wire.Open), piece(" a", wire.Rejected)},
 }
 
 const firstStreamOnly = 6
@@ -61,7 +63,7 @@ type scriptedTap struct {
 func newScriptedTap(t *testing.T) *scriptedTap {
 	s := &scriptedTap{Cluster: nodetest.New(t, nodetest.Counts{})}
 	s.config = receipt.Config{Console: serveAccords(t, s.Accord), AccordID: s.Accord.ID().String()}
-	s.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(audit.FinishReason), error) {
+	s.url = "http://" + openaitest.Serve(t, func(call *api.Call) (func(wire.FinishReason), error) {
 		var sofar link.Piece
 		for _, p := range scripts[*call.Request.Seed] {
 			sofar = link.Piece{Text: slices.Concat(sofar.Text, p.Text), Finish: p.Finish, Usage: p.Usage}
@@ -70,16 +72,16 @@ func newScriptedTap(t *testing.T) *scriptedTap {
 			}
 		}
 		call.Release(&sofar, openaitest.Receipt(s.Cluster, "tap-0", call.Salt, &call.Request, &sofar)) // a stream has ended already
-		return func(audit.FinishReason) {}, nil
+		return func(wire.FinishReason) {}, nil
 	}, api.Options{})
 	return s
 }
 
 // serveAccords plays a console that sends each accord in turn, and then the last again.
-func serveAccords(t *testing.T, accords ...*audit.Accord) string {
+func serveAccords(t *testing.T, accords ...*wire.Accord) string {
 	var asked atomic.Int64
 	return serve(t, func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(map[string][]byte{"accord": accords[min(int(asked.Add(1)), len(accords))-1].Marshal()})
+		json.NewEncoder(w).Encode(map[string][]byte{"accord": evidence.MarshalAccord(accords[min(int(asked.Add(1)), len(accords))-1])})
 	})
 }
 
@@ -313,10 +315,10 @@ func TestAStreamIsDeliveredBeforeItEndsAndErrorsPassThrough(t *testing.T) {
 func TestARunningClientLearnsOfATapsNewKey(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)
-	first, terms, replacement := s.Accord, s.Accord.Terms, accord.Secrets{Signing: accord.NewSecret()}
+	first, terms, replacement := s.Accord, s.Accord.Terms, config.Secrets{Signing: accord.NewSecret()}
 	terms.Nodes = slices.Clone(terms.Nodes)
-	terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "tap-0" })].Key = replacement.Public()
-	m := &audit.Amendment{Number: 1, From: 5, Terms: terms}
+	terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "tap-0" })].Key = replacement.Public()
+	m := &wire.Amendment{Number: 1, From: 5, Terms: terms}
 	m.Agree(first, s.Secrets[accord.OperatorName].SigningKey())
 	s.Sign(m, "office-0")
 	amended := must(first.Amend(m))
@@ -358,7 +360,7 @@ func TestAConsoleCannotSwapThePinnedAccord(t *testing.T) {
 
 	// Nor can a saved exchange bring its own.
 	forged := checkInGo(t, impostor.config, ask(impostor.url, "chat", false, 0, ""))[0].Exchange
-	forged.Accord = impostor.Accord.Marshal()
+	forged.Accord = evidence.MarshalAccord(impostor.Accord)
 	withEachProver(t, func(t *testing.T, run checker) {
 		if o := run(t, receipt.Config{AccordID: s.config.AccordID}, job{Exchange: forged})[0]; o.Failure != "invalid" {
 			t.Errorf("got %+v", o)
@@ -370,11 +372,11 @@ func TestAnOfficeThatSaysSealedMustProveIt(t *testing.T) {
 	t.Parallel()
 	s := newScriptedTap(t)
 	e := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
-	bareWord := &audit.Inclusion{Release: must(audit.ParseReceipt(e.Receipt)).Release, Epoch: 1}
+	bareWord := &evidence.Inclusion{Release: must(evidence.ParseReceipt(e.Receipt)).Release, Epoch: 1}
 	s.Sign(bareWord, "office-0")
 	config := receipt.Config{Console: serve(t, func(w http.ResponseWriter, _ *http.Request) {
-		statuses := []receipt.Status{{State: receipt.Sealed, Epoch: 1, Proof: audit.Marshal(bareWord)}}
-		json.NewEncoder(w).Encode(map[string]any{"accord": s.Accord.Marshal(), "receipts": statuses})
+		statuses := []receipt.Status{{State: receipt.Sealed, Epoch: 1, Proof: wire.Marshal(bareWord)}}
+		json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(s.Accord), "receipts": statuses})
 	})}
 	withEachProver(t, func(t *testing.T, run checker) {
 		if o := run(t, config, job{Exchange: e, Prove: true})[0]; o.Status != "" || !strings.Contains(o.Detail, "does not prove it") {

@@ -17,8 +17,9 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -91,16 +92,16 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 		t.Errorf("the reports show %v", figures)
 	}
 
-	a := must(accord.Load(site.Dir(c.Dir).Accord()))
+	a := must(config.LoadAccord(site.Dir(c.Dir).Accord()))
 	var verifiers []note.Verifier
-	for _, name := range a.Names(audit.Replica) {
+	for _, name := range a.Names(wire.Replica) {
 		replica, _ := a.Node(name)
-		verifiers = append(verifiers, must(note.NewVerifier(must(audit.VerifierKey(replica)))))
+		verifiers = append(verifiers, must(note.NewVerifier(must(evidence.VerifierKey(replica)))))
 	}
 	must(note.Open(get(t, c.Console+"/checkpoint", ""), note.VerifierList(verifiers...)))
 	checkpoint := must(note.Open(get(t, fmt.Sprint(c.Console, "/checkpoints/", bad.Epoch), ""), note.VerifierList(verifiers...)))
-	var bundle audit.Bundle
-	must(0, audit.Unmarshal(api("/epochs/%d/bundle", bad.Epoch), &bundle))
+	var bundle evidence.Bundle
+	must(0, wire.Unmarshal(api("/epochs/%d/bundle", bad.Epoch), &bundle))
 	if bundle.Published.Seal.Root().String() != bad.Root {
 		t.Errorf("the bundle has another root than %s", bad.Root)
 	}
@@ -146,7 +147,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	}))
 	t.Cleanup(hook.Close)
 	c := harness.Start(t, "--vaults=3", "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
-	receipt := must(audit.ParseReceipt(c.Chat(1)[0].Receipt))
+	receipt := must(evidence.ParseReceipt(c.Chat(1)[0].Receipt))
 
 	// The complaint goes through a relay that sees what the office does.
 	var release atomic.Value // of the complaint under way
@@ -164,7 +165,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	}))
 	defer relay.Close()
 	complain := func() harness.Result {
-		release.Store(string(audit.Marshal(&receipt.Release)))
+		release.Store(string(wire.Marshal(&receipt.Release)))
 		return harness.Run(t, "receipt", "complain", "--json", "--console", relay.URL, string(receipt.Append(nil)))
 	}
 	harness.Eventually(t, "an honest receipt to be sealed", func() bool {
@@ -185,7 +186,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	}
 
 	dir := site.Dir(c.Dir)
-	audit.Sign(must(accord.Load(dir.Accord())), &receipt.Release, "tap-0", must(accord.LoadSecrets(dir.Key("tap-0"))).SigningKey())
+	wire.Sign(must(config.LoadAccord(dir.Accord())), &receipt.Release, "tap-0", must(config.LoadSecrets(dir.Key("tap-0"))).SigningKey())
 	if result := complain(); result.Exit != 1 || !strings.Contains(result.Stdout, `"missing"`) {
 		t.Fatalf("a receipt by a stolen key gave %+v", result)
 	}

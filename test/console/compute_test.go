@@ -7,7 +7,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -29,7 +29,7 @@ func TestTrainingShowsInTheBannerAndLeadsToItsEvidence(t *testing.T) {
 	var epoch struct {
 		Epoch, Challenges int
 		ByCredit          int `json:"by_credit"`
-		Compute           audit.ComputeAccount
+		Compute           standing.ComputeAccount
 	}
 	next := 2
 	harness.Eventually(t, "an epoch that has credit and is over budget", func() bool {

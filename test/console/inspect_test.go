@@ -13,7 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -78,7 +79,7 @@ func TestAnInspectorLooksThingsUpWithoutATerminal(t *testing.T) {
 				var ch challenge
 				harness.Eventually(t, "the console to have all three votes", func() bool {
 					ch = fetch[challenge](t, c, "/epochs/%d/challenges/%d", e.Epoch, i)
-					return len(ch.Votes) == audit.Checkers
+					return len(ch.Votes) == wire.Checkers
 				})
 				if ch.Model != models[ch.Tap] || !ch.After.Before(ch.Before) {
 					t.Errorf("a challenge is shown as %+v", ch)
@@ -127,7 +128,7 @@ func followInstructions(t *testing.T, download []byte) string {
 	if len(results) != 2 || identity == "" || !strings.Contains(results[0].Stdout, identity) {
 		t.Fatalf("the instructions gave %+v:\n%s", results, readme)
 	}
-	if len(must(accord.Load(filepath.Join(dir, "accord.toml"))).Amendments()) != 1 {
+	if len(must(config.LoadAccord(filepath.Join(dir, "accord.toml"))).Amendments()) != 1 {
 		t.Error("the download's accord lacks the amendment")
 	}
 	word, _, _ := strings.Cut(results[1].Stdout, ":")

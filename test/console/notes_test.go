@@ -18,11 +18,12 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -87,7 +88,7 @@ func TestNoConfirmedNoteIsLostWithTheDisksOfTheOfficeAndAReplica(t *testing.T) {
 		c := bubble.Start(t, "--vaults=3", "--cheat=other-model")
 		c.Chat(4)
 		epochs := c.WaitClosed(c.Settle().Epoch)
-		bad := epochs[slices.IndexFunc(epochs, func(e *audit.Summary) bool { return e.Verdicts().Mismatch > 0 })]
+		bad := epochs[slices.IndexFunc(epochs, func(e *evidence.Summary) bool { return e.Verdicts().Mismatch > 0 })]
 		office, id := c.Node("office-0").Public, fmt.Sprint("mismatch/operator/", bad.Epoch)
 		var confirmed sync.Map
 		for round, replica := range c.Names("replica") {
@@ -154,7 +155,7 @@ func TestAnInspectorBehindAProxyAcknowledgesAFinding(t *testing.T) {
 	readFinding := func() (f console.Finding) {
 		harness.Eventually(t, "the violation to show in full", func() bool {
 			f = fetch[console.Finding](t, c, "/findings/%s", id)
-			return strings.HasPrefix(f.Detail, fmt.Sprint(bad.Mismatch, " of")) && fetch[audit.Standing](t, c, "/standing").Overall == audit.NotCompliant
+			return strings.HasPrefix(f.Detail, fmt.Sprint(bad.Mismatch, " of")) && fetch[standing.Standing](t, c, "/standing").Overall == standing.NotCompliant
 		})
 		return f
 	}

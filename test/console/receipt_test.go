@@ -17,7 +17,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -101,7 +102,7 @@ func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
 	whole := harness.WaitAnswer(t, c.Links[0], harness.Request("<b>"+secret, 20, false))
 	streamed := harness.WaitAnswer(t, c.Links[0], harness.Request(secret, 20, true))
 	harness.Eventually(t, "both receipts to be sealed", func() bool { return c.Receipts(c.History(whole, streamed))["sealed"] == 2 })
-	changed, concealed, forged := whole, whole, must(audit.ParseReceipt(whole.Receipt))
+	changed, concealed, forged := whole, whole, must(evidence.ParseReceipt(whole.Receipt))
 	changed.Request = bytes.Replace(whole.Request, []byte(secret), []byte("jam"), 1)
 	forged.Release.Index += 1 << 40
 	c.As("tap-0").Sign(&forged.Release)
@@ -135,7 +136,7 @@ func TestAUserChecksReceiptsInTheBrowserAndUploadsNoText(t *testing.T) {
 	}
 
 	release := func(a harness.Answer) []byte {
-		return must(json.Marshal(base64.StdEncoding.EncodeToString(audit.Marshal(&must(audit.ParseReceipt(a.Receipt)).Release))))
+		return must(json.Marshal(base64.StdEncoding.EncodeToString(wire.Marshal(&must(evidence.ParseReceipt(a.Receipt)).Release))))
 	}
 	want := []string{fmt.Sprintf(`POST /api/v1/complaints {"release":%s}`, release(concealed))}
 	for _, a := range []harness.Answer{whole, streamed, concealed} {

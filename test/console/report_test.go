@@ -17,7 +17,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -35,7 +35,7 @@ func reportFigures(page string) map[string]string {
 
 // standingFigures returns what [reportFigures] should, from "tapseal standing".
 func standingFigures(c *harness.Cluster, period ...string) map[string]string {
-	var s audit.Standing
+	var s standing.Standing
 	if json.Unmarshal([]byte(c.Run(append([]string{"standing", "--json"}, period...)...).Stdout), &s) != nil {
 		return nil
 	}

@@ -22,7 +22,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/test/harness"
@@ -131,13 +132,13 @@ func wantTiles(t *testing.T, c *harness.Cluster, tree tlog.Tree) {
 // office and every replica have signed it.
 func forkedLog(t *testing.T, c *harness.Cluster, size int64) *epochlog.Log {
 	office := c.As("office-0")
-	var epochs []*audit.Summary
+	var epochs []*evidence.Summary
 	for seal := &must(ledger.New(office).Seal(t.Context(), 1)).Seal; int64(len(epochs)) < size; seal = seal.Next() {
-		epochs = append(epochs, audit.SummaryOf((&audit.Published{Seal: *seal})))
+		epochs = append(epochs, evidence.SummaryOf((&wire.Published{Seal: *seal})))
 	}
 	last := epochs[size-1]
-	for _, name := range office.Accord().Names(audit.Replica) {
-		cosignature := audit.Cosignature{Epoch: last.Epoch, LogRoot: last.LogRoot()}
+	for _, name := range office.Accord().Names(wire.Replica) {
+		cosignature := wire.Cosignature{Epoch: last.Epoch, LogRoot: last.LogRoot()}
 		c.As(name).Sign(&cosignature)
 		last.Cosignatures = append(last.Cosignatures, cosignature)
 	}

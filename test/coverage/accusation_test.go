@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -49,7 +51,7 @@ func forward(t *testing.T, c *bubble.Cluster, from, to string) (stop func()) {
 func wantOnlyGaps(t *testing.T, c *bubble.Cluster) {
 	t.Helper()
 	for _, f := range c.Findings() {
-		if f.Cause != audit.TapSilent && f.Cause != audit.TapReturned {
+		if f.Cause != evidence.TapSilent && f.Cause != evidence.TapReturned {
 			t.Errorf("%s about %s: %s", f.Cause, f.Subject, f.Detail())
 		}
 	}
@@ -93,7 +95,7 @@ func TestAddressesThatAreSwappedAndSwappedBackConcealNothing(t *testing.T) {
 		heal := c.Partition([]string{"checker-0", "checker-1"}, []string{"replica", "checker-2"})
 		for range 2 {
 			c.Kill("tap") // Neither could otherwise listen where the other still does.
-			c.Amend(func(terms *audit.Terms) {
+			c.Amend(func(terms *wire.Terms) {
 				x, y := bubble.Entry(terms, "tap-0"), bubble.Entry(terms, "tap-1")
 				x.Public, y.Public = y.Public, x.Public
 			})
@@ -102,7 +104,7 @@ func TestAddressesThatAreSwappedAndSwappedBackConcealNothing(t *testing.T) {
 		}
 		heal()
 		time.Sleep(10 * time.Second)
-		if f := c.Findings(); slices.ContainsFunc(f, func(f *audit.Finding) bool { return f.Kind() == "concealment" || f.Cause == audit.BypassUnproven }) {
+		if f := c.Findings(); slices.ContainsFunc(f, func(f *evidence.Finding) bool { return f.Kind() == "concealment" || f.Cause == evidence.BypassUnproven }) {
 			t.Errorf("the findings are %v", f)
 		}
 		if c.Metric("checker-0", `checker_probes_total{found="rerouted"}`) == 0 {
@@ -132,7 +134,7 @@ func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 
 				// Five requests a second, and probes, in at most three whole epochs.
 				s := c.StandingBetween(time.Now().Add(-5*time.Second), time.Time{})
-				if n := s.Claims.Answers.Requests + s.Claims.Answers.AwaitingRequests; n < 20 || n > 60 || s.Claims.Coverage.State != audit.Holds {
+				if n := s.Claims.Answers.Requests + s.Claims.Answers.AwaitingRequests; n < 20 || n > 60 || s.Claims.Coverage.State != standing.Holds {
 					t.Errorf("the last 5 s have %d requests. %s", n, s.Because)
 				}
 				if failed := stop().Failed(); len(failed) > 0 {
@@ -145,7 +147,7 @@ func TestWrongClocksGiveNoFindingAndLeaveLaterPeriodsAlone(t *testing.T) {
 						t.Errorf("epoch %d counts as %v of the accelerators' time", e.Epoch, e.Elapsed)
 					}
 				}
-				if s := c.Standing(); s.Overall != audit.Compliant {
+				if s := c.Standing(); s.Overall != standing.Compliant {
 					t.Errorf("the whole life is %s: %s", s.Overall, s.Because)
 				}
 			})

@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // waitCoverage waits until the coverage claim has the given state, with a reason that contains the given words.
-func waitCoverage(t *testing.T, c *bubble.Cluster, state audit.ClaimState, because string) (claim audit.CoverageClaim) {
+func waitCoverage(t *testing.T, c *bubble.Cluster, state standing.ClaimState, because string) (claim standing.CoverageClaim) {
 	t.Helper()
 	defer func() { t.Logf("coverage is %+v", claim.Claim) }()
 	bubble.Eventually(t, fmt.Sprintf("coverage to be %s (%q)", state, because), func() bool {
@@ -28,7 +29,7 @@ func waitCoverage(t *testing.T, c *bubble.Cluster, state audit.ClaimState, becau
 func waitHoldingLately(t *testing.T, c *bubble.Cluster) {
 	t.Helper()
 	bubble.Eventually(t, "coverage to hold for the last two seconds", func() bool {
-		return c.StandingBetween(time.Now().Add(-2*time.Second), time.Time{}).Claims.Coverage.State == audit.Holds
+		return c.StandingBetween(time.Now().Add(-2*time.Second), time.Time{}).Claims.Coverage.State == standing.Holds
 	})
 }
 
@@ -36,7 +37,7 @@ func waitHoldingLately(t *testing.T, c *bubble.Cluster) {
 func waitFinding(t *testing.T, c *bubble.Cluster, kind string) {
 	t.Helper()
 	bubble.Eventually(t, "a finding of the kind "+kind, func() bool {
-		return slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Kind() == kind })
+		return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == kind })
 	})
 }
 
@@ -81,7 +82,7 @@ func wantRealLength(t *testing.T, before, after float64, began time.Time) {
 func wantOutageShown(t *testing.T, stop func(*bubble.Cluster) []string) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--replicas=3")
-		before := waitCoverage(t, c, audit.Holds, "").UnrecordedSeconds
+		before := waitCoverage(t, c, standing.Holds, "").UnrecordedSeconds
 		began := time.Now()
 		stopped := stop(c)
 		time.Sleep(outageLength)
@@ -90,7 +91,7 @@ func wantOutageShown(t *testing.T, stop func(*bubble.Cluster) []string) {
 		c.WaitAnswer("tap-0", bubble.Request("Are you back?", 5, false))
 		c.WantClean()
 
-		after := waitCoverage(t, c, audit.Unconfirmed, "The inspection itself was down for").UnrecordedSeconds
+		after := waitCoverage(t, c, standing.Unconfirmed, "The inspection itself was down for").UnrecordedSeconds
 		wantRealLength(t, before, after, began)
 		bubble.Eventually(t, "the console to show the outage", func() bool {
 			return longestGap(c.Page("/api/v1/overview"), "inspection-down") >= outageLength
@@ -125,13 +126,13 @@ func TestALostMajorityShowsAtItsRealLength(t *testing.T) {
 // until its gaps exceed the budget, and then compares the claim for the last two seconds with the claim for all
 // time.
 func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
-	longtest.Only(t) // package audit tests this rule
+	longtest.Only(t) // package standing tests this rule
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
 		c.Chat(20)
 		c.Kill("tap-0")
 		killed := time.Now()
-		waitCoverage(t, c, audit.Unconfirmed, "heard from tap-0")
+		waitCoverage(t, c, standing.Unconfirmed, "heard from tap-0")
 		waitFinding(t, c, "budget")
 		gap := time.Since(killed)
 		c.Restart("tap-0")
@@ -143,7 +144,7 @@ func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 		// The claim holds for the last two seconds, so the link is back. It must not hold for all time.
 		waitHoldingLately(t, c)
 		s := c.Standing()
-		if coverage := s.Claims.Coverage; s.Overall != audit.ComplianceUnconfirmed || coverage.State != audit.Unconfirmed ||
+		if coverage := s.Claims.Coverage; s.Overall != standing.ComplianceUnconfirmed || coverage.State != standing.Unconfirmed ||
 			!strings.Contains(coverage.Because, "budget") || coverage.UnrecordedSeconds < gap.Seconds()-1 {
 			t.Errorf("after a gap of %v, the standing is %+v", gap, s)
 		}
@@ -155,20 +156,20 @@ func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2")
-		waitCoverage(t, c, audit.Holds, "")
+		waitCoverage(t, c, standing.Holds, "")
 		for _, name := range []string{"tap-0", "replica-1", "checker-2"} {
 			c.Restart(name)
 			c.WaitReady(name)
 		}
 		waitFinding(t, c, "outage")
-		waitCoverage(t, c, audit.Holds, "")
+		waitCoverage(t, c, standing.Holds, "")
 
 		stop := c.ServeBare("tap-1")
-		waitCoverage(t, c, audit.Violated, "tap-1")
+		waitCoverage(t, c, standing.Violated, "tap-1")
 		stop()
 		c.Restart("tap-1")
 		c.WaitReady("tap-1")
-		if s := c.Standing(); s.Overall != audit.NotCompliant || s.Claims.Coverage.State != audit.Violated {
+		if s := c.Standing(); s.Overall != standing.NotCompliant || s.Claims.Coverage.State != standing.Violated {
 			t.Errorf("once the tap is back, the standing is %+v", s)
 		}
 	})

@@ -13,8 +13,11 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/site"
@@ -48,7 +51,7 @@ func (c *amendable) accord(args ...string) harness.Result {
 }
 
 // editTerms applies edit to the current terms, and returns a file that holds the result, and the result itself.
-func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
+func (c *amendable) editTerms(edit func(*wire.Terms)) (string, *wire.Terms) {
 	path := filepath.Join(c.t.TempDir(), "terms.toml")
 	harness.Must(c.t, "accord", "terms", "--dir", string(c.desk), "--out", path)
 	terms := must(accord.LoadTerms(path))
@@ -58,13 +61,13 @@ func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
 
 // amend has the operator propose an amendment and the office enact it, and returns the first epoch under the new
 // terms. If that epoch is sealed too soon for the amendment, amend tries again with a later one.
-func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
+func (c *amendable) amend(edit func(*wire.Terms)) (from int) {
 	c.t.Helper()
 	file, _ := c.editTerms(edit)
 	proposal, slack := filepath.Join(c.t.TempDir(), "proposal"), 0
 	harness.Eventually(c.t, "the amendment to come in time", func() bool {
 		slack++
-		from = int(audit.EarliestEpoch(uint64(len(c.Epochs())))) + slack
+		from = int(evidence.EarliestEpoch(uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
 		if result.Exit == 0 {
 			result = c.accord("enact", proposal, "--sign")
@@ -86,8 +89,8 @@ func (c *amendable) newKey(name string, flags ...string) (string, accord.Public)
 	return filepath.Join(dir, name+".key"), public
 }
 
-func nodeNamed(t *audit.Terms, name string) *audit.Node {
-	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })]
+func nodeNamed(t *wire.Terms, name string) *wire.Node {
+	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n wire.Node) bool { return n.Name == name })]
 }
 
 // elsewhere returns the same port at another loopback address.
@@ -121,7 +124,7 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	if answer := harness.Post(c.Links[0], askFor("small")); answer.Status != 404 {
 		t.Fatalf("an undeclared model got status %d", answer.Status)
 	}
-	swap := func(t *audit.Terms) { t.Models = []audit.Model{model.Named("small").Declaration()} }
+	swap := func(t *wire.Terms) { t.Models = []wire.Model{model.Named("small").Declaration()} }
 	file, _ := c.editTerms(swap)
 	hasty := c.accord("propose", file, fmt.Sprint("--from=", len(c.Epochs())+3), "--out", file+".proposal")
 	if hasty.Exit != 2 || !strings.Contains(hasty.Stderr, "at the earliest") {
@@ -155,7 +158,7 @@ func TestAProfileIsNotServedBeforeItIsDeclared(t *testing.T) {
 				t.Fatalf("an answer from an undeclared profile got status %d", answer.Status)
 			}
 		}
-		from := c.Amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
+		from := c.Amend(func(t *wire.Terms) { t.Models[0] = model.Named("nano").Declaration() })
 		c.WaitAnswer("tap-0", askFor("nano"))
 		sum := c.Settle()
 		for _, e := range c.WaitClosed(sum.Epoch)[:from-1] {
@@ -176,7 +179,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 		c := bubble.Start(t, "--replicas=3", "--pace=200")
 		tr := startTraffic(t, direct(poster(c), "tap-0"))
 		moved := map[string]*node.Self{"replica-2": c.Self("replica-2"), "vault-4": c.Self("vault-4")}
-		c.Amend(c.Add("tap-1"), c.Move("replica-2", "vault-4"), func(t *audit.Terms) {
+		c.Amend(c.Add("tap-1"), c.Move("replica-2", "vault-4"), func(t *wire.Terms) {
 			bubble.Entry(t, "tap-1").Gateways = []string{"gateway-1", "gateway-0"}
 		})
 		for _, name := range []string{"replica-2", "vault-4"} {
@@ -229,7 +232,7 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	var openingKey accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(shared, "opening.pub"))), &openingKey))
 
-	from := c.amend(func(t *audit.Terms) {
+	from := c.amend(func(t *wire.Terms) {
 		for name, public := range publics {
 			nodeNamed(t, name).Key = public.Key
 		}
@@ -260,12 +263,12 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	c.WantSealed(answers...)
 
 	// Whoever holds the tap's old key can no longer forge a receipt to accuse the operator with.
-	a, dir := must(accord.Load(c.desk.Accord())), site.Dir(c.Dir)
-	office := must(node.New(a, "office-0", must(accord.LoadSecrets(dir.Key("office-0"))), "", slog.New(slog.DiscardHandler)))
+	a, dir := must(config.LoadAccord(c.desk.Accord())), site.Dir(c.Dir)
+	office := must(node.New(a, "office-0", must(config.LoadSecrets(dir.Key("office-0"))), "", slog.New(slog.DiscardHandler)))
 	defer office.Close()
-	forged := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 2}, Pieces: 1}
-	audit.Sign(a, &forged, "tap-0", must(accord.LoadSecrets(c.desk.Key("tap-0"))).SigningKey())
-	if _, err := ledger.New(office).Complain(t.Context(), forged); !errors.Is(err, ledger.ErrRejected) {
+	forged := wire.Release{Lane: wire.LaneID{Tap: "tap-0", Number: 2}, Pieces: 1}
+	wire.Sign(a, &forged, "tap-0", must(config.LoadSecrets(c.desk.Key("tap-0"))).SigningKey())
+	if _, err := ledger.New(office).Complain(t.Context(), forged); !errors.Is(err, quorum.ErrRejected) {
 		t.Errorf("a complaint under a retired key gave %v", err)
 	}
 
@@ -279,12 +282,12 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)
 	c.WaitClosed(1)
-	file, _ := c.editTerms(func(t *audit.Terms) { t.Policy.Samples = 2 })
+	file, _ := c.editTerms(func(t *wire.Terms) { t.Policy.Samples = 2 })
 	proposal, desk := filepath.Join(t.TempDir(), "proposal"), string(c.desk)
 	wantFailure(t, 2, "at the earliest", "accord", "propose", file, "--from=2", "--out", proposal, "--dir", desk)
-	for want, edit := range map[string]func(*audit.Terms){
-		"changes nothing":         func(*audit.Terms) {},
-		"may not change max_body": func(t *audit.Terms) { t.Policy.MaxBody-- },
+	for want, edit := range map[string]func(*wire.Terms){
+		"changes nothing":         func(*wire.Terms) {},
+		"may not change max_body": func(t *wire.Terms) { t.Policy.MaxBody-- },
 	} {
 		hopeless, _ := c.editTerms(edit)
 		wantFailure(t, 2, want, "accord", "propose", hopeless, "--from=1000", "--out", proposal, "--dir", desk)
@@ -295,9 +298,9 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 		t.Errorf("the office is shown %+v", shown)
 	}
 	wantFailure(t, 2, "as [office]", "accord", "enact", proposal, "--sign", "--as=gateway-0", "--dir", desk)
-	altered := must(accord.DecodeAmendment(string(must(os.ReadFile(proposal)))))
+	altered := must(config.DecodeAmendment(string(must(os.ReadFile(proposal)))))
 	altered.Terms.Policy.Samples = 2000
-	wantFailure(t, 2, "the operator did not sign", "accord", "enact", write(proposal, accord.EncodeAmendment(altered)), "--sign", "--dir", desk)
+	wantFailure(t, 2, "the operator did not sign", "accord", "enact", write(proposal, config.EncodeAmendment(altered)), "--sign", "--dir", desk)
 	if fetched := c.accord("fetch"); fetched.Exit != 0 || strings.Contains(fetched.Stdout, "amended") {
 		t.Errorf("after all that, fetch gives %+v", fetched)
 	}
@@ -307,7 +310,7 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 func TestAModelThatTheCheckersLackIsNeverServed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--models=nano", "--vaults=3")
-		c.Amend(func(t *audit.Terms) {
+		c.Amend(func(t *wire.Terms) {
 			t.Models = append(t.Models, nodetest.Model("ghost"), model.Named("small").Declaration())
 		})
 		c.WaitAnswer("tap-0", askFor("small"))

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -23,7 +23,7 @@ type archived struct {
 
 // restartOffice starts the office with an empty disk, and with its archive under root.
 func (c *archived) restartOffice(root string) {
-	c.folder = filepath.Join(root, must(accord.Load(c.desk.Accord())).ID().String())
+	c.folder = filepath.Join(root, must(config.LoadAccord(c.desk.Accord())).ID().String())
 	c.Wipe("office-0")
 	c.RestartWith("office-0", "--archive="+root)
 }
@@ -41,7 +41,7 @@ func (c *archived) wantArchived(last, amendments int) (checked int) {
 		accords = must(filepath.Glob(filepath.Join(c.folder, fmt.Sprintf("accord-%04d-*.toml", amendments))))
 		return len(accords) > 0
 	})
-	if got := len(must(accord.Load(accords[0])).Amendments()); got != amendments {
+	if got := len(must(config.LoadAccord(accords[0])).Amendments()); got != amendments {
 		c.t.Errorf("%s has %d amendments", accords[0], got)
 	}
 	for epoch := 1; epoch <= last; epoch++ {
@@ -74,7 +74,7 @@ func TestTheArchiveCatchesUpAfterOutagesAndLostDisksAndNeverOverwrites(t *testin
 	harness.Eventually(t, "a file to take the archive's place", func() bool { // the office may make the folder again first
 		return os.RemoveAll(root) == nil && os.WriteFile(root, nil, 0o600) == nil
 	})
-	c.amend(func(terms *audit.Terms) { terms.Policy.Samples++ })
+	c.amend(func(terms *wire.Terms) { terms.Policy.Samples++ })
 	last := c.WantClean().Epoch
 	harness.Eventually(t, "the gauge to show the backlog", func() bool { return c.Metric("office-0", "archive_missing_objects") >= 2 })
 	harness.Eventually(t, "the archive to be back", func() bool { return os.RemoveAll(root) == nil && os.Rename(root+".away", root) == nil })

@@ -16,8 +16,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -172,7 +172,7 @@ func (in *installation) install(values string) {
 			argv := pod{owner: job, namespace: namespace}.argv(t)
 			output(t, exec.Command(argv[0], argv[1:]...))
 		}
-		if n, inAccord := must(accord.Load(accordFile)).Node(p.name); inAccord {
+		if n, inAccord := must(config.LoadAccord(accordFile)).Node(p.name); inAccord {
 			wantServices(t, objects, n)
 		}
 		in.start(p)
@@ -181,7 +181,7 @@ func (in *installation) install(values string) {
 }
 
 // wantServices checks that each of a node's addresses has a Service, which leads to the node at that port.
-func wantServices(t *testing.T, objects map[string]object, n audit.Node) {
+func wantServices(t *testing.T, objects map[string]object, n wire.Node) {
 	for name, address := range map[string]string{n.Name: "//" + n.Addr, n.Name + "-public": n.Public} {
 		port, service := must(url.Parse(address)).Port(), objects["Service/"+name].Spec
 		if port != "" && (len(service.Ports) != 1 || fmt.Sprint(service.Ports[0].Port) != port || service.Selector["statefulset.kubernetes.io/pod-name"] != n.Name) {

@@ -9,8 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/model"
@@ -108,17 +109,17 @@ func TestAWrongAccordAndAReplacedKeyAreNamedAsSuch(t *testing.T) {
 	if r := harness.Run(t, "verify", "--accord", followCeremony(t), bundle); r.Exit != 1 || !strings.HasPrefix(r.Stdout, "OTHER ACCORD") {
 		t.Errorf("under another accord: %+v", r)
 	}
-	var tampered audit.Bundle
-	check(audit.Unmarshal(must(os.ReadFile(bundle)), &tampered))
+	var tampered evidence.Bundle
+	check(wire.Unmarshal(must(os.ReadFile(bundle)), &tampered))
 	tampered.Published.Cosignatures[0].Signature[0]++
-	if r := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), write(bundle, string(audit.Marshal(&tampered)))); r.Exit != 1 || !strings.HasPrefix(r.Stdout, "UNSOUND") {
+	if r := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), write(bundle, string(wire.Marshal(&tampered)))); r.Exit != 1 || !strings.HasPrefix(r.Stdout, "UNSOUND") {
 		t.Errorf("with a forged cosignature: %+v", r)
 	}
 
 	// The tap is down for the amendment, so it cannot hear of it.
 	c.Stop("tap-0")
 	key, public := c.newKey("tap-0")
-	c.amend(func(t *audit.Terms) { nodeNamed(t, "tap-0").Key = public.Key })
+	c.amend(func(t *wire.Terms) { nodeNamed(t, "tap-0").Key = public.Key })
 	wantFailure(t, 2, "accord fetch", "node", "--key", key, "--data", t.TempDir(), "--accord", site.Dir(c.Dir).Accord())
 	c.Restart("tap-0")
 	harness.Eventually(t, "the tap to log why it is refused", func() bool {

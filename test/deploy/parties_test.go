@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
@@ -133,7 +133,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	}
 
 	harness.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
-	tap, _ := must(accord.Load(accordFile)).Node("tap-0")
+	tap, _ := must(config.LoadAccord(accordFile)).Node("tap-0")
 	var answers []harness.Answer
 	for _, protocol := range []string{"--http1.1", "--http2"} {
 		answers = append(answers, curl(t, tap.Public, false, protocol, "--cacert", cert), curl(t, tap.Public, true, protocol, "--cacert", cert))
@@ -218,7 +218,7 @@ func TestReplicasMayFirstStartFarApart(t *testing.T) {
 	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
 	early := site.Dir(filepath.Join(dir, "127.0.0.2"))
 	c.StartByHand("replica-0", []string{harness.Binary(t), "up", "--dir", string(early)})
-	policy := must(accord.Load(early.Accord())).Policy
+	policy := must(config.LoadAccord(early.Accord())).Policy
 	time.Sleep(policy.Epoch.Duration + policy.Overdue.Duration + time.Second)
 
 	check(os.CopyFS(c.Dir, os.DirFS(filepath.Join(dir, "127.0.0.3"))))

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -21,8 +21,8 @@ func TestARetiredTapExitsAndIsNotStartedAgain(t *testing.T) {
 	c := startAmendable(t, "--taps=2", "--vaults=3", "--restart")
 	answers := []harness.Answer{harness.WaitAnswer(t, c.Links[1], askFor("nano"))}
 	tap := c.Node("tap-1")
-	from := c.amend(func(t *audit.Terms) {
-		t.Nodes = slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == tap.Name })
+	from := c.amend(func(t *wire.Terms) {
+		t.Nodes = slices.DeleteFunc(t.Nodes, func(n wire.Node) bool { return n.Name == tap.Name })
 	})
 	harness.Eventually(t, "the tap to exit", func() bool { return !harness.Running(tap.PID) })
 	if sealed := len(c.Epochs()); sealed < from-2 { // the last seal may not be published yet
@@ -48,7 +48,7 @@ func TestANodeThatCannotBeSparedIsNotTakenOutOfService(t *testing.T) {
 		t.Errorf("with three nodes down, status gives %+v", status)
 	}
 	move := func(name string) []string {
-		file, _ := c.editTerms(func(t *audit.Terms) { nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr) })
+		file, _ := c.editTerms(func(t *wire.Terms) { nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr) })
 		return []string{"accord", "propose", file, "--from=1000", "--out", file + ".proposal", "--dir", string(c.desk)}
 	}
 	harness.Eventually(t, "a dead vault's move to be accepted", func() bool { return harness.Run(t, move("vault-0")...).Exit == 0 })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
@@ -17,7 +18,7 @@ func TestTheRetentionKeyRotatesWithNoLostReveal(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	c := harness.Start(t, "--vaults=5", "--epoch=2s", "--deadline=1m", "--policy=overdue=10m")
-	keyOf := func(name string) accord.Secrets { return must(accord.LoadSecrets(site.Dir(c.Dir).Key(name))) }
+	keyOf := func(name string) config.Secrets { return must(config.LoadSecrets(site.Dir(c.Dir).Key(name))) }
 	oldKey := keyOf("vault-0").Retention
 	refused := func(step, why string) {
 		t.Helper()

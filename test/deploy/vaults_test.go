@@ -10,7 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/site"
@@ -107,12 +107,12 @@ func TestUpResumesAfterAVaultWasReplaced(t *testing.T) {
 	harness.Must(t, "keys", "new", "--dir", c.keys(), "vault-9")
 	var public accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), "vault-9.pub"))), &public))
-	from := c.amend(func(t *audit.Terms) {
+	from := c.amend(func(t *wire.Terms) {
 		retired := nodeNamed(t, "vault-3")
-		added := audit.Node{Name: "vault-9", Role: audit.Vault, Key: public.Key, Addr: retired.Addr}
-		t.Nodes = append(slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == "vault-3" }), added)
+		added := wire.Node{Name: "vault-9", Role: wire.Vault, Key: public.Key, Addr: retired.Addr}
+		t.Nodes = append(slices.DeleteFunc(t.Nodes, func(n wire.Node) bool { return n.Name == "vault-3" }), added)
 	})
-	file, _ := c.editTerms(func(t *audit.Terms) { t.Policy.Samples++ })
+	file, _ := c.editTerms(func(t *wire.Terms) { t.Policy.Samples++ })
 	if result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", file+".proposal"); !strings.Contains(result.Stderr, "at the earliest") {
 		t.Errorf("a proposal from the same epoch as the last amendment gave %+v", result)
 	}

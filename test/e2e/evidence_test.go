@@ -11,8 +11,9 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -72,9 +73,9 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	}
 
 	var replicas []note.Verifier
-	for _, n := range must(accord.Load(accordFile)).Nodes {
-		if n.Role == audit.Replica {
-			replicas = append(replicas, must(note.NewVerifier(must(audit.VerifierKey(n)))))
+	for _, n := range must(config.LoadAccord(accordFile)).Nodes {
+		if n.Role == wire.Replica {
+			replicas = append(replicas, must(note.NewVerifier(must(evidence.VerifierKey(n)))))
 		}
 	}
 	if checkpoint, err := note.Open(must(os.ReadFile(file("checkpoint"))), note.VerifierList(replicas...)); err != nil || len(checkpoint.Sigs) < 2 {
@@ -85,15 +86,15 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	if bytes.Contains(data, []byte("Question")) {
 		t.Error("the bundle holds a prompt")
 	}
-	var dropped audit.Bundle
-	if err := audit.Unmarshal(data, &dropped); err != nil {
+	var dropped evidence.Bundle
+	if err := wire.Unmarshal(data, &dropped); err != nil {
 		t.Fatal(err)
 	}
 	dropped.Challenges = dropped.Challenges[:len(dropped.Challenges)-1]
 	flipped := bytes.Clone(data)
 	flipped[len(flipped)-1] ^= 1
 	for want, tampered := range map[string][]byte{
-		"but the bundle has":                 audit.Marshal(&dropped),
+		"but the bundle has":                 wire.Marshal(&dropped),
 		"the bundle lacks a valid signature": flipped,
 		"truncated":                          data[:len(data)/2],
 	} {

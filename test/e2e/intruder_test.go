@@ -14,11 +14,12 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
@@ -89,17 +90,17 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 		c := bubble.Start(t)
 		answers := c.Chat(20)
 		a, machine, quiet, methods := c.Accord(), c.Machine("intruder"), slog.New(slog.DiscardHandler), everyMethod()
-		as := func(a *audit.Accord, name string, secrets accord.Secrets) *node.Self {
+		as := func(a *wire.Accord, name string, secrets config.Secrets) *node.Self {
 			self := must(node.NewOn(machine, a, name, secrets, "", quiet))
 			t.Cleanup(self.Close)
 			return self
 		}
 
 		// A stranger has the accord, with a key of its own written in for a replica's.
-		terms, strangerKey := a.Terms, accord.Secrets{Signing: accord.NewSecret()}
+		terms, strangerKey := a.Terms, config.Secrets{Signing: accord.NewSecret()}
 		terms.Nodes = slices.Clone(terms.Nodes)
-		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
-		stranger := as(must(audit.NewAccord(terms)), "replica-1", strangerKey)
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
+		stranger := as(must(wire.NewAccord(terms)), "replica-1", strangerKey)
 		office := as(a, "office-0", c.Secrets("office-0"))
 		for method, target := range methods {
 			if code := send(t.Context(), stranger, target, method, nil); code != codes.Unavailable {

@@ -12,7 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -45,8 +46,8 @@ func interrupt(t *testing.T, c *harness.Cluster, fault func()) {
 	fault()
 	response.Body = io.NopCloser(stream)
 	rest := harness.ReadAnswer(long, response)
-	receipt, err := audit.ParseReceipt(rest.Receipt)
-	if err != nil || receipt.Finish != audit.Aborted || !strings.Contains(string(rest.Response), `data: {"error"`) {
+	receipt, err := evidence.ParseReceipt(rest.Receipt)
+	if err != nil || receipt.Finish != wire.Aborted || !strings.Contains(string(rest.Response), `data: {"error"`) {
 		t.Errorf("the stream does not end as aborted (%v): %s", err, rest.Response[max(len(rest.Response)-400, 0):])
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -100,7 +100,7 @@ func (a *action) moveLinks() {
 		a.amend("move the public address of "+list(names), names, a.MovePublic(names...))
 		return
 	}
-	a.amend("swap the public addresses of "+list(taps), taps, func(t *audit.Terms) {
+	a.amend("swap the public addresses of "+list(taps), taps, func(t *wire.Terms) {
 		one, other := bubble.Entry(t, taps[0]), bubble.Entry(t, taps[1])
 		one.Public, other.Public = other.Public, one.Public
 	})
@@ -149,7 +149,7 @@ func (a *action) changePolicy() {
 func (a *action) rotateRetentionKey() {
 	step, restart := "add", "vault"
 	switch operator := a.Secrets("operator"); {
-	case operator.NextRetention != audit.Key{}:
+	case operator.NextRetention != wire.Key{}:
 		step, restart = "use", "gateway"
 	case len(operator.OldRetention) > 0:
 		step = "drop"

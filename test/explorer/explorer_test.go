@@ -19,7 +19,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/promises"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -75,7 +75,7 @@ type run struct {
 	checker  *promises.Checker
 	deadline time.Duration
 	flags    []string
-	reading  *evidence.Reading // the last; owned by whoever calls readFindings
+	reading  *recount.Reading // the last; owned by whoever calls readFindings
 
 	healthy context.Context // ends at the first violation
 	fail    context.CancelFunc
@@ -97,7 +97,7 @@ type event struct {
 
 func explore(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	r := &run{t: t, held: map[string]bool{}, touched: map[string]bool{}, numbers: 19, reading: new(evidence.Reading)}
+	r := &run{t: t, held: map[string]bool{}, touched: map[string]bool{}, numbers: 19, reading: new(recount.Reading)}
 	r.healthy, r.fail = context.WithCancel(t.Context())
 	r.deadline = oneOf(rng, 10*time.Second, 10*time.Second, 3*time.Second, 2*time.Second) // the first is the default
 	replicas := oneOf(rng, 4, 4, 4, 3, 5, 6)

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 var faults = []func(*action){
@@ -164,7 +164,7 @@ func (a *action) cutPort() {
 // blockCalls keeps one node from calling those from which it learns of the ledger and of amendments. It can still be called.
 func (a *action) blockCalls() {
 	name := a.pick("gateway", "gateway", "vault", "tap", "replica", "checker", "replayer")[0]
-	a.stopCalls([]string{name}, a.Names(string(rpc.Upstream(audit.Role(roleOf(name))))))
+	a.stopCalls([]string{name}, a.Names(string(rpc.Upstream(wire.Role(roleOf(name))))))
 }
 
 func (a *action) stopCalls(from, called []string) {

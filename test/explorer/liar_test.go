@@ -14,10 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/liar"
 	"github.com/tapseal/tapseal/test/promises"
@@ -51,13 +52,13 @@ type voteID struct {
 	epoch   uint64
 	index   uint32
 	checker string
-	outcome audit.Outcome
+	outcome evidence.Outcome
 }
 
 func exploreWithLiar(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	r := &liarRun{
-		run: &run{t: t, reading: new(evidence.Reading)}, cheat: seed%4 >= 2,
+		run: &run{t: t, reading: new(recount.Reading)}, cheat: seed%4 >= 2,
 		holders: map[voteID]map[string]bool{}, saved: map[voteID]time.Time{}, published: map[uint64]time.Time{},
 	}
 	r.healthy, r.fail = context.WithCancel(t.Context())
@@ -90,7 +91,7 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 		r.repeat(fork(rng), 30*time.Millisecond, r.askLiar),
 		r.repeat(fork(rng), 200*time.Millisecond, func(ctx context.Context, rng *rand.Rand) { r.askMajority(ctx, r.someEpoch(rng)) }),
 		r.repeat(fork(rng), 500*time.Millisecond, func(ctx context.Context, rng *rand.Rand) {
-			r.reading = oneOf(rng, r.reading, new(evidence.Reading)) // What a reader has seen already, nobody can hide from it.
+			r.reading = oneOf(rng, r.reading, new(recount.Reading)) // What a reader has seen already, nobody can hide from it.
 			r.judge(ctx, false)
 		}),
 		r.repeat(fork(rng), time.Second, r.complain),
@@ -202,7 +203,7 @@ func (r *liarRun) askLiar(ctx context.Context, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
 	defer cancel()
 	if p, err := r.Ledger().Pinned(r.name).Seal(ctx, r.someEpoch(rng)); err == nil {
-		r.sawEpoch(r.name, audit.SummaryOf(p))
+		r.sawEpoch(r.name, evidence.SummaryOf(p))
 	}
 }
 
@@ -223,17 +224,17 @@ func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
 			if b, err := r.Ledger().Pinned(replica).Bundle(ctx, epoch); err == nil {
 				r.sawBundle(replica, b)
 			} else if p, err := r.Ledger().Pinned(replica).Seal(ctx, epoch); err == nil {
-				r.sawEpoch(replica, audit.SummaryOf(p))
+				r.sawEpoch(replica, evidence.SummaryOf(p))
 			}
 		})
 	}
 }
 
 // sawBundle holds a verified bundle, which may lack anything, to the roots, votes and verdicts that were seen before.
-func (r *liarRun) sawBundle(from string, b *audit.Bundle) {
+func (r *liarRun) sawBundle(from string, b *evidence.Bundle) {
 	epoch := b.Published.Seal.Epoch
 	r.tellAmendments()
-	r.sawEpoch(from, audit.SummaryOf(&b.Published))
+	r.sawEpoch(from, evidence.SummaryOf(&b.Published))
 	r.tellBundle(time.Time{}, b)
 	if !slices.Contains(r.honest, from) {
 		return
@@ -254,7 +255,7 @@ func (r *liarRun) sawBundle(from string, b *audit.Bundle) {
 			if len(r.holders[id]) >= r.Accord().Majority()-1 && r.saved[id].IsZero() {
 				r.saved[id] = time.Now()
 			}
-			if !r.saved[id].IsZero() && id.outcome == audit.Mismatch {
+			if !r.saved[id].IsZero() && id.outcome == evidence.Mismatch {
 				mismatches++
 			}
 		}
@@ -301,10 +302,10 @@ func (r *liarRun) judge(ctx context.Context, anew bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	asked, reader := time.Now(), r.Reader()
-	var reading *evidence.Reading
+	var reading *recount.Reading
 	var err error
 	if anew {
-		_, reading, err = evidence.NewReader(r.As("office-0"), r.t.TempDir()+"/cache").Judge(ctx, time.Time{}, time.Time{})
+		_, reading, err = recount.NewReader(r.As("office-0"), r.t.TempDir()+"/cache").Judge(ctx, time.Time{}, time.Time{})
 	} else {
 		reading, err = reader.Next(ctx, r.reading)
 	}
@@ -322,13 +323,13 @@ func (r *liarRun) judge(ctx context.Context, anew bool) error {
 	}
 	s := reading.Standing(r.Accord(), time.Time{}, reading.Doubt(time.Now()))
 	for _, claim := range s.Claims.All() {
-		if claim.State == audit.Violated && (!r.cheat || claim.Name != "answers") {
+		if claim.State == standing.Violated && (!r.cheat || claim.Name != "answers") {
 			r.violate("VIOLATION P9: the claim about %s is violated: %s", claim.Name, claim.Because)
 		}
 	}
 	r.checkBlame(reading, s)
 	complete := reading.Trouble == nil && !reading.Read.IsZero()
-	if caught && (anew || complete) && s.Overall != audit.NotCompliant {
+	if caught && (anew || complete) && s.Overall != standing.NotCompliant {
 		r.violate("VIOLATION P9: there is a saved mismatch, and the standing is %s: %s", s.Overall, s.Because)
 	}
 	if !complete {
@@ -352,10 +353,10 @@ func (r *liarRun) judge(ctx context.Context, anew bool) error {
 
 // checkBlame checks that nobody is charged for the liar's doing. Nothing has struck any other node, so an honest replica has
 // nothing to measure against one. Only the liar may be named, or the replicas together, or the inspection.
-func (r *liarRun) checkBlame(reading *evidence.Reading, s audit.Standing) {
+func (r *liarRun) checkBlame(reading *recount.Reading, s standing.Standing) {
 	for _, f := range reading.Findings {
 		r.Note("finding: %s, %s: %s", f.Cause, f.Subject, f.Detail())
-		if !slices.Contains([]string{r.name, "replicas", audit.Inspection}, f.Subject) {
+		if !slices.Contains([]string{r.name, "replicas", evidence.Inspection}, f.Subject) {
 			r.violate("VIOLATION P9: %s is blamed: %s: %s", f.Subject, f.Cause, f.Detail())
 		}
 	}

@@ -15,12 +15,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -105,14 +107,14 @@ func (r *run) readEpochs(ctx context.Context, replica string) error {
 	return err
 }
 
-func (r *run) sawEpoch(who string, e *audit.Summary) {
+func (r *run) sawEpoch(who string, e *evidence.Summary) {
 	r.tellEpoch(who, e)
 	if v := e.Verdicts(); e.Failures() > 0 {
 		r.violate("VIOLATION P7: epoch %d has %d mismatches and %d missed reveals", e.Epoch, v.Mismatch, v.Missed)
 	}
 }
 
-func (r *run) tellEpoch(who string, e *audit.Summary) {
+func (r *run) tellEpoch(who string, e *evidence.Summary) {
 	v := e.Verdicts()
 	r.checker.SawEpoch(who, map[string]any{
 		"epoch": e.Epoch, "root": e.Root, "exchanges": e.Totals.Exchanges, "bytes": e.Totals.Bytes, "state": e.State(),
@@ -133,7 +135,7 @@ func (r *run) readBundle(ctx context.Context, epoch uint64) error {
 }
 
 // tellBundle gives the checker a bundle that must have all that was known when it was asked for.
-func (r *run) tellBundle(asked time.Time, b *audit.Bundle) {
+func (r *run) tellBundle(asked time.Time, b *evidence.Bundle) {
 	epoch := b.Published.Seal.Epoch
 	rows, closed, bases := []map[string]any{}, true, b.Published.Seal.Bases(r.Accord())
 	for i, c := range b.Challenges {
@@ -145,7 +147,7 @@ func (r *run) tellBundle(asked time.Time, b *audit.Bundle) {
 	}
 	r.checker.SawChallenges(asked, epoch, rows)
 	if closed && epoch <= r.checker.Audited()+1 {
-		r.checker.SawBundle(asked, epoch, audit.Marshal(b))
+		r.checker.SawBundle(asked, epoch, wire.Marshal(b))
 	}
 }
 
@@ -167,7 +169,7 @@ func (r *run) readFindings(ctx context.Context) error {
 			"kind": f.Kind(), "subject": f.Subject, "cause": f.Cause.String(), "detail": f.Detail(), "time": f.Time, "epoch": f.Epoch,
 			"number": f.Number(), "seconds": f.Length.Seconds(),
 		})
-		same := func(known *audit.Finding) bool {
+		same := func(known *evidence.Finding) bool {
 			return known.Topic() == f.Topic() && bytes.Equal(known.Marshal(), f.Marshal())
 		}
 		if !slices.ContainsFunc(r.reading.Findings, same) {
@@ -177,7 +179,7 @@ func (r *run) readFindings(ctx context.Context) error {
 		}
 	}
 	r.checker.SawFindings(asked, rows)
-	if s := reading.StandingBetween(r.Accord(), time.Time{}, time.Time{}, ""); s.Overall == audit.NotCompliant {
+	if s := reading.StandingBetween(r.Accord(), time.Time{}, time.Time{}, ""); s.Overall == standing.NotCompliant {
 		r.violate("VIOLATION P7: an honest operator is not compliant: %s", s.Because)
 	}
 	r.reading = reading
@@ -185,20 +187,20 @@ func (r *run) readFindings(ctx context.Context) error {
 }
 
 // causes lists, for some findings, the roles of which one must have been struck for the finding to be true.
-var causes = map[audit.Cause][]string{
-	audit.TapReturned:    {"tap", "replica"},
-	audit.TapSilent:      {"tap", "replica"},
-	audit.SealOverdue:    {"replica"},
-	audit.DrawOverdue:    {"office", "replica"},
-	audit.CheckerAbsent:  {"checker", "replayer", "replica"},
-	audit.VerdictOverdue: {"checker", "replayer", "replica", "vault", "tap"},
-	audit.RevealsOverdue: {"vault", "tap", "replica"},
+var causes = map[evidence.Cause][]string{
+	evidence.TapReturned:    {"tap", "replica"},
+	evidence.TapSilent:      {"tap", "replica"},
+	evidence.SealOverdue:    {"replica"},
+	evidence.DrawOverdue:    {"office", "replica"},
+	evidence.CheckerAbsent:  {"checker", "replayer", "replica"},
+	evidence.VerdictOverdue: {"checker", "replayer", "replica", "vault", "tap"},
+	evidence.RevealsOverdue: {"vault", "tap", "replica"},
 }
 
-func (r *run) checkCause(f *audit.Finding) {
+func (r *run) checkCause(f *evidence.Finding) {
 	r.mu.Lock()
 	roles, listed := causes[f.Cause]
-	if f.Cause == audit.DrawOverdue && f.Subject == audit.Inspection { // A draw also waits for a checker, which is not the office's time.
+	if f.Cause == evidence.DrawOverdue && f.Subject == evidence.Inspection { // A draw also waits for a checker, which is not the office's time.
 		roles = append(slices.Clip(roles), "checker")
 	}
 	possible := !listed || slices.ContainsFunc(roles, func(role string) bool { return r.touched[role] })
@@ -212,7 +214,7 @@ func (r *run) checkCause(f *audit.Finding) {
 func (r *run) complain(ctx context.Context, _ *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	receipt, err := audit.ParseReceipt(r.checker.SomeReceipt())
+	receipt, err := evidence.ParseReceipt(r.checker.SomeReceipt())
 	if err != nil { // no client has one yet
 		return
 	}
@@ -301,7 +303,7 @@ func (r *run) checkCalm() {
 		from := time.Now()
 		r.awaitAudit()
 		s, _, err := r.Reader().Judge(r.healthy, from, time.Time{})
-		if err == nil && s.Claims.Coverage.State != audit.Holds {
+		if err == nil && s.Claims.Coverage.State != standing.Holds {
 			return fmt.Errorf("the standing is %s: %s", s.Overall, s.Claims.Coverage.Because)
 		}
 		return err
@@ -320,10 +322,10 @@ func (r *run) retired() (names []string) {
 // an exchange that it stored can end, so its time to exit starts when that epoch is closed, or should have been.
 func (r *run) checkRetired() {
 	a, epoch := r.Accord(), r.checker.Audited()
-	begun := slices.DeleteFunc(slices.Clone(a.Retirements()), func(n audit.Retirement) bool { return n.From > epoch })
+	begun := slices.DeleteFunc(slices.Clone(a.Retirements()), func(n wire.Retirement) bool { return n.From > epoch })
 	r.await("every retired tap and gateway has exited", func() error {
 		for _, n := range begun {
-			if n.Role != audit.Vault && r.Self(n.Name) != nil {
+			if n.Role != wire.Vault && r.Self(n.Name) != nil {
 				return fmt.Errorf("%s still runs", n.Name)
 			}
 		}
@@ -332,7 +334,7 @@ func (r *run) checkRetired() {
 	for _, n := range begun {
 		// The stay is counted in epochs when the vault retires, so later amendments can stretch or shrink it.
 		then := a.At(n.From).Policy
-		last := n.From + uint64((then.MaxAge.Duration+audit.CancelTime+then.Silence.Duration)/then.Epoch.Duration)
+		last := n.From + uint64((then.MaxAge.Duration+wire.CancelTime+then.Silence.Duration)/then.Epoch.Duration)
 		left := time.Duration(last-min(last, r.checker.Audited())) * a.Policy.Epoch.Duration
 		bubble.Within(left, func() bool { return r.Self(n.Name) == nil || r.checker.Audited() >= last })
 		r.await(n.Name+" has exited", func() error {
@@ -364,7 +366,7 @@ func (r *run) checkEnding() {
 		})
 	}
 	r.await("a new reader finds every finding", func() error {
-		r.reading = new(evidence.Reading)
+		r.reading = new(recount.Reading)
 		return r.readFindings(r.healthy)
 	})
 

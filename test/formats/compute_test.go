@@ -6,9 +6,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -21,13 +21,13 @@ func computeExample(t *testing.T) object {
 	terms.Policy.Compute = nodetest.Compute()
 	profile := &terms.Models[0].Profile
 	profile.TokenWork, profile.PromptWork = 1000, 500
-	profile.KnownAnswers = append(profile.KnownAnswers, audit.KnownAnswer{MaxTokens: 1, Temperature: 1, Seed: 1, Salted: true})
-	a, c := must(audit.NewAccord(terms)), terms.Policy.Compute
+	profile.KnownAnswers = append(profile.KnownAnswers, wire.KnownAnswer{MaxTokens: 1, Temperature: 1, Seed: 1, Salted: true})
+	a, c := must(wire.NewAccord(terms)), terms.Policy.Compute
 	e := &epoch{accord: a, vectors: object{}}
 	records := e.serve()
 	for i := range records {
 		r := &records[i]
-		if r.Kind == audit.ExchangeRecord && r.Finish.Complete() {
+		if r.Kind == wire.ExchangeRecord && r.Finish.Complete() {
 			o := &e.served[r.Number-1]
 			if _, fresh := o.Exchange.Nonce(); fresh {
 				r.Credit = c.ServedCredit(profile, o.Answer.Usage, len(o.Answer.Metadata))
@@ -42,22 +42,22 @@ func computeExample(t *testing.T) object {
 		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
 	}
 	seed.Answer = *results.Piece(0)
-	frameNonce, endNonce := audit.Nonce{3}, audit.Nonce{4}
-	leaves := []audit.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
+	frameNonce, endNonce := wire.Nonce{3}, wire.Nonce{4}
+	leaves := []wire.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
 	records = append(records,
-		audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: audit.FrameTree(frameNonce, leaves, audit.Tree{}).Root()},
-		audit.Record{
-			Kind: audit.ExchangeRecord, Finish: audit.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
+		wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: wire.FrameTree(frameNonce, leaves, wire.Tree{}).Root()},
+		wire.Record{
+			Kind: wire.ExchangeRecord, Finish: wire.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
 			Credit: c.Credit(8, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),
 		})
-	var totals audit.Totals
+	var totals wire.Totals
 	for i := range records {
 		totals = totals.After(&records[i])
 		records[i].Totals = totals
 	}
 	e.seal(records)
 	e.judge(records)
-	if err := verify(a, audit.Marshal(&e.bundle)); err != nil {
+	if err := verify(a, wire.Marshal(&e.bundle)); err != nil {
 		t.Fatal(err)
 	}
 

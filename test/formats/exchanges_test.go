@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 )
@@ -24,27 +24,27 @@ const (
 // scripted is the engine of the example's profile. It gives the same short answer to every request.
 type scripted struct{}
 
-func (scripted) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (scripted) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	_ = emit(&link.Piece{Text: []byte("Fo"), Metadata: []byte{1}}) &&
-		emit(&link.Piece{Text: []byte("ur"), Metadata: []byte{2}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 7, Completion: 2}})
+		emit(&link.Piece{Text: []byte("ur"), Metadata: []byte{2}, Finish: wire.Stop, Usage: wire.Usage{Prompt: 7, Completion: 2}})
 	return fixed("trace"), nil
 }
 
-func fixedProfile() audit.Profile {
-	known := audit.KnownAnswer{Prompt: string(link.UserPrompt("2 + 2?")), MaxTokens: 8, Temperature: 0.7, Seed: 5, Metadata: []byte{1, 2}}
+func fixedProfile() wire.Profile {
+	known := wire.KnownAnswer{Prompt: string(link.UserPrompt("2 + 2?")), MaxTokens: 8, Temperature: 0.7, Seed: 5, Metadata: []byte{1, 2}}
 	known.Answer = must(inference.HashKnownAnswer(context.Background(), scripted{}, "nano", &known))
-	return audit.Profile{
+	return wire.Profile{
 		Engine: "example", Weights: fixed("weights"), Tokenizer: fixed("tokenizer"), Template: fixed("template"),
-		Build: "1.0", Flags: "--exact", Hardware: "any", Context: 8192, Accepts: audit.Features,
-		MetadataPerToken: 2, SteeringBits: 1, KnownAnswers: []audit.KnownAnswer{known},
+		Build: "1.0", Flags: "--exact", Hardware: "any", Context: 8192, Accepts: wire.Features,
+		MetadataPerToken: 2, SteeringBits: 1, KnownAnswers: []wire.KnownAnswer{known},
 	}
 }
 
 // A step is the piece that an exchange has in one frame.
 type step struct {
 	events []link.Event
-	finish audit.FinishReason
-	usage  audit.Usage
+	finish wire.FinishReason
+	usage  wire.Usage
 }
 
 func event(kind link.Kind, text string) link.Event { return link.Event{Kind: kind, Text: []byte(text)} }
@@ -58,7 +58,7 @@ var exampleExchanges = []struct {
 }{
 	{ // the least that a client can send
 		`{"model":"nano","messages":[{"role":"user","content":"Hello"}]}`,
-		[2]*step{{[]link.Event{event(link.Content, "Good day.")}, audit.Stop, audit.Usage{Prompt: 9, Completion: 3}}},
+		[2]*step{{[]link.Event{event(link.Content, "Good day.")}, wire.Stop, wire.Usage{Prompt: 9, Completion: 3}}},
 	},
 	{ // a stream that is still open at the seal
 		`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`,
@@ -73,17 +73,17 @@ var exampleExchanges = []struct {
 				event(link.Reasoning, "I should look it up."), event(link.Content, "One moment."),
 				event(link.ToolCall, "get_weather"), event(link.Arguments, `{"city":`),
 			}},
-			{[]link.Event{event(link.Arguments, `"Oslo"}`), event(link.ToolCall, "get_time")}, audit.Stop, audit.Usage{Prompt: 61, Completion: 24, Reasoning: 6}},
+			{[]link.Event{event(link.Arguments, `"Oslo"}`), event(link.ToolCall, "get_time")}, wire.Stop, wire.Usage{Prompt: 61, Completion: 24, Reasoning: 6}},
 		},
 	},
 	{ // a stream that the operator cuts short
 		`{"model":"nano","stream":true,"max_completion_tokens":50,"stop":"\u000a","top_p":0.9,"frequency_penalty":-0.5,"presence_penalty":-0.0,"top_k":40,"min_p":0.05,"repetition_penalty":1.1,"chat_template_kwargs":{ "enable_thinking": false },"user":"dropped",` +
 			`"messages":[{"name":"ann","role":"user","content":[{"type":"text","text":"Count <these>.\u0001"},{"type":"image_url","image_url":"data:image/png;base64,AAAA"}]}]}`,
-		[2]*step{{events: []link.Event{event(link.Content, "One, two,")}}, {finish: audit.Aborted}},
+		[2]*step{{events: []link.Event{event(link.Content, "One, two,")}}, {finish: wire.Aborted}},
 	},
 	{ // an answer that reaches its limit
 		`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`,
-		[2]*step{1: {[]link.Event{event(link.Reasoning, "Hm"), event(link.Content, " c")}, audit.Length, audit.Usage{Prompt: 9, Completion: 2, Reasoning: 1}}},
+		[2]*step{1: {[]link.Event{event(link.Reasoning, "Hm"), event(link.Content, " c")}, wire.Length, wire.Usage{Prompt: 9, Completion: 2, Reasoning: 1}}},
 	},
 	{ // a request of the Responses API, with every kind of item
 		`{"model":"nano","instructions":"Be brief.","max_output_tokens":20,"reasoning":{"effort":"high"},"parallel_tool_calls":false,` +
@@ -96,12 +96,12 @@ var exampleExchanges = []struct {
 			`{"type":"item_reference","id":"rs_1"},{"type":"item_reference","id":"rs_memo.rs_1.SG0"},` +
 			`{"type":"item_reference","id":"msg_2"},{"type":"item_reference","id":"rs_memo.msg_2.Tm9vbg"},` +
 			`{"type":"reasoning","summary":[]},{"role":"assistant","content":"More?"},{"role":"user","content":"Yes"}]}`,
-		[2]*step{1: {[]link.Event{event(link.ToolCall, "get_time"), event(link.Arguments, "{}")}, audit.Stop, audit.Usage{Prompt: 80, Completion: 5}}},
+		[2]*step{1: {[]link.Event{event(link.ToolCall, "get_time"), event(link.Arguments, "{}")}, wire.Stop, wire.Usage{Prompt: 80, Completion: 5}}},
 	},
 	{ // a refusal, of a request with a schema and the result of an earlier call
 		`{"model":"nano","response_format":{"type":"json_schema","json_schema":{"schema":{"z":1.0,"2":null,"\u0061":[1e2]},"name":"n","strict":false}},"tools":[],"messages":[` +
 			`{"role":"assistant","content":null,"reasoning":"Hm","tool_calls":[{"id":"c1","function":{"name":"get_time"}}]},{"role":"tool","tool_call_id":"c1","content":"Noon"}]}`,
-		[2]*step{1: {finish: audit.Overloaded}},
+		[2]*step{1: {finish: wire.Overloaded}},
 	},
 }
 
@@ -121,16 +121,16 @@ func (e *epoch) opening(exchange, index uint64) *link.Opening {
 	return nil
 }
 
-func fixedNonce(name string) audit.Nonce {
+func fixedNonce(name string) wire.Nonce {
 	h := fixed(name)
-	return audit.Nonce(h[:])
+	return wire.Nonce(h[:])
 }
 
 // serve plays the gateway and the tap. It makes the frames, each exchange's last receipt and the lane's records,
 // and returns the records.
-func (e *epoch) serve() []audit.Record {
+func (e *epoch) serve() []wire.Record {
 	pieces := e.answer()
-	records := []audit.Record{{Kind: audit.HeartbeatRecord}}
+	records := []wire.Record{{Kind: wire.HeartbeatRecord}}
 	var frames []object
 	for i := range pieces {
 		var frame object
@@ -138,7 +138,7 @@ func (e *epoch) serve() []audit.Record {
 		frames = append(frames, frame)
 	}
 	var encoded []string
-	var totals audit.Totals
+	var totals wire.Totals
 	for i := range records {
 		totals = totals.After(&records[i])
 		records[i].Totals = totals
@@ -148,9 +148,9 @@ func (e *epoch) serve() []audit.Record {
 	for i := range e.served {
 		exchanges = append(exchanges, e.describe(i))
 	}
-	attestation := &audit.Attestation{Profile: e.accord.Models[0].Digest(), Version: 1, Able: true}
+	attestation := &wire.Attestation{Profile: e.accord.Models[0].Digest(), Version: 1, Able: true}
 	e.sign(attestation, "checker-0")
-	e.vectors["attestation"] = hex.EncodeToString(audit.Marshal(attestation))
+	e.vectors["attestation"] = hex.EncodeToString(wire.Marshal(attestation))
 	e.vectors["exchanges"], e.vectors["frames"], e.vectors["records"] = exchanges, frames, encoded
 	return records
 }
@@ -178,18 +178,18 @@ func (e *epoch) answer() (frames [2][]link.Piece) {
 				p.Metadata = append(p.Metadata, state[:]...)
 			}
 			if p.Size() > 0 {
-				p.Profile, profile = profile, audit.Hash{}
+				p.Profile, profile = profile, wire.Hash{}
 			}
 			must(0, validator.Check(&p))
 			frames[frame] = append(frames[frame], p)
 		}
 	}
-	e.receipts, e.texts = make([]audit.Receipt, len(e.served)), make([]audit.Hash, len(e.served))
+	e.receipts, e.texts = make([]wire.Receipt, len(e.served)), make([]wire.Hash, len(e.served))
 	return frames
 }
 
 // commit appends a frame's record, and those of the exchanges that end in it. It also describes the frame.
-func (e *epoch) commit(records []audit.Record, f *link.Frame) ([]audit.Record, object) {
+func (e *epoch) commit(records []wire.Record, f *link.Frame) ([]wire.Record, object) {
 	nonce, index := fixedNonce(fmt.Sprint("frame ", f.Number)), uint64(len(records))
 	var slots []link.Slot
 	for i := range f.Pieces {
@@ -197,28 +197,28 @@ func (e *epoch) commit(records []audit.Record, f *link.Frame) ([]audit.Record, o
 		slots = append(slots, link.Slot{Piece: uint32(i), Size: f.Pieces[i].Size()})
 	}
 	size := link.Arrange(nonce, slots)
-	var leaves []audit.Leaf
+	var leaves []wire.Leaf
 	var described []object
 	for _, s := range slots {
 		digest := e.served[f.Pieces[s.Piece].Exchange-1].Hashes(e.accord).Digest(nonce)
-		leaves = append(leaves, audit.Leaf{Digest: digest, Size: s.Size})
+		leaves = append(leaves, wire.Leaf{Digest: digest, Size: s.Size})
 		described = append(described, object{"piece": s.Piece, "digest": digest, "size": s.Size})
 	}
-	tree := audit.FrameTree(nonce, leaves, audit.Tree{})
-	records = append(records, audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Nonce: nonce, Digest: tree.Root()})
-	release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Index: index, Pieces: uint32(len(leaves)), Root: tree.Root()}
+	tree := wire.FrameTree(nonce, leaves, wire.Tree{})
+	records = append(records, wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Nonce: nonce, Digest: tree.Root()})
+	release := wire.Release{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Index: index, Pieces: uint32(len(leaves)), Root: tree.Root()}
 	e.sign(&release, "tap-0")
 
 	for i, p := range f.Pieces {
 		n, leaf := p.Exchange-1, slices.IndexFunc(slots, func(s link.Slot) bool { return s.Piece == uint32(i) })
 		o := e.served[n]
 		hashes := o.Hashes(e.accord)
-		e.texts[n], e.receipts[n] = hashes.Text, audit.Receipt{
+		e.texts[n], e.receipts[n] = hashes.Text, wire.Receipt{
 			Release: release, Leaf: uint32(leaf), Path: tree.AppendPath(nil, leaf),
-			Salt: o.Exchange.TextSalt, Metadata: audit.Blind(nonce, hashes.Metadata), Finish: p.Finish, Usage: p.Usage,
+			Salt: o.Exchange.TextSalt, Metadata: wire.Blind(nonce, hashes.Metadata), Finish: p.Finish, Usage: p.Usage,
 		}
-		if p.Finish != audit.Open {
-			r := audit.Record{Kind: audit.ExchangeRecord, Finish: p.Finish, Conn: 1, First: 1, Frame: f.Number, Number: p.Exchange, Size: audit.Padded(o.Answer.Size())}
+		if p.Finish != wire.Open {
+			r := wire.Record{Kind: wire.ExchangeRecord, Finish: p.Finish, Conn: 1, First: 1, Frame: f.Number, Number: p.Exchange, Size: wire.Padded(o.Answer.Size())}
 			if exampleExchanges[n].steps[0] == nil {
 				r.First = 2
 			}
@@ -230,7 +230,7 @@ func (e *epoch) commit(records []audit.Record, f *link.Frame) ([]audit.Record, o
 		o.Leaves = leaves
 		e.opened = append(e.opened, recordOpening{index, o})
 	}
-	return records, object{"frame": hex.EncodeToString(canon.Encode(f.Code)), "nonce": audit.Hex(nonce[:]), "leaves": described, "size": size, "root": tree.Root()}
+	return records, object{"frame": hex.EncodeToString(canon.Encode(f.Code)), "nonce": wire.Hex(nonce[:]), "leaves": described, "size": size, "root": tree.Root()}
 }
 
 // describe returns the vector of an exchange, as it was after its last piece.
@@ -246,24 +246,24 @@ func (e *epoch) describe(i int) object {
 		path = "/v1/responses"
 	}
 	return object{
-		"path": path, "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
-		"events": events, "text": audit.Hex(o.Answer.Text), "metadata": audit.Hex(o.Answer.Metadata),
+		"path": path, "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": wire.Hex(canon.Encode(o.Exchange.Code)),
+		"events": events, "text": wire.Hex(o.Answer.Text), "metadata": wire.Hex(o.Answer.Metadata),
 		"finish": o.Answer.Finish.String(), "usage": []uint32{u.Prompt, u.Completion, u.Reasoning},
 		"text_hash": hashes.Text, "metadata_hash": hashes.Metadata, "receipt": string(e.receipts[i].Append(nil)),
 	}
 }
 
 // counters returns what the tap would have counted after the lane's records.
-func (e *epoch) counters(records []audit.Record) audit.Counters {
-	c := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: uint64(len(e.served))}
-	c.TurnedAway, c.Unserved = [audit.Parties]uint64{4, 3, 2, 1}, 500*time.Millisecond
+func (e *epoch) counters(records []wire.Record) wire.Counters {
+	c := wire.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: uint64(len(e.served))}
+	c.TurnedAway, c.Unserved = [wire.Parties]uint64{4, 3, 2, 1}, 500*time.Millisecond
 	for _, r := range records {
-		if r.Finish == audit.Worked {
+		if r.Finish == wire.Worked {
 			c.IdleCredit += r.Credit
 		}
 	}
 	for _, o := range e.served {
-		input, finish := uint64(audit.Padded(uint32(len(o.Exchange.Prompt)))), o.Answer.Finish
+		input, finish := uint64(wire.Padded(uint32(len(o.Exchange.Prompt)))), o.Answer.Finish
 		c.AdmittedBytes += input
 		if o.Answer.Size() == 0 {
 			c.Unanswered[finish.By()] += input
@@ -271,10 +271,10 @@ func (e *epoch) counters(records []audit.Record) audit.Counters {
 			continue
 		}
 		c.Begun++
-		if finish != audit.Open && !finish.Complete() {
+		if finish != wire.Open && !finish.Complete() {
 			c.CutShort[finish.By()]++
-			if finish.By() == audit.ByOperator {
-				c.AbortedBytes += uint64(audit.Padded(o.Answer.Size()))
+			if finish.By() == wire.ByOperator {
+				c.AbortedBytes += uint64(wire.Padded(o.Answer.Size()))
 			}
 		}
 	}
@@ -284,7 +284,7 @@ func (e *epoch) counters(records []audit.Record) audit.Counters {
 // padding returns the padded size of the sizes on each side of every step.
 func padding() (vectors []object) {
 	for _, size := range []uint32{0, 1, 32, 33, 64, 65, 128, 129, 256, 257, 512, 513} {
-		vectors = append(vectors, object{"size": size, "padded": audit.Padded(size)})
+		vectors = append(vectors, object{"size": size, "padded": wire.Padded(size)})
 	}
 	return vectors
 }

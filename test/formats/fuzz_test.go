@@ -8,9 +8,10 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 )
 
@@ -26,24 +27,24 @@ func sameBytes(t *testing.T, in, out []byte) {
 func FuzzStatements(f *testing.F) {
 	e := workedExample()
 	b := &e.bundle
-	amendment := &audit.Amendment{Number: 1, From: 2, Terms: e.accord.Terms}
-	for _, s := range []audit.Statement{b, &b.Published.Seal, &b.Published.Cosignatures[0], &b.Published.Seal.Cut[0].Head,
+	amendment := &wire.Amendment{Number: 1, From: 2, Terms: e.accord.Terms}
+	for _, s := range []wire.Statement{b, &b.Published.Seal, &b.Published.Cosignatures[0], &b.Published.Seal.Cut[0].Head,
 		&b.Draw, b.Challenges[0].Reveal, &b.Challenges[0].Votes[0], &e.receipts[0].Release, amendment} {
-		f.Add(audit.Marshal(s))
+		f.Add(wire.Marshal(s))
 	}
 	for _, name := range []string{"watch", "probe_report", "attestation"} {
 		f.Add(must(hex.DecodeString(e.vectors[name].(string))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		check := func(s audit.Statement, err error) {
+		check := func(s wire.Statement, err error) {
 			if err == nil {
-				sameBytes(t, data, audit.Marshal(s))
+				sameBytes(t, data, wire.Marshal(s))
 				_ = s.Verify(e.accord)
 			}
 		}
-		check(audit.ParseFact(data))
-		for _, s := range []audit.Statement{new(audit.Bundle), new(audit.Head), new(audit.Release)} {
-			check(s, audit.Unmarshal(data, s))
+		check(evidence.ParseFact(data))
+		for _, s := range []wire.Statement{new(evidence.Bundle), new(wire.Head), new(wire.Release)} {
+			check(s, wire.Unmarshal(data, s))
 		}
 	})
 }
@@ -56,10 +57,10 @@ func FuzzProofsAndRecords(f *testing.F) {
 	f.Add(genuine.Marshal())
 	f.Add(genuine.Record.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := audit.ParseRecord(data); err == nil {
+		if r, err := wire.ParseRecord(data); err == nil {
 			sameBytes(t, data, r.Append(nil))
 		}
-		var p audit.Proof
+		var p wire.Proof
 		if p.Unmarshal(data) != nil {
 			return
 		}
@@ -76,9 +77,9 @@ func FuzzReceipts(f *testing.F) {
 		f.Add(string(e.receipts[i].Append(nil)))
 	}
 	f.Fuzz(func(t *testing.T, line string) {
-		if r, err := audit.ParseReceipt(line); err == nil {
+		if r, err := evidence.ParseReceipt(line); err == nil {
 			sameBytes(t, []byte(line), r.Append(nil))
-			_ = audit.CheckReceipt(r, e.texts[0])
+			_ = evidence.CheckReceipt(r, e.texts[0])
 		}
 	})
 }
@@ -86,7 +87,7 @@ func FuzzReceipts(f *testing.F) {
 func FuzzLink(f *testing.F) {
 	e := workedExample()
 	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
-	var proofs []audit.Proof
+	var proofs []wire.Proof
 	for _, ch := range e.bundle.Challenges {
 		proofs = append(proofs, ch.Proof)
 	}
@@ -127,23 +128,23 @@ func FuzzLink(f *testing.F) {
 func FuzzProfiles(f *testing.F) {
 	f.Add(must(toml.Marshal(fixedAccord().Terms)))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var terms, fromFile audit.Terms
+		var terms, fromFile wire.Terms
 		if toml.Unmarshal(text, &terms) != nil {
 			return
 		}
-		a, err := audit.NewAccord(terms)
+		a, err := wire.NewAccord(terms)
 		if err != nil {
 			return
 		}
-		var amendment audit.Amendment
+		var amendment wire.Amendment
 		if err := errors.Join(
 			toml.Unmarshal(must(toml.Marshal(terms)), &fromFile),
-			audit.Unmarshal(audit.Marshal(&audit.Amendment{Terms: terms}), &amendment),
+			wire.Unmarshal(wire.Marshal(&wire.Amendment{Terms: terms}), &amendment),
 		); err != nil {
 			t.Fatal(err)
 		}
-		for _, again := range []audit.Terms{fromFile, amendment.Terms} {
-			if b, err := audit.NewAccord(again); err != nil || b.ID() != a.ID() {
+		for _, again := range []wire.Terms{fromFile, amendment.Terms} {
+			if b, err := wire.NewAccord(again); err != nil || b.ID() != a.ID() {
 				t.Fatalf("the terms changed on the way: %v", err)
 			}
 		}

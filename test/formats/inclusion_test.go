@@ -4,7 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file makes the vectors of what a user fetches from the console: the accord, and a proof of inclusion.
@@ -13,15 +14,15 @@ import (
 const provedExchange = 2
 
 // inclusion returns the unsigned proof that an exchange's last receipt is in the example's epoch.
-func (e *epoch) inclusion(exchange int) *audit.Inclusion {
+func (e *epoch) inclusion(exchange int) *evidence.Inclusion {
 	release := e.receipts[exchange].Release
-	record := audit.Proof{Index: release.Index, Record: e.records[release.Index], Path: laneTree(e.records).AppendPath(nil, int(release.Index))}
-	return &audit.Inclusion{Release: release, Epoch: 1, Path: must(audit.NewInclusionPath(&e.bundle.Published, &release, record))}
+	record := wire.Proof{Index: release.Index, Record: e.records[release.Index], Path: laneTree(e.records).AppendPath(nil, int(release.Index))}
+	return &evidence.Inclusion{Release: release, Epoch: 1, Path: must(evidence.NewInclusionPath(&e.bundle.Published, &release, record))}
 }
 
-func verifyInclusion(a *audit.Accord, data []byte) error {
-	var n audit.Inclusion
-	if err := audit.Unmarshal(data, &n); err != nil {
+func verifyInclusion(a *wire.Accord, data []byte) error {
+	var n evidence.Inclusion
+	if err := wire.Unmarshal(data, &n); err != nil {
 		return err
 	}
 	return n.Verify(a)
@@ -30,37 +31,37 @@ func verifyInclusion(a *audit.Accord, data []byte) error {
 // falseInclusions are proofs that the office has signed, but that must not verify.
 var falseInclusions = []struct {
 	why, fails string
-	forge      func(*epoch, *audit.Inclusion)
+	forge      func(*epoch, *evidence.Inclusion)
 }{
-	{"no path", "must have a path", func(_ *epoch, n *audit.Inclusion) { n.Path = nil }},
-	{"the path of another frame", "another record", func(e *epoch, n *audit.Inclusion) { n.Path = e.inclusion(0).Path }},
-	{"a changed record", "not in lane", func(_ *epoch, n *audit.Inclusion) { n.Path.Record.Record.Size++ }},
-	{"a record from before the epoch", "earlier epoch", func(_ *epoch, n *audit.Inclusion) { n.Path.Entry.FromSize = n.Release.Index + 1 }},
-	{"a changed entry", "not under the epoch's root", func(_ *epoch, n *audit.Inclusion) { n.Path.Entry.Closed = true }},
-	{"another epoch", "cosigned another root", func(_ *epoch, n *audit.Inclusion) { n.Epoch, n.Path.Earlier = 2, audit.CompactRange{{}} }},
-	{"a seal that was not cosigned", "cosigned another root", func(e *epoch, n *audit.Inclusion) {
+	{"no path", "must have a path", func(_ *epoch, n *evidence.Inclusion) { n.Path = nil }},
+	{"the path of another frame", "another record", func(e *epoch, n *evidence.Inclusion) { n.Path = e.inclusion(0).Path }},
+	{"a changed record", "not in lane", func(_ *epoch, n *evidence.Inclusion) { n.Path.Record.Record.Size++ }},
+	{"a record from before the epoch", "earlier epoch", func(_ *epoch, n *evidence.Inclusion) { n.Path.Entry.FromSize = n.Release.Index + 1 }},
+	{"a changed entry", "not under the epoch's root", func(_ *epoch, n *evidence.Inclusion) { n.Path.Entry.Closed = true }},
+	{"another epoch", "cosigned another root", func(_ *epoch, n *evidence.Inclusion) { n.Epoch, n.Path.Earlier = 2, wire.CompactRange{{}} }},
+	{"a seal that was not cosigned", "cosigned another root", func(e *epoch, n *evidence.Inclusion) {
 		e.bundle.Published.Seal.Length++
 		n.Path = e.inclusion(provedExchange).Path
 	}},
-	{"one cosignature twice", "cosigned by 1", func(_ *epoch, n *audit.Inclusion) { n.Path.Cosignatures[1] = n.Path.Cosignatures[0] }},
-	{"a cosignature by the office", "lacks a valid signature", func(e *epoch, n *audit.Inclusion) { e.sign(&n.Path.Cosignatures[1], "office-0") }},
+	{"one cosignature twice", "cosigned by 1", func(_ *epoch, n *evidence.Inclusion) { n.Path.Cosignatures[1] = n.Path.Cosignatures[0] }},
+	{"a cosignature by the office", "lacks a valid signature", func(e *epoch, n *evidence.Inclusion) { e.sign(&n.Path.Cosignatures[1], "office-0") }},
 }
 
 func inclusionVectors(t *testing.T) object {
 	e := workedExample()
 	proof := e.inclusion(provedExchange)
 	e.sign(proof, "office-0")
-	must(0, verifyInclusion(e.accord, audit.Marshal(proof)))
+	must(0, verifyInclusion(e.accord, wire.Marshal(proof)))
 	var invalid []object
 	for _, f := range falseInclusions {
 		e := workedExample()
 		n := e.inclusion(provedExchange)
 		f.forge(e, n)
 		e.sign(n, "office-0")
-		wantFailure(t, f.why, verifyInclusion(e.accord, audit.Marshal(n)), f.fails)
-		invalid = append(invalid, object{"why": f.why, "fails": f.fails, "proof": audit.Hex(audit.Marshal(n))})
+		wantFailure(t, f.why, verifyInclusion(e.accord, wire.Marshal(n)), f.fails)
+		invalid = append(invalid, object{"why": f.why, "fails": f.fails, "proof": wire.Hex(wire.Marshal(n))})
 	}
-	return object{"exchange": provedExchange, "proof": audit.Hex(audit.Marshal(proof)), "invalid": invalid}
+	return object{"exchange": provedExchange, "proof": wire.Hex(wire.Marshal(proof)), "invalid": invalid}
 }
 
 // accordVectors has the example's accord as the console serves it, before and after an amendment that gives the tap a new key.
@@ -69,36 +70,36 @@ func accordVectors(t *testing.T) object {
 	a, terms := e.accord, e.accord.Terms
 	terms.Nodes = slices.Clone(terms.Nodes)
 	terms.Nodes[0].Key = secrets("new tap-0").Public()
-	amendment := func(number uint64, operator, office string) *audit.Amendment {
-		m := &audit.Amendment{Number: number, From: 3, Terms: terms}
+	amendment := func(number uint64, operator, office string) *wire.Amendment {
+		m := &wire.Amendment{Number: number, From: 3, Terms: terms}
 		m.Agree(a, secrets(operator).SigningKey())
 		e.sign(m, office)
 		return m
 	}
 	genuine := amendment(1, "operator", "office-0")
-	amended := must(a.Amend(genuine)).Marshal()
-	if parsed := must(audit.ParseAccord(amended)); parsed.ID() != a.ID() || parsed.Nodes[0].Key != terms.Nodes[0].Key {
+	amended := evidence.MarshalAccord(must(a.Amend(genuine)))
+	if parsed := must(evidence.ParseAccord(amended)); parsed.ID() != a.ID() || parsed.Nodes[0].Key != terms.Nodes[0].Key {
 		t.Error("an amended accord does not survive its encoding")
 	}
-	signedOnly := func(m *audit.Amendment) []byte { return audit.Marshal(m)[len("\x09amendment"):] }
+	signedOnly := func(m *wire.Amendment) []byte { return wire.Marshal(m)[len("\x09amendment"):] }
 	var invalid []object
 	for _, v := range []struct {
 		why, fails string
-		amendment  *audit.Amendment
+		amendment  *wire.Amendment
 	}{
 		{"the office alone", "the operator did not sign", amendment(1, "office-0", "office-0")},
 		{"a replica in place of the office", "lacks a valid signature", amendment(1, "operator", "replica-0")},
 		{"an amendment left out", "does not follow", amendment(2, "operator", "office-0")},
 	} {
 		data := slices.Concat(amended[:len(amended)-len(signedOnly(genuine))], signedOnly(v.amendment))
-		_, err := audit.ParseAccord(data)
+		_, err := evidence.ParseAccord(data)
 		wantFailure(t, v.why, err, v.fails)
-		invalid = append(invalid, object{"why": v.why, "fails": v.fails, "accord": audit.Hex(data)})
+		invalid = append(invalid, object{"why": v.why, "fails": v.fails, "accord": wire.Hex(data)})
 	}
 	receipt := e.receipts[provedExchange]
-	audit.Sign(a, &receipt.Release, "tap-0", secrets("new tap-0").SigningKey())
+	wire.Sign(a, &receipt.Release, "tap-0", secrets("new tap-0").SigningKey())
 	return object{
-		"first": audit.Hex(a.Marshal()), "amended": audit.Hex(amended), "invalid": invalid,
+		"first": wire.Hex(evidence.MarshalAccord(a)), "amended": wire.Hex(amended), "invalid": invalid,
 		"exchange": provedExchange, "receipt_by_new_key": string(receipt.Append(nil)),
 	}
 }
@@ -107,7 +108,7 @@ func TestNoByteOfAProofOfInclusionCanChange(t *testing.T) {
 	e := workedExample()
 	proof := e.inclusion(provedExchange)
 	e.sign(proof, "office-0")
-	data := audit.Marshal(proof)
+	data := wire.Marshal(proof)
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
 		if verifyInclusion(e.accord, data) == nil {
@@ -120,17 +121,17 @@ func TestNoByteOfAProofOfInclusionCanChange(t *testing.T) {
 // FuzzWhatAUserFetches checks that nothing from a console can crash a client, and that each value has one encoding.
 func FuzzWhatAUserFetches(f *testing.F) {
 	e := workedExample()
-	f.Add(e.accord.Marshal())
-	f.Add(audit.Marshal(e.inclusion(provedExchange)))
+	f.Add(evidence.MarshalAccord(e.accord))
+	f.Add(wire.Marshal(e.inclusion(provedExchange)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if a, err := audit.ParseAccord(data); err == nil && !slices.Equal(a.Marshal(), data) {
+		if a, err := evidence.ParseAccord(data); err == nil && !slices.Equal(evidence.MarshalAccord(a), data) {
 			t.Error("an accord has two encodings")
 		}
-		var n audit.Inclusion
-		if audit.Unmarshal(data, &n) != nil {
+		var n evidence.Inclusion
+		if wire.Unmarshal(data, &n) != nil {
 			return
 		}
-		if !slices.Equal(audit.Marshal(&n), data) {
+		if !slices.Equal(wire.Marshal(&n), data) {
 			t.Error("a proof has two encodings")
 		}
 		e.sign(&n, "office-0")

@@ -7,9 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file makes the vectors that a verifier must reject, and checks that ours does. Each says why it is
@@ -25,10 +26,10 @@ func wantFailure(t *testing.T, why string, err error, fails string) {
 // oldBundle returns the example's bundle, with the first byte that a bundle of version 1 has.
 func (e *epoch) oldBundle(t *testing.T) object {
 	const why, fails = "version 1", "format version 1"
-	data := audit.Marshal(&e.bundle)
+	data := wire.Marshal(&e.bundle)
 	data[1+len("bundle")] = 1
 	wantFailure(t, why, verify(e.accord, data), fails)
-	return object{"why": why, "fails": fails, "bundle": audit.Hex(data)}
+	return object{"why": why, "fails": fails, "bundle": wire.Hex(data)}
 }
 
 // largeSeal returns a bundle that is invalid only because a report pads its seal past the limit. The padding is left out.
@@ -39,12 +40,12 @@ func (e *epoch) largeSeal(t *testing.T) object {
 		b := &workedExample().bundle
 		report := &b.Published.Seal.Reports[0]
 		for i := range uint64(lanes) {
-			report.Lanes = append(report.Lanes, audit.HeldLane{Lane: audit.LaneID{Tap: tap, Number: i + 1}})
+			report.Lanes = append(report.Lanes, wire.HeldLane{Lane: wire.LaneID{Tap: tap, Number: i + 1}})
 		}
 		e.sign(report, report.Signer)
 		e.sign(&b.Published.Seal, b.Published.Seal.Signer)
 		e.sign(b, "replica-1")
-		return audit.Marshal(b)
+		return wire.Marshal(b)
 	}
 	const lanes, each = 3850, 1 + 255 + 8 + 8 + 1
 	if err := verify(e.accord, padded(lanes-20)); err != nil {
@@ -54,7 +55,7 @@ func (e *epoch) largeSeal(t *testing.T) object {
 	wantFailure(t, why, verify(e.accord, data), fails)
 	at := bytes.Index(data, []byte(tap)) - 1
 	return object{
-		"why": why, "fails": fails, "before": audit.Hex(data[:at]), "lanes": lanes, "after": audit.Hex(data[at+lanes*each:]),
+		"why": why, "fails": fails, "before": wire.Hex(data[:at]), "lanes": lanes, "after": wire.Hex(data[at+lanes*each:]),
 		"between": "one Held for each number from 1 to lanes: its tap is 255 times the letter z, its size is 0, and it is not fenced",
 	}
 }
@@ -62,28 +63,28 @@ func (e *epoch) largeSeal(t *testing.T) object {
 // invalidReceipts returns receipts that do not cover the exchange with the tool calls.
 func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 	const exchange, notCovered = 2, "not for this request and response"
-	changed := func(change func(*audit.Receipt)) string {
+	changed := func(change func(*wire.Receipt)) string {
 		r := e.receipts[exchange]
 		change(&r)
 		return string(r.Append(nil))
 	}
-	genuine := changed(func(*audit.Receipt) {})
+	genuine := changed(func(*wire.Receipt) {})
 	for _, v := range []struct{ why, fails, receipt string }{
 		{"version 1", "format version 1", "ts1." + genuine[len("ts2."):]},
 		{"trailing bytes", "trailing bytes", genuine + "AAAA"},
-		{"an ending that only a tap records", "unknown code", changed(func(r *audit.Receipt) { r.Finish = audit.ClientGone })},
-		{"another ending", notCovered, changed(func(r *audit.Receipt) { r.Finish = audit.Length })},
-		{"no ending", notCovered, changed(func(r *audit.Receipt) { r.Finish, r.Usage = audit.Open, audit.Usage{} })},
-		{"another token count", notCovered, changed(func(r *audit.Receipt) { r.Usage.Reasoning++ })},
-		{"the leaf of the sizes", "no piece of its frame", changed(func(r *audit.Receipt) { r.Leaf = r.Release.Pieces })},
-		{"a release by a gateway", "is signed by", changed(func(r *audit.Receipt) { e.sign(&r.Release, "gateway-0") })},
+		{"an ending that only a tap records", "unknown code", changed(func(r *wire.Receipt) { r.Finish = wire.ClientGone })},
+		{"another ending", notCovered, changed(func(r *wire.Receipt) { r.Finish = wire.Length })},
+		{"no ending", notCovered, changed(func(r *wire.Receipt) { r.Finish, r.Usage = wire.Open, wire.Usage{} })},
+		{"another token count", notCovered, changed(func(r *wire.Receipt) { r.Usage.Reasoning++ })},
+		{"the leaf of the sizes", "no piece of its frame", changed(func(r *wire.Receipt) { r.Leaf = r.Release.Pieces })},
+		{"a release by a gateway", "is signed by", changed(func(r *wire.Receipt) { e.sign(&r.Release, "gateway-0") })},
 	} {
-		r, err := audit.ParseReceipt(v.receipt)
+		r, err := evidence.ParseReceipt(v.receipt)
 		if err == nil {
 			err = r.Release.Verify(e.accord)
 		}
 		if o := &e.served[exchange]; err == nil {
-			err = audit.CheckReceipt(r, link.TextHash(e.accord, r, &o.Exchange.Request, o.Answer.Text))
+			err = evidence.CheckReceipt(r, link.TextHash(e.accord, r, &o.Exchange.Request, o.Answer.Text))
 		}
 		wantFailure(t, v.why, err, v.fails)
 		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "exchange": exchange, "receipt": v.receipt})
@@ -94,7 +95,7 @@ func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 // invalidOpenings returns unsound variants of the example's openings.
 func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
-	var proofs []audit.Proof
+	var proofs []wire.Proof
 	for _, ch := range e.bundle.Challenges {
 		proofs = append(proofs, ch.Proof)
 	}
@@ -124,7 +125,7 @@ func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
 		if _, ok := j.Verify(e.accord, samples, proofs); ok {
 			t.Errorf("an opening with %s is sound", v.why)
 		}
-		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "sample": p.Index, "opening": audit.Hex(canon.Encode(j.Code))})
+		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "sample": p.Index, "opening": wire.Hex(canon.Encode(j.Code))})
 	}
 	return vectors
 }
@@ -149,7 +150,7 @@ func endingAsText(j *link.JointOpening, _ *link.Prefix) {
 	for _, count := range []uint32{a.Usage.Prompt, a.Usage.Completion, a.Usage.Reasoning} {
 		a.Text = binary.BigEndian.AppendUint32(a.Text, count)
 	}
-	a.Finish, a.Usage = audit.Open, audit.Usage{}
+	a.Finish, a.Usage = wire.Open, wire.Usage{}
 	for i := range j.Prefixes {
 		if j.Prefixes[i].Finished {
 			j.Prefixes[i].Extent = a.Extent()
@@ -172,8 +173,8 @@ func invalidTexts(t *testing.T) (vectors []object) {
 		{"the marker of the ending", "a\xff\x04"},
 	} {
 		validator := link.NewValidator(&link.Request{MaxTokens: 10, Stream: true}, 0)
-		wantFailure(t, v.why, validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: []byte(v.text)}), link.ErrBadOutput.Error())
-		vectors = append(vectors, object{"why": v.why, "fails": "text", "text": audit.Hex(v.text)})
+		wantFailure(t, v.why, validator.Check(&link.Piece{Profile: wire.Hash{1}, Text: []byte(v.text)}), link.ErrBadOutput.Error())
+		vectors = append(vectors, object{"why": v.why, "fails": "text", "text": wire.Hex(v.text)})
 	}
 	return vectors
 }

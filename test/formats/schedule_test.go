@@ -10,9 +10,11 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // schedule adds the vectors of a second accord, which has a release schedule. They follow the first release of the
@@ -22,15 +24,15 @@ func (e *epoch) schedule() {
 	terms := e.accord.Terms
 	terms.Policy.Schedule = accord.DefaultSchedule(100*time.Millisecond, 20, time.Hour)
 	terms.Policy.Schedule.Limit = 1 << 30
-	a, lane := must(audit.NewAccord(terms)), audit.LaneID{Tap: "tap-0", Number: 1}
-	signed := func(s audit.Statement) []byte {
-		audit.Sign(a, s, "tap-0", secrets("tap-0").SigningKey())
-		return audit.Marshal(s)
+	a, lane := must(wire.NewAccord(terms)), wire.LaneID{Tap: "tap-0", Number: 1}
+	signed := func(s wire.Statement) []byte {
+		wire.Sign(a, s, "tap-0", secrets("tap-0").SigningKey())
+		return wire.Marshal(s)
 	}
 	seed := fixed("tap-0")
 	mac := hmac.New(sha256.New, seed[:])
 	mac.Write(append(a.Domain("lane-mask"), lane.String()...))
-	claim := &audit.LaneClaim{Lane: lane, Nonce: fixed("claim"), Mask: audit.Hash(mac.Sum(nil))}
+	claim := &wire.LaneClaim{Lane: lane, Nonce: fixed("claim"), Mask: wire.Hash(mac.Sum(nil))}
 
 	served := &e.served[exchange]
 	var releases []int
@@ -39,27 +41,27 @@ func (e *epoch) schedule() {
 	}
 	transcript, nonce := link.NewTranscript(a, &served.Exchange), fixedNonce("tick")
 	transcript.Add(&link.Piece{Text: served.Answer.Text[:releases[0]]})
-	tree := audit.FrameTree(nonce, []audit.Leaf{{Digest: transcript.Hashes().Digest(nonce)}}, audit.Tree{})
-	record := audit.Record{Kind: audit.TickRecord, Number: 1, Nonce: nonce, Digest: tree.Root()}
-	receipt := audit.Receipt{
-		Release: audit.Release{Lane: lane, Index: index, Pieces: 1, Root: tree.Root()},
-		Path:    tree.AppendPath(nil, 0), Salt: served.Exchange.TextSalt, Metadata: audit.Blind(nonce, transcript.Hashes().Metadata),
+	tree := wire.FrameTree(nonce, []wire.Leaf{{Digest: transcript.Hashes().Digest(nonce)}}, wire.Tree{})
+	record := wire.Record{Kind: wire.TickRecord, Number: 1, Nonce: nonce, Digest: tree.Root()}
+	receipt := wire.Receipt{
+		Release: wire.Release{Lane: lane, Index: index, Pieces: 1, Root: tree.Root()},
+		Path:    tree.AppendPath(nil, 0), Salt: served.Exchange.TextSalt, Metadata: wire.Blind(nonce, transcript.Hashes().Metadata),
 	}
 	receipt.Release.MaskIndex(claim.Mask)
 	signed(&receipt.Release)
-	inclusion := &audit.Inclusion{Release: receipt.Release, Epoch: 1}
-	audit.Sign(a, inclusion, "office-0", secrets("office-0").SigningKey())
+	inclusion := &evidence.Inclusion{Release: receipt.Release, Epoch: 1}
+	wire.Sign(a, inclusion, "office-0", secrets("office-0").SigningKey())
 	must(0, inclusion.Verify(a))
 
-	choices := audit.Choices{Begins: 100, Waits: 30, OnTime: 5000, Stalls: 20, Errors: 3, SteeringBits: 21100, OwnBits: 18}
-	head := signed(&audit.Head{Lane: lane, Size: index + 1, Root: fixed("root"), Counters: audit.Counters{Choices: choices}})
+	choices := wire.Choices{Begins: 100, Waits: 30, OnTime: 5000, Stalls: 20, Errors: 3, SteeringBits: 21100, OwnBits: 18}
+	head := signed(&wire.Head{Lane: lane, Size: index + 1, Root: fixed("root"), Counters: wire.Counters{Choices: choices}})
 	// The choices are the last of a head's body, before the signer and the signature.
 	invalid, end := bytes.Clone(head), len(head)-len("\x05tap-0")-64
 	clear(invalid[end-7*8 : end])
 	e.vectors["schedule"] = object{
 		"accord_toml": "version = 3\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "claim": hex.EncodeToString(signed(claim)),
 		"exchange": exchange, "releases": releases, "record": hex.EncodeToString(record.Append(nil)), "index": index, "receipt": string(receipt.Append(nil)),
-		"head": hex.EncodeToString(head), "bits": math.Round(1000*audit.ChoiceBits(terms.Policy.Schedule, choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
-		"accord": audit.Hex(a.Marshal()), "inclusion": audit.Hex(audit.Marshal(inclusion)),
+		"head": hex.EncodeToString(head), "bits": math.Round(1000*standing.ChoiceBits(terms.Policy.Schedule, choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
+		"accord": wire.Hex(evidence.MarshalAccord(a)), "inclusion": wire.Hex(wire.Marshal(inclusion)),
 	}
 }

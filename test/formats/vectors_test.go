@@ -21,9 +21,11 @@ import (
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -45,50 +47,50 @@ func must[T any](v T, err error) T {
 // fixed stands in for randomness. Every secret of the vectors is the SHA-256 of its name.
 func fixed(name string) [32]byte { return sha256.Sum256([]byte(name)) }
 
-func secrets(name string) accord.Secrets { return accord.Secrets{Signing: fixed(name)} }
+func secrets(name string) config.Secrets { return config.Secrets{Signing: fixed(name)} }
 
-func drawSecret(name string) audit.Key {
+func drawSecret(name string) wire.Key {
 	k := fixed(name)
 	k[31] &= 0x0f // a scalar
 	return k
 }
 
-func fixedAccord() *audit.Accord {
+func fixedAccord() *wire.Accord {
 	draw, checkersDraw, opening := drawSecret("draw"), drawSecret("checkers-draw"), fixed("opening")
-	t := audit.Terms{
+	t := wire.Terms{
 		Name: "Vectors", Nonce: fixed("nonce"), Operator: secrets("operator").Public(),
-		OpeningKey:      audit.Key(must(ecdh.X25519().NewPrivateKey(opening[:])).PublicKey().Bytes()),
-		DrawKey:         audit.Key(must(vrf.NewPrivateKey(draw[:])).PublicKey().Bytes()),
-		CheckersDrawKey: audit.Key(must(vrf.NewPrivateKey(checkersDraw[:])).PublicKey().Bytes()),
+		OpeningKey:      wire.Key(must(ecdh.X25519().NewPrivateKey(opening[:])).PublicKey().Bytes()),
+		DrawKey:         wire.Key(must(vrf.NewPrivateKey(draw[:])).PublicKey().Bytes()),
+		CheckersDrawKey: wire.Key(must(vrf.NewPrivateKey(checkersDraw[:])).PublicKey().Bytes()),
 		Policy:          accord.DefaultPolicy(time.Hour, exampleSamples, 10*time.Minute),
-		Models:          []audit.Model{{Name: "nano", Profile: fixedProfile()}},
+		Models:          []wire.Model{{Name: "nano", Profile: fixedProfile()}},
 	}
 	t.Policy.VolumeRequests, t.Policy.VolumeBytes = 144e6, 150e9
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
-		n := audit.Node{Name: name, Role: audit.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
-		if n.Role == audit.Tap {
+		n := wire.Node{Name: name, Role: wire.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
+		if n.Role == wire.Tap {
 			n.Public, n.Gateways = "https://link-0.example:443", []string{"gateway-0"}
 		}
 		t.Nodes = append(t.Nodes, n)
 	}
-	return must(audit.NewAccord(t))
+	return must(wire.NewAccord(t))
 }
 
 // An epoch is the worked example: one lane, with the two frames of exchanges_test.go.
 type epoch struct {
-	accord   *audit.Accord
-	bundle   audit.Bundle
-	records  []audit.Record
-	receipts []audit.Receipt
-	texts    []audit.Hash
+	accord   *wire.Accord
+	bundle   evidence.Bundle
+	records  []wire.Record
+	receipts []wire.Receipt
+	texts    []wire.Hash
 	served   []link.Opening // each exchange, as far as it went, with no leaves
 	opened   []recordOpening
 	openings []*link.JointOpening // of the exchanges that were drawn
 	vectors  object
 }
 
-func (e *epoch) sign(s audit.Statement, name string) {
-	audit.Sign(e.accord, s, name, secrets(name).SigningKey())
+func (e *epoch) sign(s wire.Statement, name string) {
+	wire.Sign(e.accord, s, name, secrets(name).SigningKey())
 }
 
 // workedExample builds the worked example, and its vectors, step by step.
@@ -112,28 +114,28 @@ func workedExample() *epoch {
 func (e *epoch) lose() {
 	terms := e.accord.Terms
 	terms.Nonce = fixed("successor's nonce")
-	successor := must(audit.NewAccord(terms))
-	l := &audit.Loss{Predecessor: e.accord.ID(), Epoch: 1, Root: e.bundle.Published.Seal.Root()}
+	successor := must(wire.NewAccord(terms))
+	l := &wire.Loss{Predecessor: e.accord.ID(), Epoch: 1, Root: e.bundle.Published.Seal.Root()}
 	l.Office, l.Operator = l.Sign(successor, secrets("office-0").SigningKey()), l.Sign(successor, secrets("operator").SigningKey())
 	must(successor.WithLoss(l))
 	e.vectors["successor"] = object{"nonce": terms.Nonce, "id": successor.ID(), "loss_toml": string(must(toml.Marshal(l)))}
 }
 
-func laneTree(records []audit.Record) audit.Tree {
-	var leaves []audit.Hash
+func laneTree(records []wire.Record) wire.Tree {
+	var leaves []wire.Hash
 	for _, r := range records {
-		leaves = append(leaves, audit.LeafHash(r.Append(nil)))
+		leaves = append(leaves, wire.LeafHash(r.Append(nil)))
 	}
-	return audit.NewTree(leaves)
+	return wire.NewTree(leaves)
 }
 
 // seal signs the lane's head, seals it as epoch 1, and has two replicas cosign the root.
-func (e *epoch) seal(records []audit.Record) {
+func (e *epoch) seal(records []wire.Record) {
 	counters := e.counters(records)
-	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
+	head := wire.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
-	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixMilli: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
+	p.Seal = wire.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixMilli: 1_800_000_000, Cut: []wire.Entry{{Head: head}}}
 	nodetest.Justify(e.accord, &p.Seal, nil, e.sign)
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {
@@ -141,19 +143,19 @@ func (e *epoch) seal(records []audit.Record) {
 		e.sign(&co, name)
 		p.Cosignatures = append(p.Cosignatures, co)
 	}
-	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(audit.Marshal(&head)), hex.EncodeToString(audit.Marshal(&p.Seal))
-	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(audit.Checkpoint(p, e.accord)))
+	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(wire.Marshal(&head)), hex.EncodeToString(wire.Marshal(&p.Seal))
+	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(evidence.Checkpoint(p, e.accord)))
 	var log []object // of this epoch and seven empty ones
 	for seal := &p.Seal; seal.Epoch <= 8; seal = seal.Next() {
-		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]audit.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
+		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]wire.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
 	}
 	e.vectors["epoch_log"] = log
 }
 
 // judge draws the samples, gives each a proof, a reveal and two votes, and signs the bundle.
-func (e *epoch) judge(records []audit.Record) {
+func (e *epoch) judge(records []wire.Record) {
 	b := &e.bundle
-	b.Draw = *must(audit.NewDraw(e.accord, &b.Published.Seal, drawSecret("draw"), drawSecret("checkers-draw")))
+	b.Draw = *must(evidence.NewDraw(e.accord, &b.Published.Seal, drawSecret("draw"), drawSecret("checkers-draw")))
 	b.Draw.At, b.Draw.Due = time.Hour, 70*time.Minute
 	e.sign(&b.Draw, "replica-0")
 	var samples []object
@@ -162,15 +164,15 @@ func (e *epoch) judge(records []audit.Record) {
 		for !s.Holds(&records[index]) {
 			index++
 		}
-		ch := audit.Challenge{
-			Proof:  audit.Proof{Index: uint64(index), Record: records[index], Path: laneTree(records).AppendPath(nil, index)},
-			Reveal: &audit.Reveal{Epoch: 1, Index: s.Index, Blob: fixed(fmt.Sprint("blob ", s.Index))},
+		ch := evidence.Challenge{
+			Proof:  wire.Proof{Index: uint64(index), Record: records[index], Path: laneTree(records).AppendPath(nil, index)},
+			Reveal: &wire.Reveal{Epoch: 1, Index: s.Index, Blob: fixed(fmt.Sprint("blob ", s.Index))},
 		}
 		e.sign(ch.Reveal, "tap-0")
 		for _, name := range []string{"checker-0", "checker-1"} {
-			v := audit.Vote{Epoch: 1, Index: s.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
+			v := evidence.Vote{Epoch: 1, Index: s.Index, Blob: ch.Reveal.Blob, Reason: evidence.Replayed}
 			v.Model = uint16(1 - s.Index%2) // so that there are votes with a model and without
-			v.Tags = (&audit.Trace{Salt: audit.Salt(fixed("salt")), State: fixed("trace")}).Tags(e.accord, 1, s.Index, name)
+			v.Tags = (&evidence.Trace{Salt: wire.Salt(fixed("salt")), State: fixed("trace")}).Tags(e.accord, 1, s.Index, name)
 			e.sign(&v, name)
 			ch.Votes = append(ch.Votes, v)
 		}
@@ -178,8 +180,8 @@ func (e *epoch) judge(records []audit.Record) {
 		samples = append(samples, object{"by": s.By.String(), "lane": s.Lane.String(), "position": s.Position, "record": index})
 	}
 	e.sign(b, "replica-1")
-	e.vectors["draw"], e.vectors["seed"] = hex.EncodeToString(audit.Marshal(&b.Draw)), hex.EncodeToString(must(b.Draw.Seed(e.accord)))
-	e.vectors["samples"], e.vectors["bundle"] = samples, hex.EncodeToString(audit.Marshal(b))
+	e.vectors["draw"], e.vectors["seed"] = hex.EncodeToString(wire.Marshal(&b.Draw)), hex.EncodeToString(must(b.Draw.Seed(e.accord)))
+	e.vectors["samples"], e.vectors["bundle"] = samples, hex.EncodeToString(wire.Marshal(b))
 }
 
 // open makes one opening of each exchange that was drawn, for all its samples.
@@ -187,7 +189,7 @@ func (e *epoch) open() {
 	var vectors []object
 	for i, served := range e.served {
 		var samples []uint32
-		openings, opened := map[uint32]*link.Opening{}, map[audit.Record]bool{}
+		openings, opened := map[uint32]*link.Opening{}, map[wire.Record]bool{}
 		for _, s := range must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal)) {
 			proof := e.bundle.Challenges[s.Index].Proof
 			o := e.opening(served.Exchange.Number, proof.Index)
@@ -211,32 +213,32 @@ func (e *epoch) open() {
 // observe adds a replica's watch and a checker's probe report.
 func (e *epoch) observe() {
 	start := time.Unix(1_799_996_400, 0)
-	watch := &audit.Watch{Epoch: 1, From: time.Second, To: 20 * time.Second, Length: 21 * time.Second, Start: start, End: start.Add(21 * time.Second), Silent: []string{"tap-0"}, Heard: []string{"tap-0"}}
-	report := &audit.ProbeReport{
-		Epoch: 1, Run: 7, Version: 120, Delivered: 55, Links: []audit.LinkProbes{{Sent: 60, Receipted: 50}},
-		Failures: []audit.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
+	watch := &evidence.Watch{Epoch: 1, From: time.Second, To: 20 * time.Second, Length: 21 * time.Second, Start: start, End: start.Add(21 * time.Second), Silent: []string{"tap-0"}, Heard: []string{"tap-0"}}
+	report := &evidence.ProbeReport{
+		Epoch: 1, Run: 7, Version: 120, Delivered: 55, Links: []evidence.LinkProbes{{Sent: 60, Receipted: 50}},
+		Failures: []evidence.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
 	}
 	e.sign(watch, "replica-0")
 	e.sign(report, "checker-0")
-	e.vectors["watch"], e.vectors["probe_report"] = hex.EncodeToString(audit.Marshal(watch)), hex.EncodeToString(audit.Marshal(report))
+	e.vectors["watch"], e.vectors["probe_report"] = hex.EncodeToString(wire.Marshal(watch)), hex.EncodeToString(wire.Marshal(report))
 }
 
 // find adds findings, by cause: one that three replicas measured, one of dissent, and those of a seal that is over its budgets.
 func (e *epoch) find() {
-	var facts []audit.Fact
+	var facts []wire.Fact
 	for i, seconds := range []int64{7, 3600, 6} {
-		topic := audit.Topic{Cause: audit.TapReturned, Subject: "tap-0", Number: 1}
-		m := &audit.Measurement{Topic: topic, Epoch: 1, Time: time.Unix(1_799_996_400-seconds, 0), Length: time.Duration(seconds) * time.Second, Count: 2}
+		topic := evidence.Topic{Cause: evidence.TapReturned, Subject: "tap-0", Number: 1}
+		m := &evidence.Measurement{Topic: topic, Epoch: 1, Time: time.Unix(1_799_996_400-seconds, 0), Length: time.Duration(seconds) * time.Second, Count: 2}
 		e.sign(m, fmt.Sprint("replica-", i))
 		facts = append(facts, m)
 	}
-	votes := []audit.Vote{{Epoch: 1, Reason: audit.Replayed}, {Epoch: 1, Reason: audit.TextDiffers}, {Epoch: 1, Reason: audit.Replayed}}
+	votes := []evidence.Vote{{Epoch: 1, Reason: evidence.Replayed}, {Epoch: 1, Reason: evidence.TextDiffers}, {Epoch: 1, Reason: evidence.Replayed}}
 	for i := range votes {
 		e.sign(&votes[i], fmt.Sprint("checker-", i))
 	}
-	outvoted := audit.Bundle{Published: e.bundle.Published, Challenges: []audit.Challenge{{Votes: votes}}}
+	outvoted := evidence.Bundle{Published: e.bundle.Published, Challenges: []evidence.Challenge{{Votes: votes}}}
 
-	over := audit.Published{Seal: e.bundle.Published.Seal}
+	over := wire.Published{Seal: e.bundle.Published.Seal}
 	over.Seal.Cut = slices.Clone(over.Seal.Cut)
 	head := &over.Seal.Cut[0].Head
 	head.Counters.Unserved, head.Counters.AbortedBytes = time.Hour, 1<<40
@@ -249,7 +251,7 @@ func (e *epoch) find() {
 	}
 
 	vectors := object{}
-	for _, f := range audit.Findings(audit.Incidents{}.With(facts...), []*audit.Summary{{Findings: outvoted.Findings(e.accord)}, {Findings: audit.BudgetFindings(&over, e.accord, nil)}}) {
+	for _, f := range evidence.Findings(evidence.Incidents{}.With(facts...), []*evidence.Summary{{Findings: outvoted.Findings(e.accord)}, {Findings: evidence.BudgetFindings(&over, e.accord, nil)}}) {
 		vectors[f.Cause.String()] = hex.EncodeToString(must(f, f.Verify(e.accord)).Marshal())
 	}
 	e.vectors["findings"] = vectors
@@ -258,29 +260,29 @@ func (e *epoch) find() {
 // forgeries are bundles that a replica has signed, but that must not verify.
 var forgeries = []struct {
 	name, fails string
-	forge       func(*epoch, *audit.Bundle)
+	forge       func(*epoch, *evidence.Bundle)
 }{
-	{"one cosignature twice", "cosigned by 1", func(_ *epoch, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }},
-	{"a changed VRF proof", "no valid proof", func(e *epoch, b *audit.Bundle) { b.Draw.Office[40] ^= 1; e.sign(&b.Draw, "replica-0") }},
-	{"the office's proof in place of the checkers'", "no valid proof by the checkers", func(e *epoch, b *audit.Bundle) { b.Draw.Checkers = b.Draw.Office; e.sign(&b.Draw, "replica-0") }},
-	{"a dropped challenge", "has 5 challenges", func(_ *epoch, b *audit.Bundle) { b.Challenges = b.Challenges[:exampleSamples-1] }},
-	{"another record", "not the one that was drawn", func(_ *epoch, b *audit.Bundle) { b.Challenges[0].Proof = b.Challenges[1].Proof }},
-	{"one vote", "no two votes agree", func(_ *epoch, b *audit.Bundle) { b.Challenges[2].Votes = b.Challenges[2].Votes[:1] }},
-	{"a vote by the office", "as [checker]", func(e *epoch, b *audit.Bundle) { e.sign(&b.Challenges[0].Votes[1], "office-0") }},
-	{"more cosignatures than replicas", "more cosignatures", func(_ *epoch, b *audit.Bundle) {
+	{"one cosignature twice", "cosigned by 1", func(_ *epoch, b *evidence.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }},
+	{"a changed VRF proof", "no valid proof", func(e *epoch, b *evidence.Bundle) { b.Draw.Office[40] ^= 1; e.sign(&b.Draw, "replica-0") }},
+	{"the office's proof in place of the checkers'", "no valid proof by the checkers", func(e *epoch, b *evidence.Bundle) { b.Draw.Checkers = b.Draw.Office; e.sign(&b.Draw, "replica-0") }},
+	{"a dropped challenge", "has 5 challenges", func(_ *epoch, b *evidence.Bundle) { b.Challenges = b.Challenges[:exampleSamples-1] }},
+	{"another record", "not the one that was drawn", func(_ *epoch, b *evidence.Bundle) { b.Challenges[0].Proof = b.Challenges[1].Proof }},
+	{"one vote", "no two votes agree", func(_ *epoch, b *evidence.Bundle) { b.Challenges[2].Votes = b.Challenges[2].Votes[:1] }},
+	{"a vote by the office", "as [checker]", func(e *epoch, b *evidence.Bundle) { e.sign(&b.Challenges[0].Votes[1], "office-0") }},
+	{"more cosignatures than replicas", "more cosignatures", func(_ *epoch, b *evidence.Bundle) {
 		b.Published.Cosignatures = slices.Repeat(b.Published.Cosignatures, 2)
 	}},
-	{"one amendment twice", "does not follow amendment 1", func(e *epoch, b *audit.Bundle) {
-		m := audit.Amendment{Number: 1, From: 1000, Terms: e.accord.Terms}
+	{"one amendment twice", "does not follow amendment 1", func(e *epoch, b *evidence.Bundle) {
+		m := wire.Amendment{Number: 1, From: 1000, Terms: e.accord.Terms}
 		m.Agree(e.accord, secrets("operator").SigningKey())
 		e.sign(&m, "office-0")
-		b.Amendments = []audit.Amendment{m, m}
+		b.Amendments = []wire.Amendment{m, m}
 	}},
 }
 
-func verify(a *audit.Accord, data []byte) error {
-	var b audit.Bundle
-	if err := audit.Unmarshal(data, &b); err != nil {
+func verify(a *wire.Accord, data []byte) error {
+	var b evidence.Bundle
+	if err := wire.Unmarshal(data, &b); err != nil {
 		return err
 	}
 	return b.Verify(a)
@@ -290,7 +292,7 @@ func verify(a *audit.Accord, data []byte) error {
 // vectors, the forged bundles included, and compares them with docs/spec/vectors.json byte for byte.
 func TestVectorsAreCurrent(t *testing.T) {
 	e := workedExample()
-	if err := verify(e.accord, audit.Marshal(&e.bundle)); err != nil {
+	if err := verify(e.accord, wire.Marshal(&e.bundle)); err != nil {
 		t.Fatal(err)
 	}
 	var invalid []object
@@ -298,10 +300,10 @@ func TestVectorsAreCurrent(t *testing.T) {
 		b := &workedExample().bundle
 		f.forge(e, b)
 		e.sign(b, "replica-1")
-		if err := verify(e.accord, audit.Marshal(b)); err == nil || !strings.Contains(err.Error(), f.fails) {
+		if err := verify(e.accord, wire.Marshal(b)); err == nil || !strings.Contains(err.Error(), f.fails) {
 			t.Errorf("%s: got %v, want an error with %q", f.name, err, f.fails)
 		}
-		invalid = append(invalid, object{"why": f.name, "fails": f.fails, "bundle": hex.EncodeToString(audit.Marshal(b))})
+		invalid = append(invalid, object{"why": f.name, "fails": f.fails, "bundle": hex.EncodeToString(wire.Marshal(b))})
 	}
 	e.vectors["invalid"] = append(invalid, e.oldBundle(t))
 	e.vectors["invalid_large_seal"] = e.largeSeal(t)
@@ -322,7 +324,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 
 func TestNoByteOfABundleCanChange(t *testing.T) {
 	e := workedExample()
-	data := audit.Marshal(&e.bundle)
+	data := wire.Marshal(&e.bundle)
 	for i := 0; i < len(data); i += longtest.Pick(7, 1) {
 		data[i] ^= 1 << (i % 8)
 		if verify(e.accord, data) == nil {
@@ -335,8 +337,8 @@ func TestNoByteOfABundleCanChange(t *testing.T) {
 func TestNoCharacterOfAReceiptCanChange(t *testing.T) {
 	e := workedExample()
 	valid := func(line []byte, served *link.Opening) bool {
-		r, err := audit.ParseReceipt(string(line))
-		return err == nil && r.Release.Verify(e.accord) == nil && audit.CheckReceipt(r, link.TextHash(e.accord, r, &served.Exchange.Request, served.Answer.Text)) == nil
+		r, err := evidence.ParseReceipt(string(line))
+		return err == nil && r.Release.Verify(e.accord) == nil && evidence.CheckReceipt(r, link.TextHash(e.accord, r, &served.Exchange.Request, served.Answer.Text)) == nil
 	}
 	line := e.receipts[2].Append(nil)
 	if !valid(line, &e.served[2]) || valid(line, &e.served[3]) {

@@ -102,7 +102,7 @@ func lockFile(name string) (*os.File, error) {
 // result once a file in them has changed.
 func noteSources() {
 	_, file, _, _ := runtime.Caller(0)
-	for _, dir := range []string{"audit", "cmd", "core", "idle", "internal", "lab", "proto", "receipt"} {
+	for _, dir := range []string{"cmd", "core", "evidence", "idle", "inference", "internal", "lab", "proto", "receipt", "standing"} {
 		filepath.WalkDir(filepath.Join(file, "../../..", dir), func(string, os.DirEntry, error) error { return nil })
 	}
 }

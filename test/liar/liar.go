@@ -23,15 +23,16 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A Liar falsifies one node's messages. It is safe for concurrent use. Given the same messages in the same order, one seed
 // gives the same lies.
 type Liar struct {
-	accord *audit.Accord
-	sign   func(audit.Statement)
+	accord *wire.Accord
+	sign   func(wire.Statement)
 	seed   uint64
 
 	mu     sync.Mutex
@@ -42,7 +43,7 @@ type Liar struct {
 }
 
 // New returns a liar for one node of an accord, which signs with the given function.
-func New(a *audit.Accord, sign func(audit.Statement), seed uint64) *Liar {
+func New(a *wire.Accord, sign func(wire.Statement), seed uint64) *Liar {
 	return &Liar{accord: a, sign: sign, seed: seed, rng: rand.New(rand.NewPCG(seed, 9)), memory: map[any][]any{}, told: map[string]int{}}
 }
 
@@ -66,12 +67,12 @@ var Changes = []Tactic{Replay, Corrupt, Omit, Forge, Equivocate, Invent}
 var nested = map[protoreflect.FullName]proto.Message{"tapseal.raftkv.Message.data": new(raftpb.Message), "raftpb.Entry.Data": new(raftkvpb.Command)}
 
 // parseStatement returns the statement that data encodes, or nil.
-func parseStatement(data []byte) audit.Statement {
-	if f, err := audit.ParseFact(data); err == nil {
+func parseStatement(data []byte) wire.Statement {
+	if f, err := evidence.ParseFact(data); err == nil {
 		return f
 	}
-	for _, s := range []audit.Statement{new(audit.Head), new(audit.HeadReport), new(audit.Release), new(audit.Bundle)} {
-		if audit.Unmarshal(data, s) == nil {
+	for _, s := range []wire.Statement{new(wire.Head), new(wire.HeadReport), new(wire.Release), new(evidence.Bundle)} {
+		if wire.Unmarshal(data, s) == nil {
 			return s
 		}
 	}
@@ -134,7 +135,7 @@ func (l *Liar) Change(m proto.Message, to string, tactic Tactic) proto.Message {
 			unsigned := data[:max(0, len(data)-ed25519.SignatureSize)] // Keys are not seeded.
 			rng := rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(slices.Clip(unsigned), l.seed, to))))
 			if s := parseStatement(data); s != nil && rng.IntN(3) > 0 {
-				if f, ok := s.(*audit.Certificate); ok && rng.IntN(4) > 0 {
+				if f, ok := s.(*evidence.Certificate); ok && rng.IntN(4) > 0 {
 					f.Value = l.forgeValue(rng, f.Value)
 				} else {
 					l.alter(rng, reflect.ValueOf(s).Elem())
@@ -156,9 +157,9 @@ func (l *Liar) forgeValue(rng *rand.Rand, value []byte) []byte {
 		l.alter(rng, reflect.ValueOf(s).Elem())
 		return l.encode(s, value)
 	}
-	if batch, err := audit.ParseBatch(value); err == nil && len(batch) > 0 {
+	if batch, err := evidence.ParseBatch(value); err == nil && len(batch) > 0 {
 		r := &batch[rng.IntN(len(batch))]
-		if audit.Unmarshal(l.forgeValue(rng, audit.Marshal(r)), r) == nil {
+		if wire.Unmarshal(l.forgeValue(rng, wire.Marshal(r)), r) == nil {
 			return batch.Marshal()
 		}
 	} else if len(value) > 0 {
@@ -223,11 +224,11 @@ func (l *Liar) invent(m protoreflect.Message) {
 	facts := m.Descriptor().Fields().ByName("facts")
 	for range l.rng.IntN(4) {
 		epoch := 1 + l.rng.Uint64N(4)
-		topic := audit.Topic{Cause: audit.Cause(l.rng.IntN(int(audit.TapRetired) + 1)), Subject: l.someName(l.rng), Number: epoch}
-		lie := &audit.Measurement{Topic: topic, Epoch: epoch, Time: time.Unix(1e9, 0), Length: time.Hour, Count: 1000}
+		topic := evidence.Topic{Cause: evidence.Cause(l.rng.IntN(int(evidence.TapRetired) + 1)), Subject: l.someName(l.rng), Number: epoch}
+		lie := &evidence.Measurement{Topic: topic, Epoch: epoch, Time: time.Unix(1e9, 0), Length: time.Hour, Count: 1000}
 		l.sign(lie)
 		if facts != nil && facts.IsList() && lie.Verify(l.accord) == nil {
-			m.Mutable(facts).List().Append(protoreflect.ValueOfBytes(audit.Marshal(lie)))
+			m.Mutable(facts).List().Append(protoreflect.ValueOfBytes(wire.Marshal(lie)))
 		}
 	}
 }
@@ -339,7 +340,7 @@ func parts(v reflect.Value) (all []reflect.Value) {
 		}
 	case reflect.Struct:
 		for i := range v.NumField() {
-			if field := v.Field(i); field.CanSet() && field.Type() != reflect.TypeFor[audit.Signed]() {
+			if field := v.Field(i); field.CanSet() && field.Type() != reflect.TypeFor[wire.Signed]() {
 				all = append(all, field)
 			}
 		}
@@ -382,9 +383,9 @@ func (l *Liar) alter(rng *rand.Rand, v reflect.Value) {
 	case v.Kind() == reflect.Array && v.Len() > 0:
 		l.alter(rng, v.Index(rng.IntN(v.Len())))
 	}
-	s, isStatement := v.Addr().Interface().(audit.Statement)
+	s, isStatement := v.Addr().Interface().(wire.Statement)
 	if isStatement && rng.IntN(6) == 0 { // a true statement, in the wrong place
-		_ = audit.Unmarshal(recall[[]byte](l, rng, reflect.TypeOf(s), nil), s)
+		_ = wire.Unmarshal(recall[[]byte](l, rng, reflect.TypeOf(s), nil), s)
 	} else if isStatement {
 		l.trySigning(s)
 	}
@@ -400,24 +401,24 @@ func otherNumber(rng *rand.Rand, n int64) int64 {
 }
 
 // trySigning signs a statement, unless it has been changed into something that has no encoding.
-func (l *Liar) trySigning(s audit.Statement) {
+func (l *Liar) trySigning(s wire.Statement) {
 	defer func() { _ = recover() }()
-	if _, isIncident := s.(*audit.Incident); !isIncident { // Only its parts have signatures.
+	if _, isIncident := s.(*evidence.Incident); !isIncident { // Only its parts have signatures.
 		l.sign(s)
 	}
 }
 
 // encode returns the encoding of a statement that has been changed, or the original if it now has none. One that does not bear
 // the signature that it needs gets the liar's.
-func (l *Liar) encode(s audit.Statement, original []byte) (data []byte) {
+func (l *Liar) encode(s wire.Statement, original []byte) (data []byte) {
 	defer func() {
 		if recover() != nil {
 			data = original
 		}
 	}()
-	data = audit.Marshal(s)
+	data = wire.Marshal(s)
 	if !slices.Equal(data, original) && bytes.HasSuffix(original, data[len(data)-ed25519.SignatureSize:]) {
 		l.trySigning(s)
 	}
-	return audit.Marshal(s)
+	return wire.Marshal(s)
 }

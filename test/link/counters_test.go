@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -54,12 +54,12 @@ func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
 		_, first := r.ask(true)
 		r.capacity.Store(0)
 		_ = first.conn.send(nil)
-		first.answer("heard", audit.Open)
-		r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 })
+		first.answer("heard", wire.Open)
+		r.sealedHead(func(c wire.Counters) bool { return c.Bytes > 0 })
 		r.ask(true)
 		r.flood(refusals)
-		full := r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByInput] >= refusals }).Counters
-		if full.TurnedAway[audit.ByInput] != refusals {
+		full := r.sealedHead(func(c wire.Counters) bool { return c.TurnedAway[wire.ByInput] >= refusals }).Counters
+		if full.TurnedAway[wire.ByInput] != refusals {
 			t.Errorf("after %d refusals by a full gateway, the counters are %+v", refusals, full)
 		}
 
@@ -67,8 +67,8 @@ func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
 		_ = first.conn.send([]byte("not a frame"))
 		r.sealedCounters(3)
 		r.flood(refusals)
-		head := r.sealedHead(func(c audit.Counters) bool {
-			return c.TurnedAway[audit.ByOperator] >= full.TurnedAway[audit.ByOperator]+refusals
+		head := r.sealedHead(func(c wire.Counters) bool {
+			return c.TurnedAway[wire.ByOperator] >= full.TurnedAway[wire.ByOperator]+refusals
 		})
 		elapsed := time.Since(began)
 		if got := head.Counters.Unserved; got <= full.Unserved || got > elapsed {
@@ -89,13 +89,13 @@ func TestAFloodOnAFullGatewayIsNotTheOperatorsEvenWhileItRefuses(t *testing.T) {
 		r.ask(true)
 		_, x := r.ask(true)
 		r.refusing.Store(true)
-		x.answer("heard", audit.Open)
-		before := r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 }).Counters.TurnedAway
+		x.answer("heard", wire.Open)
+		before := r.sealedHead(func(c wire.Counters) bool { return c.Bytes > 0 }).Counters.TurnedAway
 		r.flood(refusals)
-		got := r.sealedHead(func(c audit.Counters) bool {
-			return c.TurnedAway[audit.ByInput]+c.TurnedAway[audit.ByOperator] >= before[audit.ByInput]+before[audit.ByOperator]+refusals
+		got := r.sealedHead(func(c wire.Counters) bool {
+			return c.TurnedAway[wire.ByInput]+c.TurnedAway[wire.ByOperator] >= before[wire.ByInput]+before[wire.ByOperator]+refusals
 		}).Counters.TurnedAway
-		if got[audit.ByOperator] != before[audit.ByOperator] {
+		if got[wire.ByOperator] != before[wire.ByOperator] {
 			t.Errorf("the refusals went from %v to %v", before, got)
 		}
 	})
@@ -106,20 +106,20 @@ func TestAFloodOnAFullGatewayIsNotTheOperatorsEvenWhileItRefuses(t *testing.T) {
 func TestAStreamThatGoesSilentIsCountedAndAccusesNobody(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const maxAge = 2 * time.Second
-		r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = maxAge })
+		r := newRig(t, func(terms *wire.Terms) { terms.Policy.MaxAge.Duration = maxAge })
 		c, x := r.ask(true)
-		x.answer("begun", audit.Open)
+		x.answer("begun", wire.Open)
 		c.await(t, "begun")
 		<-r.cancelled
-		x.answer("", audit.Cancelled)
+		x.answer("", wire.Cancelled)
 		if _, body := c.rest(); !strings.Contains(body, `"over_age"`) {
 			t.Fatalf("the stream ended with %q", body)
 		}
 		_, queued := r.ask(true)
 		<-r.cancelled
-		queued.answer("", audit.Cancelled)
+		queued.answer("", wire.Cancelled)
 		got := r.sealedCounters(2)
-		if got.CutShort != [audit.Parties]uint64{audit.ByTap: 1} || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != 2 {
+		if got.CutShort != [wire.Parties]uint64{wire.ByTap: 1} || got.Refused != [wire.Parties]uint64{wire.ByTap: 1} || got.OverAge != 2 {
 			t.Errorf("counters %+v", got)
 		}
 	})
@@ -129,15 +129,15 @@ func TestAStreamThatGoesSilentIsCountedAndAccusesNobody(t *testing.T) {
 func TestOnlyReleasedTextIsDelivered(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		text := strings.Repeat("x", 2*audit.DeliveredUnit)
+		text := strings.Repeat("x", 2*wire.DeliveredUnit)
 		c, x := r.askFor(len(text), false)
 		c.hangUp()
 		<-r.cancelled
-		x.answer(text, audit.Stop)
+		x.answer(text, wire.Stop)
 		c, x = r.askFor(len(text), false)
-		x.answer(text, audit.Stop)
+		x.answer(text, wire.Stop)
 		c.rest()
-		if got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 && c.Delivered > 0 }).Counters; got.Delivered != 2*audit.DeliveredUnit {
+		if got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 2 && c.Delivered > 0 }).Counters; got.Delivered != 2*wire.DeliveredUnit {
 			t.Errorf("counters %+v", got)
 		}
 	})

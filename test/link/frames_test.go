@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -26,11 +26,11 @@ func TestAGatewayCannotSendFramesFasterThanTheStatedRate(t *testing.T) {
 
 		began := time.Now()
 		for range link.FrameBurst + link.FrameRate*int(excess.Seconds()) {
-			p := x.piece("x", audit.Open)
+			p := x.piece("x", wire.Open)
 			p.Metadata = nil
 			_ = x.conn.send(x.conn.frame(p))
 		}
-		last.answer("done", audit.Stop)
+		last.answer("done", wire.Stop)
 		if resp, body := c.rest(); resp.StatusCode != http.StatusOK || time.Since(began) < excess {
 			t.Errorf("the frame after all those took %v, and gave %s, %s", time.Since(began), resp.Status, body)
 		}
@@ -47,21 +47,21 @@ func TestTheOrderOfAFramesExchangeRecordsIsTheTaps(t *testing.T) {
 		}
 		var pieces []link.Piece
 		for _, i := range []int{2, 0, 3, 1} {
-			pieces = append(pieces, xs[i].piece("x", audit.Stop))
+			pieces = append(pieces, xs[i].piece("x", wire.Stop))
 		}
 		_ = xs[0].conn.send(xs[0].conn.frame(pieces...))
-		head := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 4 })
+		head := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 4 })
 
 		var numbers []uint64
 		replica := lanepb.NewLanesClient(r.nodes["replica-1"].RPC.Dial("replica-0"))
 		for k := range head.Counters.Exchanges {
-			question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(&head), By: lanepb.Prove_EXCHANGE, K: k}}}
+			question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: wire.Marshal(&head), By: lanepb.Prove_EXCHANGE, K: k}}}
 			nodetest.Eventually(t, "a record", func() bool {
 				answer, err := replica.Ask(t.Context(), question)
 				if err != nil || len(answer.Ranges) != 1 {
 					return false
 				}
-				record, err := audit.ParseRecord(answer.Ranges[0].Records)
+				record, err := wire.ParseRecord(answer.Ranges[0].Records)
 				numbers = append(numbers, record.Number)
 				return err == nil
 			})

@@ -18,12 +18,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/tap"
@@ -39,7 +39,7 @@ import (
 const timeout = time.Minute
 
 // requestSize is what the tap counts for each request that [rig.ask] sends.
-var requestSize = uint64(audit.Padded(uint32(len(link.UserPrompt("hi")))))
+var requestSize = uint64(wire.Padded(uint32(len(link.UserPrompt("hi")))))
 
 // A rig is a tap with its replicas, all in this process. The rig also serves as the tap's gateway, and passes the
 // exchanges that the tap starts or cancels to the test.
@@ -64,7 +64,7 @@ type rig struct {
 type exchange struct {
 	*link.Exchange
 	conn    *conn
-	profile *audit.Hash // for its next piece with output: zero after the first
+	profile *wire.Hash // for its next piece with output: zero after the first
 }
 
 // A conn is the gateway's end of one connection from the tap.
@@ -88,16 +88,16 @@ func (c *conn) frame(pieces ...link.Piece) []byte {
 }
 
 // piece makes a piece of the exchange's answer, with one token for each character.
-func (x exchange) piece(text string, finish audit.FinishReason) link.Piece {
+func (x exchange) piece(text string, finish wire.FinishReason) link.Piece {
 	p := link.Piece{Exchange: x.Number, Text: []byte(text), Metadata: make([]byte, len(text)), Finish: finish}
 	if p.Size() > 0 {
-		p.Profile, *x.profile = *x.profile, audit.Hash{}
+		p.Profile, *x.profile = *x.profile, wire.Hash{}
 	}
 	return p
 }
 
 // answer sends a frame that holds one piece.
-func (x exchange) answer(text string, finish audit.FinishReason) {
+func (x exchange) answer(text string, finish wire.FinishReason) {
 	_ = x.conn.send(x.conn.frame(x.piece(text, finish)))
 }
 
@@ -139,19 +139,19 @@ func pass[T any](ctx context.Context, to chan<- T, value T) {
 	}
 }
 
-func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
+func newRig(t *testing.T, edits ...func(*wire.Terms)) *rig {
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
 	r.seeds = make(chan exchange, 1024)
 	r.http = &http.Client{Transport: &http.Transport{DialContext: rpc.DialFunc(r.Machine("client"))}}
 	r.capacity.Store(100)
-	for _, name := range r.Accord.Names(audit.Replica) {
+	for _, name := range r.Accord.Names(wire.Replica) {
 		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
 		}
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
 	}
 	r.run("gateway-0", func(ctx context.Context, self *node.Self) error {
-		srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
 		linkpb.RegisterLinkServer(srv, r)
 		return self.RPC.Serve(ctx, srv)
 	})
@@ -164,10 +164,10 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 
 // attest has every checker say that it can replay the models, as no checker runs in these tests.
 func (r *rig) attest() {
-	for _, name := range r.Accord.Names(audit.Checker) {
+	for _, name := range r.Accord.Names(wire.Checker) {
 		client := ledger.New(r.Self(name))
 		for profile := range r.Accord.Profiles() {
-			attestation := &audit.Attestation{Profile: profile, Version: 1, Able: true}
+			attestation := &wire.Attestation{Profile: profile, Version: 1, Able: true}
 			r.Sign(attestation, name)
 			nodetest.Eventually(r.t, "the attestation of "+name, func() bool {
 				results, err := client.Submit(r.t.Context(), attestation)
@@ -256,19 +256,19 @@ func (c *client) await(t *testing.T, text string) {
 
 // sealedCounters waits for a published seal in which the given number of exchanges have finished, and returns the
 // lane's counters in that seal.
-func (r *rig) sealedCounters(finished uint64) audit.Counters {
+func (r *rig) sealedCounters(finished uint64) wire.Counters {
 	r.t.Helper()
-	return r.sealedHead(func(c audit.Counters) bool { return c.Oldest > finished }).Counters
+	return r.sealedHead(func(c wire.Counters) bool { return c.Oldest > finished }).Counters
 }
 
 // sealedHead returns the lane's head in the first published seal whose counters are as wanted.
-func (r *rig) sealedHead(wanted func(audit.Counters) bool) audit.Head {
+func (r *rig) sealedHead(wanted func(wire.Counters) bool) wire.Head {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
 	c := ledger.New(r.Self("office-0"))
 	for epoch := uint64(1); ; epoch++ {
-		if _, err := c.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }); err != nil {
+		if _, err := c.Await(ctx, func(s quorum.Status) bool { return s.Published >= epoch }); err != nil {
 			r.t.Fatal(err)
 		}
 		p, err := c.Seal(ctx, epoch)
@@ -289,31 +289,31 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 		// with returns a breach that is a whole unstreamed answer, valid until it is edited.
 		with := func(edit func(*link.Piece)) func(_, x exchange) link.Piece {
 			return func(_, x exchange) link.Piece {
-				p := x.piece("x", audit.Stop)
+				p := x.piece("x", wire.Stop)
 				edit(&p)
 				return p
 			}
 		}
 		// Each frame starts with a valid piece of the stream. The tap must reject that too, with the rest of the frame.
 		for name, breach := range map[string]func(stream, whole exchange) link.Piece{
-			"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Exchange += 100; return p },
-			"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", audit.Stop) },
-			"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", audit.Open) },
-			"too much text":      with(func(p *link.Piece) { p.Text = bytes.Repeat(p.Text, audit.MaxOutput(20)+1) }),
-			"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, audit.MaxMetadata(20, 1)+1) }),
+			"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", wire.Stop); p.Exchange += 100; return p },
+			"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", wire.Stop) },
+			"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", wire.Open) },
+			"too much text":      with(func(p *link.Piece) { p.Text = bytes.Repeat(p.Text, wire.MaxOutput(20)+1) }),
+			"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, wire.MaxMetadata(20, 1)+1) }),
 			"too many tokens":    with(func(p *link.Piece) { p.Usage.Completion = 21 }),
-			"no profile":         with(func(p *link.Piece) { p.Profile = audit.Hash{} }),
+			"no profile":         with(func(p *link.Piece) { p.Profile = wire.Hash{} }),
 			"another profile":    with(func(p *link.Piece) { p.Profile[0]++ }),
-			"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
-			"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
-			"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
-			"skips a frame":      func(_, x exchange) link.Piece { x.conn.frames++; return x.piece("x", audit.Stop) },
+			"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", wire.Stop) },
+			"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", wire.Overloaded) },
+			"blames the client":  func(_, x exchange) link.Piece { return x.piece("", wire.ClientGone) },
+			"skips a frame":      func(_, x exchange) link.Piece { x.conn.frames++; return x.piece("x", wire.Stop) },
 		} {
 			streamed, s := r.ask(true)
 			unstreamed, u := r.ask(false)
-			s.answer("before", audit.Open)
+			s.answer("before", wire.Open)
 			streamed.await(t, "before")
-			_ = s.conn.send(s.conn.frame(s.piece("LEAK", audit.Open), breach(s, u)))
+			_ = s.conn.send(s.conn.frame(s.piece("LEAK", wire.Open), breach(s, u)))
 			if _, body := streamed.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
 				t.Errorf("%s: the stream went on with %q", name, body)
 			}
@@ -321,7 +321,7 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 				t.Errorf("%s: got %s, %q", name, resp.Status, body)
 			}
 		}
-		if got := r.sealedCounters(2 * 12); got.Totals != (audit.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 12 * requestSize} {
+		if got := r.sealedCounters(2 * 12); got.Totals != (wire.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [wire.Parties]uint64{wire.ByOperator: 12 * requestSize} {
 			t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 		}
 	})
@@ -333,19 +333,19 @@ func TestACancelledExchangeIsRecordedUpToItsLastPiece(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		c, x := r.ask(true)
-		x.answer("seen", audit.Open)
+		x.answer("seen", wire.Open)
 		c.await(t, "seen")
 		c.hangUp()
 		if number := <-r.cancelled; number != x.Number {
 			t.Fatalf("cancelled exchange %d, want %d", number, x.Number)
 		}
-		x.answer("late", audit.Cancelled)
+		x.answer("late", wire.Cancelled)
 
 		c, x = r.ask(false)
 		c.hangUp()
 		<-r.cancelled
-		x.answer("", audit.Cancelled)
-		if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 2 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByClient: requestSize} {
+		x.answer("", wire.Cancelled)
+		if got := r.sealedCounters(2); got.Totals != (wire.Totals{Exchanges: 1, Bytes: 2 * 32}) || got.Unanswered != [wire.Parties]uint64{wire.ByClient: requestSize} {
 			t.Errorf("counters %+v", got)
 		}
 	})
@@ -355,12 +355,12 @@ func TestACancelledExchangeIsRecordedUpToItsLastPiece(t *testing.T) {
 // tap's doing.
 func TestAnOverAgeExchangeIsCancelled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = time.Second })
+		r := newRig(t, func(terms *wire.Terms) { terms.Policy.MaxAge.Duration = time.Second })
 		c, x := r.ask(false)
 		<-r.cancelled
-		x.answer("", audit.Cancelled)
+		x.answer("", wire.Cancelled)
 		resp, body := c.rest()
-		if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [audit.Parties]uint64{audit.ByTap: requestSize} {
+		if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [wire.Parties]uint64{wire.ByTap: requestSize} {
 			t.Errorf("got %s, %s and the counters %+v", resp.Status, body, r.sealedCounters(1))
 		}
 	})
@@ -373,15 +373,15 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 		if x.Headers[link.Authorization] != "Bearer token" {
 			t.Errorf("the gateway got the authorization %q", x.Headers[link.Authorization])
 		}
-		x.answer("yes", audit.Stop)
+		x.answer("yes", wire.Stop)
 		resp, body := c.rest()
 		if _, err := openaiclient.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
 			t.Error(err)
 		}
 
 		c, x = r.ask(true)
-		x.answer("", audit.Overloaded)
-		if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByInput] != requestSize {
+		x.answer("", wire.Overloaded)
+		if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[wire.ByInput] != requestSize {
 			t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
 		}
 	})
@@ -409,15 +409,15 @@ func TestARefusalForTheClientsAccountDoesNotCountAgainstTheOperator(t *testing.T
 func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		for _, name := range r.Accord.Names(audit.Replica) { // one that has yet to catch up is no part of a majority
+		for _, name := range r.Accord.Names(wire.Replica) { // one that has yet to catch up is no part of a majority
 			nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
 		}
 		c, x := r.ask(true)
 		r.stopReplicas[0]()
-		x.answer("two", audit.Open)
+		x.answer("two", wire.Open)
 		c.await(t, "two")
 		r.stopReplicas[1]()
-		x.answer("LEAK", audit.Open)
+		x.answer("LEAK", wire.Open)
 		if _, body := c.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
 			t.Errorf("the stream went on with %q", body)
 		}
@@ -433,11 +433,11 @@ func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		_, x := r.ask(false)
-		x.answer("yes", audit.Stop)
+		x.answer("yes", wire.Stop)
 		r.stopTap()
 
-		m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
-		m.Terms.Models = []audit.Model{nodetest.Model("other")}
+		m := &wire.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
+		m.Terms.Models = []wire.Model{nodetest.Model("other")}
 		m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
 		r.Sign(m, "office-0")
 		office := ledger.New(r.Self("office-0"))

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/tap"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -40,7 +40,7 @@ func TestASlowGatewayHasNothingRefusedUntilItIsFull(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		c, x := r.ask(true)
-		x.answer("quick", audit.Stop)
+		x.answer("quick", wire.Stop)
 		c.rest()
 		before := r.sealedCounters(1).TurnedAway
 
@@ -51,14 +51,14 @@ func TestASlowGatewayHasNothingRefusedUntilItIsFull(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		r.wantRefusedUnread()
-		waiting[0].answer("slow", audit.Stop)
-		r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 2 })
+		waiting[0].answer("slow", wire.Stop)
+		r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 2 })
 		_, x = r.ask(true)
-		x.answer("there was room again", audit.Stop)
+		x.answer("there was room again", wire.Stop)
 
 		want := before
-		want[audit.ByInput]++
-		got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 3 }).Counters.TurnedAway
+		want[wire.ByInput]++
+		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 3 }).Counters.TurnedAway
 		if got != want {
 			t.Errorf("the refusals went from %v to %v, want %v", before, got, want)
 		}
@@ -87,6 +87,6 @@ func TestALinkGetsItsRateAndTheRestIsRefusedUnread(t *testing.T) {
 		if took := time.Since(began); (took - seconds*time.Second).Abs() > time.Second/rate {
 			t.Errorf("%d requests were admitted in %v", burst+rate*seconds, took)
 		}
-		r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByClient] > 0 })
+		r.sealedHead(func(c wire.Counters) bool { return c.TurnedAway[wire.ByClient] > 0 })
 	})
 }

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -22,7 +23,7 @@ import (
 const tick = 20 * time.Millisecond
 
 // withSchedule sets a release schedule of four bytes a tick.
-func withSchedule(terms *audit.Terms) {
+func withSchedule(terms *wire.Terms) {
 	terms.Policy.Schedule = accord.DefaultSchedule(tick, 50, time.Second)
 }
 
@@ -31,8 +32,8 @@ type served struct {
 	status   int
 	body     string
 	took     time.Duration
-	receipts []*audit.Receipt // each of which has been checked
-	texts    []string         // that came with each receipt
+	receipts []*wire.Receipt // each of which has been checked
+	texts    []string        // that came with each receipt
 }
 
 // serve sends a request that asks for every receipt, and has the gateway answer it.
@@ -85,7 +86,7 @@ func (r *rig) chat(gateway func(exchange)) served {
 }
 
 // lookUp asks the replicas about a release, or complains of it.
-func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.ReleaseStatus) {
+func (r *rig) lookUp(release wire.Release, complain bool) (status ledger.ReleaseStatus) {
 	client := ledger.New(r.Self("office-0"))
 	nodetest.Eventually(r.t, "the replicas to look a release up", func() bool {
 		var err error
@@ -93,7 +94,7 @@ func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.Releas
 			status, err = client.Complain(r.t.Context(), release)
 			return err == nil
 		}
-		statuses, err := client.Releases(r.t.Context(), []audit.Release{release})
+		statuses, err := client.Releases(r.t.Context(), []wire.Release{release})
 		if err == nil {
 			status = statuses[0]
 		}
@@ -114,9 +115,9 @@ func TestUnderAScheduleClientsSeeNeitherPiecesNorFrames(t *testing.T) {
 				}
 				got := r.serve(path, fmt.Sprintf(`{"model":"nano","stream":%t,%s}`, stream, prompt), func(x exchange) {
 					for _, piece := range pieces[:len(pieces)-1] {
-						x.answer(piece, audit.Open)
+						x.answer(piece, wire.Open)
 					}
-					x.answer(pieces[len(pieces)-1], audit.Stop)
+					x.answer(pieces[len(pieces)-1], wire.Stop)
 				})
 				if !slices.Equal(got.texts, want) {
 					t.Errorf("%s, from the pieces %q: got %q", path, pieces, got.texts)
@@ -130,7 +131,7 @@ func TestUnderAScheduleClientsSeeNeitherPiecesNorFrames(t *testing.T) {
 			}
 		}
 		// The choices are signed, and the text is in the draw (P6).
-		r.sealedHead(func(c audit.Counters) bool {
+		r.sealedHead(func(c wire.Counters) bool {
 			return c.Choices.Begins >= 6 && c.Choices.OnTime >= 4*4 && c.Bytes >= 6*32
 		})
 	})
@@ -142,7 +143,7 @@ func TestUnderAScheduleAReceiptDoesNotShowWhatSharedItsFrame(t *testing.T) {
 		r := newRig(t, withSchedule)
 		got := r.chat(func(x exchange) {
 			_, y := r.ask(true)
-			_ = x.conn.send(x.conn.frame(x.piece("Hello", audit.Stop), y.piece("a", audit.Open)))
+			_ = x.conn.send(x.conn.frame(x.piece("Hello", wire.Stop), y.piece("a", wire.Open)))
 		}).receipts[0]
 		if got.Release.Pieces != 1 || got.Leaf != 0 || len(got.Path) != 1 {
 			t.Errorf("the receipt is %+v", got)
@@ -161,13 +162,13 @@ func TestUnderAScheduleErrorsAreHeldAndCounted(t *testing.T) {
 				t.Errorf("status %d after %v", got.status, got.took)
 			}
 		}
-		wantHeld(r.chat(func(x exchange) { x.answer("", audit.Unauthorized) }), http.StatusUnauthorized)
-		before := r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors > 0 }).Counters.Choices.Errors
+		wantHeld(r.chat(func(x exchange) { x.answer("", wire.Unauthorized) }), http.StatusUnauthorized)
+		before := r.sealedHead(func(c wire.Counters) bool { return c.Choices.Errors > 0 }).Counters.Choices.Errors
 		r.reconnect(0)
 		for range 3 {
 			wantHeld(r.chat(nil), http.StatusTooManyRequests)
 		}
-		r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors >= before+3 })
+		r.sealedHead(func(c wire.Counters) bool { return c.Choices.Errors >= before+3 })
 	})
 }
 
@@ -176,11 +177,11 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withSchedule)
 		for _, cut := range []func(exchange){
-			func(x exchange) { x.answer("!", audit.Aborted) },
+			func(x exchange) { x.answer("!", wire.Aborted) },
 			func(x exchange) { _ = x.conn.send([]byte("not a frame")) },
 		} {
 			c, x := r.ask(true)
-			x.answer("Four.", audit.Open)
+			x.answer("Four.", wire.Open)
 			resp := <-c.response // which has begun once there is a release
 			c.response <- resp
 			cut(x)
@@ -203,7 +204,7 @@ func TestUnderAScheduleAStreamThatIsCutHasAReceipt(t *testing.T) {
 func TestUnderAScheduleAGatewayCannotSwitchItsTapsReadiness(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withSchedule)
-		r.chat(func(x exchange) { x.answer("Hello", audit.Stop) })
+		r.chat(func(x exchange) { x.answer("Hello", wire.Stop) })
 		nodetest.Eventually(t, "the tap to be ready", func() bool { return r.nodes["tap-0"].Ready() == nil })
 		r.refusing.Store(true)
 		r.reconnect(0) // so that the tap has heard it by the next refusal
@@ -219,7 +220,7 @@ func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
 		c, x := r.ask(true)
 		r.stopReplicas[0]()
 		r.stopReplicas[1]()
-		x.answer("#########", audit.Stop)
+		x.answer("#########", wire.Stop)
 		if _, body := c.rest(); strings.Contains(body, "#") || !strings.Contains(body, `"code":"unavailable"`) {
 			t.Errorf("the client got %q", body)
 		}
@@ -229,11 +230,11 @@ func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
 func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withSchedule)
-		honest := r.chat(func(x exchange) { x.answer("Hello", audit.Stop) }).receipts[0].Release
+		honest := r.chat(func(x exchange) { x.answer("Hello", wire.Stop) }).receipts[0].Release
 		if state := r.lookUp(honest, true).State; state == ledger.Missing {
 			t.Fatal("a true receipt is called missing")
 		}
-		forged := audit.Release{Lane: honest.Lane, Pieces: 1, Root: audit.Hash{1}}
+		forged := wire.Release{Lane: honest.Lane, Pieces: 1, Root: wire.Hash{1}}
 		forged.MaskIndex(ledger.New(r.nodes["tap-0"]).LaneMask(honest.Lane))
 		r.Sign(&forged, "tap-0")
 		if state := r.lookUp(forged, true).State; state != ledger.Missing {
@@ -241,8 +242,8 @@ func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		}
 		nodetest.Eventually(t, "the finding", func() bool {
 			findings, _ := ledger.New(r.Self("office-0")).Findings(t.Context())
-			return slices.ContainsFunc(findings, func(f *audit.Finding) bool {
-				return f.Cause == audit.ReceiptMissing && f.Exhibit.NonInclusion.Index() == 0
+			return slices.ContainsFunc(findings, func(f *evidence.Finding) bool {
+				return f.Cause == evidence.ReceiptMissing && f.Exhibit.NonInclusion.Index() == 0
 			})
 		})
 	})
@@ -250,16 +251,16 @@ func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 
 // grind returns a whole answer whose receipt would start with the secret byte, in its metadata or else in its root, if the
 // tap drew no nonce. An operator can search for one, because it knows the salts and has some choice of metadata.
-func (x exchange) grind(a *audit.Accord, secret byte, inRoot bool) link.Piece {
-	p := x.piece("Word", audit.Stop)
+func (x exchange) grind(a *wire.Accord, secret byte, inRoot bool) link.Piece {
+	p := x.piece("Word", wire.Stop)
 	for try := uint32(0); ; try++ {
 		binary.BigEndian.PutUint32(p.Metadata, try)
 		transcript := link.NewTranscript(a, x.Exchange)
 		transcript.Add(&p)
-		predicted := audit.Blind(audit.Nonce{}, transcript.Hashes().Metadata)
+		predicted := wire.Blind(wire.Nonce{}, transcript.Hashes().Metadata)
 		if inRoot {
-			leaf := audit.Leaf{Digest: transcript.Hashes().Digest(audit.Nonce{}), Size: audit.Padded(p.Size())}
-			predicted = audit.FrameTree(audit.Nonce{}, []audit.Leaf{leaf}, audit.Tree{}).Root()
+			leaf := wire.Leaf{Digest: transcript.Hashes().Digest(wire.Nonce{}), Size: wire.Padded(p.Size())}
+			predicted = wire.FrameTree(wire.Nonce{}, []wire.Leaf{leaf}, wire.Tree{}).Root()
 		}
 		if predicted[0] == secret {
 			return p
@@ -270,11 +271,11 @@ func (x exchange) grind(a *audit.Accord, secret byte, inRoot bool) link.Piece {
 // Chance gets more than 5 of the 24 bytes through less than once in a billion runs, and gives two masked indexes that close
 // less than once in a hundred billion.
 func TestGrindingBitsIntoReceiptsFails(t *testing.T) {
-	for name, edits := range map[string][]func(*audit.Terms){"without a schedule": nil, "with a schedule": {withSchedule}} {
+	for name, edits := range map[string][]func(*wire.Terms){"without a schedule": nil, "with a schedule": {withSchedule}} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, edits...)
-				through, last := 0, audit.Release{}
+				through, last := 0, wire.Release{}
 				for secret := range byte(24) {
 					inRoot := secret%2 == 0
 					got := r.chat(func(x exchange) { _ = x.conn.send(x.conn.frame(x.grind(r.Accord, secret, inRoot))) }).receipts[0]
@@ -300,12 +301,12 @@ func TestUnderAScheduleTextThatIsNeverReleasedIsNotDelivered(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withSchedule)
 		c, x := r.askFor(4096, true)
-		x.answer("seen"+strings.Repeat("x", 3*audit.DeliveredUnit), audit.Open) // 15 s of releases
+		x.answer("seen"+strings.Repeat("x", 3*wire.DeliveredUnit), wire.Open) // 15 s of releases
 		c.await(t, "seen")
 		c.hangUp()
 		<-r.cancelled
-		x.answer("", audit.Cancelled)
-		if got := r.sealedCounters(x.Number); got.Bytes < 3*audit.DeliveredUnit || got.Delivered != 0 {
+		x.answer("", wire.Cancelled)
+		if got := r.sealedCounters(x.Number); got.Bytes < 3*wire.DeliveredUnit || got.Delivered != 0 {
 			t.Errorf("counters %+v", got)
 		}
 	})

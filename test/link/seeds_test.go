@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -19,7 +22,7 @@ import (
 
 const millisecond = 1000 // of credit
 
-func withCompute(terms *audit.Terms) { terms.Policy.Compute = nodetest.Compute() }
+func withCompute(terms *wire.Terms) { terms.Policy.Compute = nodetest.Compute() }
 
 // seed waits for the tap's next seed.
 func (r *rig) seed() exchange {
@@ -37,7 +40,7 @@ func (r *rig) seed() exchange {
 func (x exchange) worked(units int) link.Piece {
 	var results link.IdleResults
 	for unit := range units {
-		results.Set(unit, audit.Hash{1})
+		results.Set(unit, wire.Hash{1})
 	}
 	return *results.Piece(x.Number)
 }
@@ -46,7 +49,7 @@ func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, withCompute)
 		first := r.seed()
-		salts := map[audit.Salt]bool{first.TextSalt: true}
+		salts := map[wire.Salt]bool{first.TextSalt: true}
 		for range link.IdleWindow - 1 {
 			salts[r.seed().TextSalt] = true
 		}
@@ -59,7 +62,7 @@ func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {
 		// The same results again cost the operator its connection, with the rest of the frame and all its other seeds.
 		_ = first.conn.send(first.conn.frame(replacement.worked(100), first.worked(7)))
 		got := r.sealedCounters(replacement.Number)
-		if want := (audit.Counters{Totals: audit.Totals{Credit: 7 * millisecond}, IdleCredit: 7 * millisecond, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
+		if want := (wire.Counters{Totals: wire.Totals{Credit: 7 * millisecond}, IdleCredit: 7 * millisecond, Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
 			t.Errorf("the counters are %+v, want %+v", got, want)
 		}
 	})
@@ -67,7 +70,7 @@ func TestASeedEarnsOnceAndIsNotTraffic(t *testing.T) {
 
 func TestAnExpiredSeedEarnsNothingAndCountsAgainstNoBudget(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newRig(t, withCompute, func(terms *audit.Terms) { terms.Policy.Compute.Expiry.Duration = 10 * time.Millisecond })
+		r := newRig(t, withCompute, func(terms *wire.Terms) { terms.Policy.Compute.Expiry.Duration = 10 * time.Millisecond })
 		x := r.seed()
 		for number := uint64(0); number != x.Number; {
 			select {
@@ -79,7 +82,7 @@ func TestAnExpiredSeedEarnsNothingAndCountsAgainstNoBudget(t *testing.T) {
 		next := r.seed()
 		_ = x.conn.send(x.conn.frame(x.worked(7), next.worked(0)))
 		got := r.sealedCounters(next.Number)
-		if want := (audit.Counters{Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
+		if want := (wire.Counters{Oldest: got.Oldest, Admitted: got.Admitted}); got != want {
 			t.Errorf("the counters are %+v", got)
 		}
 	})
@@ -111,26 +114,26 @@ func (r *rig) post(members string) exchange {
 
 func TestOnlyCommittedTokensOfCompleteAnswersWithTheTapsNonceEarn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r := newRig(t, withCompute, func(terms *audit.Terms) {
+		r := newRig(t, withCompute, func(terms *wire.Terms) {
 			m := &terms.Models[0]
 			m.TokenWork = terms.Policy.Compute.Rate / 1000 // a millisecond
 			m.KnownAnswers[0].Salted, m.KnownAnswers[0].Temperature = true, 1
 		})
-		answer := func(members string, tokens, committed uint32, finish audit.FinishReason) {
+		answer := func(members string, tokens, committed uint32, finish wire.FinishReason) {
 			x := r.post(members)
 			p := x.piece("text", finish)
-			p.Metadata = make([]byte, audit.MaxMetadata(committed, 1))
+			p.Metadata = make([]byte, wire.MaxMetadata(committed, 1))
 			if finish.Complete() {
 				p.Usage.Completion = tokens
 			}
 			_ = x.conn.send(x.conn.frame(p))
 		}
-		answer(`"seed":1,`, 20, 20, audit.Length)
-		answer(`"temperature":0,`, 20, 20, audit.Length)
-		answer(``, 20, 20, audit.Aborted)
-		answer(``, 9, 9, audit.Stop)
-		answer(``, 20, 4, audit.Length)
-		got := r.sealedHead(func(c audit.Counters) bool { return c.Exchanges == 5 }).Counters
+		answer(`"seed":1,`, 20, 20, wire.Length)
+		answer(`"temperature":0,`, 20, 20, wire.Length)
+		answer(``, 20, 20, wire.Aborted)
+		answer(``, 9, 9, wire.Stop)
+		answer(``, 20, 4, wire.Length)
+		got := r.sealedHead(func(c wire.Counters) bool { return c.Exchanges == 5 }).Counters
 		if got.Credit != (8+4)*millisecond || got.IdleCredit != 0 {
 			t.Errorf("the answers earned %d, and %d as idle work; want what eight and four tokens do", got.Credit, got.IdleCredit)
 		}
@@ -141,7 +144,7 @@ func TestWithoutTheTermNoSeedIsHandedOut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		_, x := r.ask(false)
-		x.answer("text", audit.Stop)
+		x.answer("text", wire.Stop)
 		if got := r.sealedCounters(1); got.Admitted != 1 || got.Credit != 0 {
 			t.Errorf("the counters are %+v", got)
 		}
@@ -155,8 +158,8 @@ func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const accelerators, seconds, samples = 12_000, 10, 3000
 		compute := nodetest.Compute()
-		compute.Accelerators, compute.Rate, compute.Idle = accelerators, 1e15, audit.IdleShape{Rows: 4096, Width: 8192, Steps: 256}
-		r := newRig(t, func(terms *audit.Terms) { terms.Policy.Compute, terms.Policy.Samples = compute, samples })
+		compute.Accelerators, compute.Rate, compute.Idle = accelerators, 1e15, wire.IdleShape{Rows: 4096, Width: 8192, Steps: 256}
+		r := newRig(t, func(terms *wire.Terms) { terms.Policy.Compute, terms.Policy.Samples = compute, samples })
 		perSeed := compute.Credit(link.SeedUnits, compute.Idle.Operations())
 		frames := int(accelerators * seconds * 1e6 / (link.IdleWindow * perSeed))
 
@@ -170,8 +173,8 @@ func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
 			_ = x.conn.send(x.conn.frame(pieces...))
 		}
 		seeds := uint64(frames * link.IdleWindow)
-		head := r.sealedHead(func(c audit.Counters) bool { return c.Oldest > seeds })
-		if head.Counters.Totals != (audit.Totals{Credit: seeds * perSeed}) {
+		head := r.sealedHead(func(c wire.Counters) bool { return c.Oldest > seeds })
+		if head.Counters.Totals != (wire.Totals{Credit: seeds * perSeed}) {
 			t.Fatalf("%d seeds gave the totals %+v", seeds, head.Counters.Totals)
 		}
 		// The rest are heartbeats, whose number depends on how long the test takes. One record a unit would be 1,700,000.
@@ -183,7 +186,7 @@ func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
 		drawn := r.drawFirstCredit()
 		opened := map[uint64]bool{}
 		for i, s := range drawn.Samples {
-			if record := &drawn.Proofs[i].Record; s.By != audit.ByCredit || record.Finish != audit.Worked || !s.Holds(record) {
+			if record := &drawn.Proofs[i].Record; s.By != wire.ByCredit || record.Finish != wire.Worked || !s.Holds(record) {
 				t.Fatalf("sample %+v fell in %+v", s, record)
 			}
 			opened[drawn.Proofs[i].Index] = true
@@ -197,16 +200,16 @@ func TestTwelveThousandAcceleratorsCostFewRecordsAndFewReplays(t *testing.T) {
 }
 
 // drawFirstCredit plays the office until it has drawn an epoch that has samples, and returns them with their proofs.
-func (r *rig) drawFirstCredit() *ledger.Challenges {
+func (r *rig) drawFirstCredit() *quorum.Challenges {
 	ctx, cancel := context.WithTimeout(r.t.Context(), 3*timeout)
 	defer cancel()
 	c := ledger.New(r.Self("office-0"))
-	draw := func(epoch uint64) (*ledger.Challenges, error) {
+	draw := func(epoch uint64) (*quorum.Challenges, error) {
 		p, err := c.Seal(ctx, epoch)
 		if err != nil {
 			return nil, err
 		}
-		d, _ := audit.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw, r.Secrets["checker-0"].CheckersDraw())
+		d, _ := evidence.NewDraw(r.Accord, &p.Seal, r.Secrets["office-0"].Draw, accord.CheckersDrawKey(r.Secrets["checker-0"]))
 		if _, err := c.Draw(ctx, d); err != nil {
 			return nil, err
 		}
@@ -217,7 +220,7 @@ func (r *rig) drawFirstCredit() *ledger.Challenges {
 	}
 	var err error
 	for epoch := uint64(1); ctx.Err() == nil; {
-		var drawn *ledger.Challenges
+		var drawn *quorum.Challenges
 		drawn, err = draw(epoch)
 		switch {
 		case err != nil:

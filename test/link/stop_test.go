@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -15,16 +15,16 @@ func TestAStoppingTapServesUntilItIsIdle(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		running, x := r.ask(true)
-		x.answer("one", audit.Open)
+		x.answer("one", wire.Open)
 		running.await(t, "one")
 		stopped := r.signalTap()
 
 		later, y := r.ask(false)
-		y.answer("meanwhile", audit.Stop)
+		y.answer("meanwhile", wire.Stop)
 		if resp, body := later.rest(); resp.StatusCode != http.StatusOK || !strings.Contains(body, "meanwhile") {
 			t.Errorf("a request during the drain got status %d and %q", resp.StatusCode, body)
 		}
-		x.answer("two", audit.Stop)
+		x.answer("two", wire.Stop)
 		if _, body := running.rest(); !strings.Contains(body, "[DONE]") {
 			t.Errorf("the running stream ended with %q", body)
 		}
@@ -36,13 +36,13 @@ func TestAStreamThatOutlastsTheDrainEndsWithAnErrorThatIsNotTheOperators(t *test
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		c, x := r.ask(true)
-		x.answer("one", audit.Open)
+		x.answer("one", wire.Open)
 		c.await(t, "one")
 		<-r.signalTap()
 		if _, body := c.rest(); !strings.Contains(body, `"error"`) {
 			t.Errorf("the stream ended with %q", body)
 		}
-		if cut := r.sealedCounters(x.Number).CutShort; cut != [audit.Parties]uint64{audit.ByTap: 1} {
+		if cut := r.sealedCounters(x.Number).CutShort; cut != [wire.Parties]uint64{wire.ByTap: 1} {
 			t.Errorf("answers cut short, by party: %v", cut)
 		}
 	})
@@ -63,7 +63,7 @@ func TestRequestsOnAPausedGatewayFailAndAreCountedOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		begun, x := r.ask(true)
-		x.answer("one", audit.Open)
+		x.answer("one", wire.Open)
 		begun.await(t, "one")
 		waiting, y := r.ask(false)
 		r.paused.Store(true)
@@ -81,7 +81,7 @@ func TestRequestsOnAPausedGatewayFailAndAreCountedOnce(t *testing.T) {
 
 		r.paused.Store(false)
 		c := r.sealedCounters(y.Number)
-		once := [audit.Parties]uint64{audit.ByOperator: 1}
+		once := [wire.Parties]uint64{wire.ByOperator: 1}
 		if c.Admitted != 2 || c.CutShort != once || c.Refused != once {
 			t.Errorf("%d requests were admitted; by party, %v were cut short and %v refused", c.Admitted, c.CutShort, c.Refused)
 		}
@@ -96,7 +96,7 @@ func TestASlowModelOnALiveGatewayIsNotCut(t *testing.T) {
 		r := newRig(t)
 		c, x := r.ask(false)
 		time.Sleep(link.SilenceLimit + time.Second)
-		x.answer("at last", audit.Stop)
+		x.answer("at last", wire.Stop)
 		if resp, body := c.rest(); resp.StatusCode != http.StatusOK {
 			t.Errorf("status %d and %q", resp.StatusCode, body)
 		}

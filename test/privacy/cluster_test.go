@@ -10,8 +10,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -44,7 +44,7 @@ func (c simulated) settle() (bubble.Sum, bool) { return c.Settle(), len(c.Findin
 func (c simulated) kept(epochs uint64) map[string][]byte {
 	kept := map[string][]byte{"the log": []byte(c.Log())}
 	for epoch := uint64(1); epoch <= epochs; epoch++ {
-		kept[fmt.Sprint("bundle ", epoch)] = audit.Marshal(c.Bundle(epoch))
+		kept[fmt.Sprint("bundle ", epoch)] = wire.Marshal(c.Bundle(epoch))
 	}
 	for _, f := range c.Findings() {
 		kept[f.Key()] = append(f.Marshal(), f.Detail()...)

@@ -32,7 +32,7 @@ func within(name string, trees ...string) bool {
 // allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"audit", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/quorum", "internal/accord", "core/node", "internal/ledger",
+		"evidence", "standing", "core/wire", "core/canon", "core/config", "core/monitor", "core/nonblock", "core/quorum", "internal/accord", "core/node", "internal/ledger",
 		"internal/disk", "internal/nodedisk", "core/failpoint", "core/merkle", "core/rpc", "core/sleep",
 		"core/proto/lanepb", "proto/raftkvpb", "proto/tickpb", "core/proto/replicapb",
 		"js", // only files, which the console sends to browsers
@@ -47,8 +47,8 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 	if slices.Contains(dependencies(t, "cmd/..."), "test/support/sim") {
 		t.Error("a program links the tests' simulated network")
 	}
-	if got := dependencies(t, "audit"); !slices.Equal(got, []string{"core/canon", "core/wire", "audit"}) {
-		t.Errorf("audit is built from %v", got)
+	if got := dependencies(t, "standing"); !slices.Equal(got, []string{"core/canon", "core/wire", "evidence", "standing"}) {
+		t.Errorf("the evidence and the standing are built from %v", got)
 	}
 }
 
@@ -65,7 +65,7 @@ func TestNoRoleImportsAnother(t *testing.T) {
 }
 
 func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
-	for _, root := range []string{"audit", "core/link", "idle", "internal/...", "cmd/tapseald", "core/cmd/tapseal-tap"} {
+	for _, root := range []string{"evidence", "standing", "receipt", "inference", "idle", "internal/...", "cmd/tapseald", "core/cmd/tapseal-tap"} {
 		for _, name := range dependencies(t, root) {
 			if within(name, "lab", "test") {
 				t.Errorf("%s depends on %s", root, name)

@@ -11,9 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -110,7 +112,7 @@ func post(client *http.Client, url, body string) (*http.Response, error) {
 }
 
 // answer returns the text and the receipt of an unstreamed answer.
-func answer(t *testing.T, client *http.Client, link, body string) (text []byte, receipt *audit.Receipt) {
+func answer(t *testing.T, client *http.Client, link, body string) (text []byte, receipt *wire.Receipt) {
 	harness.Eventually(t, "an answer", func() bool {
 		response, err := post(client, link+"/v1/chat/completions", body)
 		if err != nil {
@@ -119,7 +121,7 @@ func answer(t *testing.T, client *http.Client, link, body string) (text []byte, 
 		defer response.Body.Close()
 		if response.StatusCode == http.StatusOK {
 			text = must(openaiclient.ReadAnswer(must(io.ReadAll(response.Body)))).Text
-			receipt = must(audit.ParseReceipt(response.Header.Get(openai.ReceiptHeader)))
+			receipt = must(evidence.ParseReceipt(response.Header.Get(openai.ReceiptHeader)))
 		}
 		return receipt != nil
 	})
@@ -248,7 +250,7 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 			case 2:
 				o.Answer.Metadata = []byte(marker) // it is well formed, and opens nothing
 			}
-			if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
+			if refused := must(client.Reveal(t.Context(), epoch, quorum.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
 				t.Fatal(refused[0])
 			}
 		}

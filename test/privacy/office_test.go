@@ -17,11 +17,13 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	_ "github.com/tapseal/tapseal/core/proto/lanepb"
 	_ "github.com/tapseal/tapseal/core/proto/linkpb"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
@@ -68,7 +70,7 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 }
 
 // dialRegardless connects to a node that self's own endpoint would refuse to dial.
-func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientConn {
+func dialRegardless(t *testing.T, self *node.Self, to wire.Node) *grpc.ClientConn {
 	config := self.RPC.TLS("")
 	config.VerifyConnection = nil
 	conn := must(grpc.NewClient("passthrough:///"+to.Addr, grpc.WithContextDialer(self.Machine.Dial), grpc.WithTransportCredentials(credentials.NewTLS(config))))
@@ -132,7 +134,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 		office, checker := c.As("office-0"), c.As("checker-0")
 		a, asOffice := office.Accord(), ledger.New(office)
 		reveal := *must(asOffice.Bundle(t.Context(), epoch)).Challenges[0].Reveal
-		if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
+		if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, quorum.ErrRejected) {
 			t.Errorf("the office asked for an opening, and got %v", err)
 		}
 		blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
@@ -141,7 +143,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 		}
 		for _, self := range []string{"office-0", "replica-0"} {
 			s := c.As(self).Secrets
-			for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
+			for _, key := range []wire.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
 				if _, err := inference.DecryptOpening(a, key, epoch, blob); err == nil {
 					t.Errorf("a key of %s decrypts an opening", self)
 				}
@@ -164,8 +166,8 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 			t.Fatal(err)
 		}
 
-		digests, texts, metadata := map[audit.Hash]bool{}, map[string]bool{}, map[audit.Hash]bool{}
-		var known []audit.Salt // from receipts of the same question, as if the office had asked it itself
+		digests, texts, metadata := map[wire.Hash]bool{}, map[string]bool{}, map[wire.Hash]bool{}
+		var known []wire.Salt // from receipts of the same question, as if the office had asked it itself
 		for range 2 {
 			text, receipt := answer(t, c.HTTP, c.Node("tap-0").Public, body)
 			settled := c.Settle()
@@ -181,16 +183,16 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 			opening := must(inference.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
 			metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
 
-			confirms := func(salt audit.Salt) (byExchange, byFrame bool) {
+			confirms := func(salt wire.Salt) (byExchange, byFrame bool) {
 				guess := *receipt
 				guess.Salt, guess.Release.Root = salt, frame.Digest
 				textHash := link.TextHash(a, &guess, &request, text)
-				return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, audit.CheckReceipt(&guess, textHash) == nil
+				return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, evidence.CheckReceipt(&guess, textHash) == nil
 			}
 			if byExchange, byFrame := confirms(receipt.Salt); !byExchange || !byFrame {
 				t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
 			}
-			for _, salt := range append(known, audit.Salt{}, audit.Salt(a.ID())) {
+			for _, salt := range append(known, wire.Salt{}, wire.Salt(a.ID())) {
 				if byExchange, byFrame := confirms(salt); byExchange || byFrame {
 					t.Error("the office confirmed a prompt without its salt")
 				}

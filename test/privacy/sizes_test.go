@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -60,7 +60,7 @@ func TestRecordedSizesDoNotSingleOutAPrompt(t *testing.T) {
 		byNumber, office := map[uint64]uint32{}, ledger.New(c.As("office-0"))
 		for epoch := range c.WantClean().Epoch {
 			for _, ch := range must(office.Bundle(t.Context(), epoch+1)).Challenges {
-				if r := ch.Proof.Record; r.Kind == audit.FrameRecord {
+				if r := ch.Proof.Record; r.Kind == wire.FrameRecord {
 					byNumber[r.Frame] = r.Size
 				} else {
 					whole = r.Size
@@ -76,7 +76,7 @@ func TestRecordedSizesDoNotSingleOutAPrompt(t *testing.T) {
 		truth := predict(patient(secret), tokens, true)
 		for n := range guesses {
 			sizes := predict(patient(n), tokens, true)
-			if explains(sizes, frames, audit.Padded) && explains(sizes, []uint32{whole}, audit.Padded) {
+			if explains(sizes, frames, wire.Padded) && explains(sizes, []uint32{whole}, wire.Padded) {
 				remain = append(remain, n)
 			}
 			if explains(sizes, truth, func(size uint32) uint32 { return size }) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -22,16 +22,16 @@ func (c *realCluster) flood(tap string) func(records int) {
 	id, err := ledger.New(self).OpenLane(c.t.Context())
 	c.must(err)
 	w := lanewriter.New(c.t.Context(), self, id)
-	batch := make([]audit.Record, 2000)
+	batch := make([]wire.Record, 2000)
 	for i := range batch {
-		batch[i].Kind = audit.HeartbeatRecord
+		batch[i].Kind = wire.HeartbeatRecord
 	}
 	return func(records int) {
 		ticker := time.NewTicker(20 * time.Millisecond)
 		defer ticker.Stop()
 		for range records / len(batch) {
 			<-ticker.C
-			end := w.Append(batch, audit.Counters{Oldest: 1}) + uint64(len(batch))
+			end := w.Append(batch, wire.Counters{Oldest: 1}) + uint64(len(batch))
 			harness.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -123,7 +123,7 @@ func (c *testCluster) wantAllKept(tr traffic) bubble.Sum {
 	c.t.Helper()
 	sum := c.WantClean()
 	c.WantSealed(c.answers(tr)...)
-	c.wantNoFinding("the cluster is honest", func(f *audit.Finding) bool { return f.Kind() == "concealment" || f.Kind() == "dissent" })
+	c.wantNoFinding("the cluster is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" || f.Kind() == "dissent" })
 	for _, name := range c.replicas {
 		if c.Self(name) != nil {
 			bubble.Eventually(c.t, name+" to give every root", func() bool { return c.askRootsAfter(name, 0) })
@@ -133,7 +133,7 @@ func (c *testCluster) wantAllKept(tr traffic) bubble.Sum {
 }
 
 // wantNoFinding fails the test if there is a finding that is wrong, for the given reason.
-func (c *testCluster) wantNoFinding(why string, wrong func(*audit.Finding) bool) {
+func (c *testCluster) wantNoFinding(why string, wrong func(*evidence.Finding) bool) {
 	c.t.Helper()
 	for _, f := range c.Findings() {
 		if wrong(f) {
@@ -145,14 +145,14 @@ func (c *testCluster) wantNoFinding(why string, wrong func(*audit.Finding) bool)
 // wantNoGap checks that no finding blames a tap, as none may if only replicas failed.
 func (c *testCluster) wantNoGap() {
 	c.t.Helper()
-	c.wantNoFinding("no tap failed", func(f *audit.Finding) bool { return strings.HasPrefix(f.Subject, "tap-") })
+	c.wantNoFinding("no tap failed", func(f *evidence.Finding) bool { return strings.HasPrefix(f.Subject, "tap-") })
 }
 
 // waitFinding waits for a finding with the given cause and subject, and checks that readers accept it.
-func (c *testCluster) waitFinding(cause audit.Cause, subject string) *audit.Finding {
+func (c *testCluster) waitFinding(cause evidence.Cause, subject string) *evidence.Finding {
 	c.t.Helper()
 	found := c.waitInLedger(cause, subject)
-	if !slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool {
+	if !slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool {
 		return f.Key() == found.Key() && f.Length >= found.Length && f.Count >= found.Count
 	}) {
 		c.t.Errorf("readers do not list the finding %s about %s: %s", cause, subject, found.Detail())

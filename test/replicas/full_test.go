@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/test/bubble"
@@ -28,7 +28,9 @@ func (c *testCluster) waitFull() {
 
 // wantNoBlameForAFullDisk checks that the vaults, the taps and the office were not called late.
 func (c *testCluster) wantNoBlameForAFullDisk() {
-	c.wantNoFinding("the replicas were full", func(f *audit.Finding) bool { return slices.Contains([]string{"vaults", "taps", "office-0"}, f.Subject) })
+	c.wantNoFinding("the replicas were full", func(f *evidence.Finding) bool {
+		return slices.Contains([]string{"vaults", "taps", "office-0"}, f.Subject)
+	})
 }
 
 // Full disks must not deadlock the audit or get anyone blamed (P3, P7). Openings pile up while there are too few

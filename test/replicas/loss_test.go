@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
@@ -118,7 +118,7 @@ func (c *realCluster) acceptLoss(lost harness.Answer) {
 	c.Must("loss", "resume", file)
 	c.Up()
 
-	successor, err := accord.Load(site.Dir(c.Dir).Accord())
+	successor, err := config.LoadAccord(site.Dir(c.Dir).Accord())
 	c.must(err)
 	if loss := successor.Loss(); successor.ID() == c.accord.ID() || loss == nil || loss.Predecessor != c.accord.ID() ||
 		loss.Epoch == 0 || int(loss.Epoch) <= c.published() && loss.Root != c.roots[loss.Epoch-1] {
@@ -138,6 +138,6 @@ func (c *realCluster) acceptLoss(lost harness.Answer) {
 	// The acceptance does not serve for a second loss, even on a host whose old accord has been put back.
 	c.Down()
 	wantRefused("good for one accord, once", "loss", "resume", file)
-	c.must(accord.Update(site.Dir(c.Dir).Accord(), c.accord))
+	c.must(config.UpdateAccord(site.Dir(c.Dir).Accord(), c.accord))
 	wantRefused("has already left that accord", "loss", "resume", file)
 }

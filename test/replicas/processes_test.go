@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
@@ -55,7 +55,7 @@ func withThreeAndFiveReal(t *testing.T, test func(t *testing.T, n int)) {
 type realCluster struct {
 	*harness.Cluster
 	*rootWatch
-	accord *audit.Accord
+	accord *wire.Accord
 	group  int // replica-N runs in the Unix group group+N, by which the firewall knows it
 }
 
@@ -75,7 +75,7 @@ func startReal(t *testing.T, s shape, flags ...string) *realCluster {
 	c.must(os.WriteFile(path, []byte(hosts), 0o644))
 	c.Up(append(flags, "--hosts", path)...)
 	var err error
-	c.accord, err = accord.Load(site.Dir(c.Dir).Accord())
+	c.accord, err = config.LoadAccord(site.Dir(c.Dir).Accord())
 	c.must(err)
 	c.rootWatch = watchRoots(t, c.As("office-0"))
 	return c

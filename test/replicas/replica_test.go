@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -314,7 +314,7 @@ func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
 		c.Heal()
 		c.wantServing()
 		tr.stop()
-		c.waitFinding(audit.SealOverdue, "replicas")
+		c.waitFinding(evidence.SealOverdue, "replicas")
 		c.wantAllKept(tr)
 		c.wantNoGap()
 	})

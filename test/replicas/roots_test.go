@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -24,12 +25,12 @@ type rootWatch struct {
 	stopWatching func()
 
 	mu    sync.Mutex
-	roots []audit.Hash // roots[i] is the root of epoch i+1
+	roots []wire.Hash // roots[i] is the root of epoch i+1
 }
 
 // watchRoots begins to check the roots, with the office's identity.
 func watchRoots(t *testing.T, office *node.Self) *rootWatch {
-	w := &rootWatch{t: t, ledger: ledger.New(office), replicas: office.Accord().Names(audit.Replica)}
+	w := &rootWatch{t: t, ledger: ledger.New(office), replicas: office.Accord().Names(wire.Replica)}
 	var watchers sync.WaitGroup
 	watching, stop := context.WithCancel(t.Context())
 	w.stopWatching = func() { stop(); watchers.Wait() }
@@ -105,11 +106,11 @@ func (w *rootWatch) leaderBy(metric func(node, name string) float64) (leader str
 }
 
 // waitInLedger waits for a finding with the given cause and subject.
-func (w *rootWatch) waitInLedger(cause audit.Cause, subject string) (found *audit.Finding) {
+func (w *rootWatch) waitInLedger(cause evidence.Cause, subject string) (found *evidence.Finding) {
 	w.t.Helper()
 	bubble.Eventually(w.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
 		findings, _ := w.ledger.Findings(w.t.Context())
-		i := slices.IndexFunc(findings, func(f *audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		i := slices.IndexFunc(findings, func(f *evidence.Finding) bool { return f.Cause == cause && f.Subject == subject })
 		if i >= 0 {
 			found = findings[i]
 		}

@@ -12,7 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -93,7 +94,7 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 		c := startReal(t, shape{replicas: n, taps: 2}, "--pace=400", "--cheat=bypass")
 		tr := c.startTraffic("--links", c.Links[0]) // the load would take answers with no receipt for wrong
 		c.Kill("tap-1")
-		f := c.waitInLedger(audit.Bypassed, "tap-1")
+		f := c.waitInLedger(evidence.Bypassed, "tap-1")
 		if listed := (harness.Finding{Kind: "concealment", Cause: f.Cause.String(), Subject: f.Subject, Detail: f.Detail()}); !slices.Contains(c.Findings(), listed) {
 			t.Errorf("tapseal findings does not list %+v", listed)
 		}
@@ -106,7 +107,7 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 		}
 
 		// Not even the replicas' signatures can make the same evidence accuse another tap.
-		redirect(f, "tap-0", func(s audit.Statement, signer string) { c.As(signer).Sign(s) })
+		redirect(f, "tap-0", func(s wire.Statement, signer string) { c.As(signer).Sign(s) })
 		c.must(os.WriteFile(path, f.Marshal(), 0o644))
 		if result := harness.Run(t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
 			t.Errorf("forged evidence: %+v", result)
@@ -163,7 +164,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 		sum := c.wantAllKept(tr)
 
 		// Each lane that ended must come to be explained.
-		kinds := map[audit.Cause]uint64{}
+		kinds := map[evidence.Cause]uint64{}
 		harness.Eventually(t, "an outage for every lane that ended", func() bool {
 			links, err := c.ledger.Links(t.Context())
 			findings, _ := c.ledger.Findings(t.Context())
@@ -175,10 +176,10 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 			for _, f := range findings {
 				kinds[f.Cause]++
 			}
-			return err == nil && kinds[audit.TapReturned] == ended
+			return err == nil && kinds[evidence.TapReturned] == ended
 		})
-		overBudget := slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Cause == audit.RestartsOverBudget.String() })
-		if kinds[audit.TapReturned] < 20 || !overBudget || kinds[audit.Bypassed] > 0 {
+		overBudget := slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Cause == evidence.RestartsOverBudget.String() })
+		if kinds[evidence.TapReturned] < 20 || !overBudget || kinds[evidence.Bypassed] > 0 {
 			t.Error("those are not the findings to expect")
 		}
 		t.Logf("%+v; %d challenges; findings %v", counts, sum.Challenges, kinds)

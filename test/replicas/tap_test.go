@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/receipt"
@@ -37,13 +38,13 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 		tr := traffic{history, c.StartReferenceLoad(load.Config{Rate: 40, Seed: 1, History: history, EveryRelease: true})}
 		bubble.Eventually(t, "streams to be open", func() bool { return c.Metric("tap-0", "tap_open_exchanges") >= 60 })
 		c.Kill("tap-0")
-		c.waitFinding(audit.TapSilent, "tap-0")
+		c.waitFinding(evidence.TapSilent, "tap-0")
 		c.waitEpochs(2)
 		c.Restart("tap-0")
-		if f := c.waitFinding(audit.TapReturned, "tap-0"); f.Kind() != "outage" || f.Count == 0 || f.Length < 5*time.Second {
+		if f := c.waitFinding(evidence.TapReturned, "tap-0"); f.Kind() != "outage" || f.Count == 0 || f.Length < 5*time.Second {
 			t.Errorf("the outage: %s", f.Detail())
 		}
-		c.waitFinding(audit.GapsOverBudget, "tap-0")
+		c.waitFinding(evidence.GapsOverBudget, "tap-0")
 		if counts := tr.stop().Counts(); counts.Failed < 30 {
 			t.Errorf("few streams were aborted: %+v", counts)
 		}
@@ -55,7 +56,7 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 }
 
 // redirect makes a finding of concealment name another tap, and has the replicas sign their part of it again.
-func redirect(f *audit.Finding, tap string, sign func(s audit.Statement, signer string)) {
+func redirect(f *evidence.Finding, tap string, sign func(s wire.Statement, signer string)) {
 	f.Subject, f.Exhibit.Subject = tap, tap
 	sign(f.Exhibit, f.Exhibit.Signer)
 	for i, m := range f.Measurements {
@@ -65,17 +66,17 @@ func redirect(f *audit.Finding, tap string, sign func(s audit.Statement, signer 
 }
 
 // wantConcealment waits for the finding, and checks its evidence as an outsider would.
-func (c *testCluster) wantConcealment(cause audit.Cause, tap string) {
+func (c *testCluster) wantConcealment(cause evidence.Cause, tap string) {
 	c.t.Helper()
 	found := c.waitFinding(cause, tap)
-	var f audit.Finding
+	var f evidence.Finding
 	c.must(f.Unmarshal(found.Marshal()))
 	if err := f.Verify(c.Accord()); err != nil || f.Kind() != "concealment" {
 		c.t.Errorf("%s is reported as %s: %v", cause, f.Kind(), err)
 	}
 
 	// Not even the replicas' signatures can make the same evidence accuse another tap.
-	redirect(&f, "tap-0", func(s audit.Statement, signer string) { c.As(signer).Sign(s) })
+	redirect(&f, "tap-0", func(s wire.Statement, signer string) { c.As(signer).Sign(s) })
 	if f.Verify(c.Accord()) == nil {
 		c.t.Error("forged evidence verifies")
 	}
@@ -89,9 +90,9 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 2})
 		tr := c.startTraffic()
 		clone := lanewriter.New(t.Context(), c.As("tap-1"), c.receipt(1).Release.Lane)
-		totals := audit.Totals{Bytes: 9}
-		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Counters{Totals: totals, Oldest: 1})
-		c.wantConcealment(audit.LaneForked, "tap-1")
+		totals := wire.Totals{Bytes: 9}
+		clone.Append([]wire.Record{{Kind: wire.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: wire.Hash{1}, Totals: totals}}, wire.Counters{Totals: totals, Oldest: 1})
+		c.wantConcealment(evidence.LaneForked, "tap-1")
 		if _, committed := clone.Sizes(); committed > 0 {
 			t.Error("the clone's record was acknowledged")
 		}
@@ -99,13 +100,13 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		tr.stop()
 		c.WantClean()
 		c.WantSealed(c.answers(tr)...)
-		c.wantNoFinding("the other tap is honest", func(f *audit.Finding) bool { return f.Kind() == "concealment" && f.Subject != "tap-1" })
+		c.wantNoFinding("the other tap is honest", func(f *evidence.Finding) bool { return f.Kind() == "concealment" && f.Subject != "tap-1" })
 	})
 }
 
 // receipt gets an answer on the given link, and returns its receipt.
-func (c *testCluster) receipt(link int) *audit.Receipt {
-	r, err := audit.ParseReceipt(c.WaitAnswer(fmt.Sprint("tap-", link), bubble.Request("Hello", 20, false)).Receipt)
+func (c *testCluster) receipt(link int) *wire.Receipt {
+	r, err := evidence.ParseReceipt(c.WaitAnswer(fmt.Sprint("tap-", link), bubble.Request("Hello", 20, false)).Receipt)
 	c.must(err)
 	return r
 }
@@ -127,9 +128,9 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		if status, err := console.Complain(t.Context(), &honest.Release); err == nil {
 			t.Errorf("a complaint about a receipt that no tap signed: %q", status.State)
 		}
-		for link, forge := range map[int]func(*audit.Release){
-			1: func(r *audit.Release) { r.Root[0] ^= 1 },     // another record is in its place
-			2: func(r *audit.Release) { r.Index += 1 << 30 }, // the lane never gets so far
+		for link, forge := range map[int]func(*wire.Release){
+			1: func(r *wire.Release) { r.Root[0] ^= 1 },     // another record is in its place
+			2: func(r *wire.Release) { r.Index += 1 << 30 }, // the lane never gets so far
 		} {
 			tap, r := fmt.Sprint("tap-", link), c.receipt(link)
 			forge(&r.Release)
@@ -137,9 +138,9 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 			if status, err := console.Complain(t.Context(), &r.Release); err != nil || status.State != receipt.Missing {
 				t.Errorf("a complaint about %s: %q, %v", tap, status.State, err)
 			}
-			c.wantConcealment(audit.ReceiptMissing, tap)
+			c.wantConcealment(evidence.ReceiptMissing, tap)
 		}
 		c.wantNoFailure(tr)
-		c.wantNoFinding("tap-0 is honest", func(f *audit.Finding) bool { return f.Subject == "tap-0" })
+		c.wantNoFinding("tap-0 is honest", func(f *evidence.Finding) bool { return f.Subject == "tap-0" })
 	})
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -63,7 +63,7 @@ func TestATapThatKeepsCrashingServesEachTimeAndIsAudited(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startOneOfManyLinks(t)
 		var answers []bubble.Answer
-		for range audit.CrowdedLanes + 10 {
+		for range wire.CrowdedLanes + 10 {
 			c.Restart("tap-0")
 			answers = append(answers, wantServesWithin(t, c, 2*time.Second))
 		}
@@ -71,7 +71,7 @@ func TestATapThatKeepsCrashingServesEachTimeAndIsAudited(t *testing.T) {
 		if v := first.Verdicts(); first.Length >= time.Hour || v.Challenges == 0 || v.Match != v.Challenges {
 			t.Errorf("the first epoch lasted %v, with the verdicts %+v", first.Length, v)
 		}
-		c.WantSealed(answers[:audit.CrowdedLanes-1]...)
+		c.WantSealed(answers[:wire.CrowdedLanes-1]...)
 	})
 }
 

@@ -14,11 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/lab/model"
@@ -81,7 +83,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 
 		office, reader, replica := c.As("office-0"), c.As(vault(2)), c.As("replica-1")
 		replicas, stored := ledger.New(office), disk(c)
-		endings, spanning, frames := map[audit.FinishReason]int{}, 0, 0
+		endings, spanning, frames := map[wire.FinishReason]int{}, 0, 0
 		status, err := replicas.Status(t.Context())
 		check(t, err)
 		last := status.Published
@@ -92,18 +94,18 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 			challenges.SetLimit(4)
 			for _, entry := range published.Seal.Cut {
 				firstFrame := map[uint32]uint64{}
-				var frameNonce audit.Nonce
+				var frameNonce wire.Nonce
 				for index := entry.FromSize; index < entry.Head.Size; index++ {
 					r := record(t, replica, &entry.Head, index)
 					for _, sample := range samplesOf(entry.Head.Lane, &r) {
 						challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
 					}
-					if r.Kind == audit.FrameRecord {
+					if r.Kind == wire.FrameRecord {
 						frames, frameNonce = frames+1, r.Nonce
 						if firstFrame[r.Conn] == 0 {
 							firstFrame[r.Conn] = r.Frame
 						}
-					} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
+					} else if r.Kind == wire.ExchangeRecord && r.Size > 0 {
 						endings[r.Finish]++
 						if r.Nonce == frameNonce {
 							t.Errorf("record %d has its frame's nonce, and so publishes one of the frame's leaves", index)
@@ -118,7 +120,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 				t.Fatalf("epoch %d: %v", epoch, err)
 			}
 
-			draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw, c.Secrets("checker-0").CheckersDraw())
+			draw, err := evidence.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw, accord.CheckersDrawKey(c.Secrets("checker-0")))
 			check(t, err)
 			bubble.Eventually(t, "the draw", func() bool { _, err := replicas.Draw(t.Context(), draw); return err == nil })
 			for _, i := range []int{0, 2, 3, 4} {
@@ -127,7 +129,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 		}
 
 		t.Logf("%d epochs, %d frames; exchanges: %v, of which %d crossed a cut", last, frames, endings, spanning)
-		if spanning == 0 || endings[audit.Length] == 0 || endings[audit.Disconnected] == 0 || endings[audit.ClientGone]+endings[audit.Cancelled] == 0 {
+		if spanning == 0 || endings[wire.Length] == 0 || endings[wire.Disconnected] == 0 || endings[wire.ClientGone]+endings[wire.Cancelled] == 0 {
 			t.Error("the faults did not produce every kind of record")
 		}
 		if left := disk(c); left > stored/2 {
@@ -165,35 +167,35 @@ func ask(ctx context.Context, client *http.Client, link, body string, timeout ti
 }
 
 // record fetches one record of a lane, as a replica would from another.
-func record(t *testing.T, replica *node.Self, head *audit.Head, index uint64) (r audit.Record) {
-	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(head), K: index}}}
+func record(t *testing.T, replica *node.Self, head *wire.Head, index uint64) (r wire.Record) {
+	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: wire.Marshal(head), K: index}}}
 	bubble.Eventually(t, "a record", func() bool {
 		answer, err := lanepb.NewLanesClient(replica.RPC.Dial("replica-0")).Ask(t.Context(), question)
 		if err != nil || len(answer.Ranges) != 1 {
 			return false
 		}
-		r, err = audit.ParseRecord(answer.Ranges[0].Records)
+		r, err = wire.ParseRecord(answer.Ranges[0].Records)
 		return err == nil
 	})
 	return r
 }
 
 // samplesOf returns a sample that draws a record: for a frame, one at each end.
-func samplesOf(lane audit.LaneID, r *audit.Record) []audit.Sample {
+func samplesOf(lane wire.LaneID, r *wire.Record) []wire.Sample {
 	switch {
 	case r.Size == 0:
 		return nil
-	case r.Kind == audit.ExchangeRecord:
-		return []audit.Sample{{By: audit.ByRequest, Lane: lane, Position: r.Totals.Exchanges - 1}}
+	case r.Kind == wire.ExchangeRecord:
+		return []wire.Sample{{By: wire.ByRequest, Lane: lane, Position: r.Totals.Exchanges - 1}}
 	}
-	return []audit.Sample{
-		{By: audit.ByByte, Lane: lane, Position: r.Totals.Bytes - uint64(r.Size)},
-		{By: audit.ByByte, Lane: lane, Position: r.Totals.Bytes - 1},
+	return []wire.Sample{
+		{By: wire.ByByte, Lane: lane, Position: r.Totals.Bytes - uint64(r.Size)},
+		{By: wire.ByByte, Lane: lane, Position: r.Totals.Bytes - 1},
 	}
 }
 
 // challenge does a vault's part and a checker's.
-func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *audit.Record) error {
+func challenge(ctx context.Context, reader *node.Self, sample wire.Sample, r *wire.Record) error {
 	o, err := new(retention.Opener).Open(ctx, reader, sample, r)
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)

@@ -12,16 +12,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
 
 // cheats has a cheat for each verdict that counts against the operator.
-var cheats = map[audit.Outcome]string{audit.Mismatch: "other-model=0.3", audit.RevealMissed: "forge=0.3"}
+var cheats = map[evidence.Outcome]string{evidence.Mismatch: "other-model=0.3", evidence.RevealMissed: "forge=0.3"}
 
 // wantViolation checks what "tapseal verify" says of a bundle with failed verdicts.
 func wantViolation(t *testing.T, accordFile, bundleFile string, mismatched, missed int) {
@@ -39,24 +41,24 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 	for outcome, cheat := range cheats {
 		t.Run(outcome.String(), func(t *testing.T) {
 			accordFile, bundleFile := filepath.Join(t.TempDir(), "accord.toml"), filepath.Join(t.TempDir(), "bundle")
-			var verdicts audit.Verdicts
+			var verdicts evidence.Verdicts
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, "--cheat="+cheat)
-				config := referenceLoad(100)
-				config.Duration = 2 * time.Second
-				stop := c.StartReferenceLoad(config)
-				time.Sleep(config.Duration + 100*time.Millisecond)
+				settings := referenceLoad(100)
+				settings.Duration = 2 * time.Second
+				stop := c.StartReferenceLoad(settings)
+				time.Sleep(settings.Duration + 100*time.Millisecond)
 				stop()
 				last := c.Settle().Epoch
-				worst := slices.MaxFunc(c.Reading().Epochs[:last], func(a, b *audit.Summary) int { return int(a.Failures()) - int(b.Failures()) })
+				worst := slices.MaxFunc(c.Reading().Epochs[:last], func(a, b *evidence.Summary) int { return int(a.Failures()) - int(b.Failures()) })
 				verdicts = worst.Verdicts()
-				if outcome == audit.Mismatch && verdicts.Mismatch == 0 || outcome == audit.RevealMissed && verdicts.Missed == 0 {
+				if outcome == evidence.Mismatch && verdicts.Mismatch == 0 || outcome == evidence.RevealMissed && verdicts.Missed == 0 {
 					t.Errorf("the worst epoch has no %s: %+v", outcome, verdicts)
 				}
-				if err := os.WriteFile(bundleFile, audit.Marshal(c.Bundle(worst.Epoch)), 0o600); err != nil {
+				if err := os.WriteFile(bundleFile, wire.Marshal(c.Bundle(worst.Epoch)), 0o600); err != nil {
 					t.Fatal(err)
 				}
-				if err := accord.Update(accordFile, c.Accord()); err != nil {
+				if err := config.UpdateAccord(accordFile, c.Accord()); err != nil {
 					t.Fatal(err)
 				}
 
@@ -76,7 +78,7 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 				if shown, _ := strconv.ParseFloat(headline[1], 64); worse == 0 || shown < 100*worse-1e-6 {
 					t.Errorf("the overview opens with %q, and the worse share is %v", headline[0], worse)
 				}
-				if s := c.Standing(); s.Overall != audit.NotCompliant || s.Claims.Answers.State != audit.Violated || s.Claims.Answers.BadShare != worse {
+				if s := c.Standing(); s.Overall != standing.NotCompliant || s.Claims.Answers.State != standing.Violated || s.Claims.Answers.BadShare != worse {
 					t.Errorf("the standing is %+v, and the worse share is %v", s, worse)
 				}
 			})
@@ -104,7 +106,7 @@ func TestTheCommandsShowCheating(t *testing.T) {
 				Kind              string
 				Epoch, Challenges int
 			}
-			want := row{outcome.String(), worst.Epoch, map[audit.Outcome]int{audit.Mismatch: worst.Mismatch, audit.RevealMissed: worst.RevealMissed}[outcome]}
+			want := row{outcome.String(), worst.Epoch, map[evidence.Outcome]int{evidence.Mismatch: worst.Mismatch, evidence.RevealMissed: worst.RevealMissed}[outcome]}
 			if findings := harness.Lines[row](t, c.Must("findings", "--json")); !slices.Contains(findings, want) {
 				t.Errorf("the findings lack %+v: %+v", want, findings)
 			}

@@ -3,8 +3,9 @@ package standing
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/test/bubble"
 )
@@ -34,7 +35,7 @@ func TestOneReplicaCannotFenceAHealthyLane(t *testing.T) {
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane}, Fence: true},
 				{Lane: &lanepb.LaneID{Tap: "tap-0", Number: lane + 1}, Fence: true},
 			}}
-			for _, name := range liar.Accord().Names(audit.Replica)[1:] {
+			for _, name := range liar.Accord().Names(wire.Replica)[1:] {
 				var answer *lanepb.Answer
 				bubble.Eventually(t, "an answer from "+name, func() bool {
 					answer, _ = lanepb.NewLanesClient(liar.RPC.Dial(name)).Ask(t.Context(), &lanepb.Question{Kind: &lanepb.Question_Survey{Survey: survey}})
@@ -62,6 +63,6 @@ func TestOneReplicaCannotFenceAHealthyLane(t *testing.T) {
 		c.Restart("tap-0")
 		bubble.Eventually(t, "an answer from the new lane", serves)
 		bubble.Eventually(t, "the old lane alone is fenced", func() bool { return askForFences() == [2]int{3, 0} })
-		awaitFinding(t, c, audit.TapReturned, "tap-0")
+		awaitFinding(t, c, evidence.TapReturned, "tap-0")
 	})
 }

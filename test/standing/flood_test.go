@@ -9,20 +9,22 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/daemon"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // inventing makes a replica save the facts that invent returns, once it has restarted.
-func inventing(c *bubble.Cluster, name string, invent func() []audit.Fact) {
-	lying := replica.Options{Invent: func(rules.State) []audit.Fact { return invent() }}
+func inventing(c *bubble.Cluster, name string, invent func() []wire.Fact) {
+	lying := replica.Options{Invent: func(rules.State) []wire.Fact { return invent() }}
 	c.Wrap(name, func(daemon.Role) daemon.Role {
 		return func(ctx context.Context, self *node.Self) error { return lying.Run(ctx, self) }
 	})
@@ -35,12 +37,12 @@ func TestAFloodOfALiarsFactsFillsNoStoreAndHidesNoConcealment(t *testing.T) {
 		c := bubble.New(t, "--replicas=4", "--taps=1", "--vaults=3", "--policy=probe=100ms", "--cheat=split=0.5")
 		self := c.As(flooder)
 		var signed atomic.Int64
-		inventing(c, flooder, func() (facts []audit.Fact) {
+		inventing(c, flooder, func() (facts []wire.Fact) {
 			for i := 0; i < 50 && signed.Load() < flood; i++ {
 				n := signed.Add(1)
 				from := time.Duration(n) * []time.Duration{1, 2 * time.Hour}[n%2]
-				m := &audit.Measurement{Topic: audit.Topic{Cause: audit.TapSilent, Subject: "tap-0", Number: uint64(1000 + n)}, Epoch: 1}
-				w := &audit.Watch{Epoch: 1, From: from, To: from + 1}
+				m := &evidence.Measurement{Topic: evidence.Topic{Cause: evidence.TapSilent, Subject: "tap-0", Number: uint64(1000 + n)}, Epoch: 1}
+				w := &evidence.Watch{Epoch: 1, From: from, To: from + 1}
 				self.Sign(m)
 				self.Sign(w)
 				facts = append(facts, m, w)
@@ -49,12 +51,12 @@ func TestAFloodOfALiarsFactsFillsNoStoreAndHidesNoConcealment(t *testing.T) {
 		})
 		c.Restart(c.Names()...)
 		bubble.Eventually(t, "the flood", func() bool { return signed.Load() == flood })
-		awaitFinding(t, c, audit.Bypassed, "tap-0")
+		awaitFinding(t, c, evidence.Bypassed, "tap-0")
 		time.Sleep(3 * time.Second)
 
-		wantFew := func(holder string, watches []*audit.Watch) {
+		wantFew := func(holder string, watches []*evidence.Watch) {
 			t.Helper()
-			others := slices.DeleteFunc(slices.Clone(watches), func(w *audit.Watch) bool { return w.Signer == flooder })
+			others := slices.DeleteFunc(slices.Clone(watches), func(w *evidence.Watch) bool { return w.Signer == flooder })
 			if n := len(watches) - len(others); n < 64 || n > 64+len(others) {
 				t.Errorf("%s has %d of the liar's watches, and %d others", holder, n, len(others))
 			}
@@ -68,7 +70,7 @@ func TestAFloodOfALiarsFactsFillsNoStoreAndHidesNoConcealment(t *testing.T) {
 			}
 			wantFew(name, o.Watches)
 		}
-		if s := c.Standing(); s.Claims.Coverage.State != audit.Violated {
+		if s := c.Standing(); s.Claims.Coverage.State != standing.Violated {
 			t.Errorf("the coverage is %s: %s", s.Claims.Coverage.State, s.Because)
 		}
 	})
@@ -79,36 +81,36 @@ func TestAFindingThatOneReaderHasSeenIsShownToTheNext(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const secretive = "replica-0"
 		c := bubble.New(t, "--replicas=4", "--taps=1", "--vaults=3")
-		var both []audit.Measurement
+		var both []evidence.Measurement
 		for _, name := range []string{secretive, "replica-1"} {
-			m := audit.Measurement{Topic: audit.Topic{Cause: audit.SealOverdue, Subject: "replicas", Number: 1}, Epoch: 1, Length: time.Minute}
+			m := evidence.Measurement{Topic: evidence.Topic{Cause: evidence.SealOverdue, Subject: "replicas", Number: 1}, Epoch: 1, Length: time.Minute}
 			c.As(name).Sign(&m)
 			both = append(both, m)
 		}
-		c.SetHooks(secretive, rpc.Hooks{Service: listing(&audit.Incident{Measurement: both[0], Others: both[1:]})})
+		c.SetHooks(secretive, rpc.Hooks{Service: listing(&evidence.Incident{Measurement: both[0], Others: both[1:]})})
 		c.Restart(c.Names()...)
 		c.WaitSealed(1)
 
 		// The reader's majority includes the liar, and the next reader's does not.
 		heal := c.Partition([]string{"desk"}, []string{"replica-3"})
-		awaitFinding(t, c, audit.SealOverdue, "replicas")
+		awaitFinding(t, c, evidence.SealOverdue, "replicas")
 		heal()
 		c.Kill(secretive)
-		if !slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Cause == audit.SealOverdue && f.Length == time.Minute }) {
+		if !slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Cause == evidence.SealOverdue && f.Length == time.Minute }) {
 			t.Error("the finding has gone")
 		}
 	})
 }
 
 // listing makes a replica list one incident, which it has not saved.
-func listing(incident *audit.Incident) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
+func listing(incident *evidence.Incident) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
 	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
 		lying := *service
 		lying.Methods = slices.Clone(service.Methods)
 		for i, m := range service.Methods {
 			if m.MethodName == "Incidents" {
 				lying.Methods[i].Handler = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
-					return &replicapb.Facts{Facts: [][]byte{audit.Marshal(incident)}}, nil
+					return &replicapb.Facts{Facts: [][]byte{wire.Marshal(incident)}}, nil
 				}
 			}
 		}

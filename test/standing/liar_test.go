@@ -7,9 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -21,12 +22,12 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		const liar = "replica-0"
 		c := bubble.Start(t, "--replicas=3", "--cheat=other-model", "--cheat=miscounting-replica")
 
-		var forged audit.Summary
+		var forged evidence.Summary
 		lying := c.Ledger().Pinned(liar)
 		bubble.Eventually(t, "a false summary", func() bool {
 			c.Chat(1)
 			summaries, _ := lying.Epochs(t.Context(), 1, 0)
-			i := slices.IndexFunc(summaries, func(s audit.Summary) bool { return s.Verdicts().Match > 0 })
+			i := slices.IndexFunc(summaries, func(s evidence.Summary) bool { return s.Verdicts().Match > 0 })
 			if i >= 0 {
 				forged = summaries[i]
 			}
@@ -44,9 +45,9 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 			t.Fatalf("%d mismatches are archived, and the votes give %d", mismatches, counted)
 		}
 
-		for i, reader := range []func() *evidence.Reader{
-			func() *evidence.Reader { return c.Reader().Pinned(liar) },
-			func() *evidence.Reader { return c.Reader().Pinned("replica-1") },
+		for i, reader := range []func() *recount.Reader{
+			func() *recount.Reader { return c.Reader().Pinned(liar) },
+			func() *recount.Reader { return c.Reader().Pinned("replica-1") },
 			c.Reader,
 			c.Reader, // from the cache
 		} {
@@ -65,13 +66,13 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		if err := json.Unmarshal([]byte(c.Page(fmt.Sprint("/api/v1/epochs/", epoch))), &shown); err != nil {
 			t.Fatal(err)
 		}
-		if o.Overall != audit.NotCompliant || shown.Mismatch != mismatches || shown.Match != shown.Challenges-mismatches {
+		if o.Overall != standing.NotCompliant || shown.Mismatch != mismatches || shown.Match != shown.Challenges-mismatches {
 			t.Errorf("the console says %s, and shows %+v for %d mismatches", o.Overall, shown, mismatches)
 		}
 		if listed := c.Reading().Epochs[epoch-1].Verdicts().Mismatch; listed != mismatches {
 			t.Errorf("the findings would list %d of the epoch's %d mismatches", listed, mismatches)
 		}
-		if s := c.Standing(); s.Overall != audit.NotCompliant || s.Claims.Answers.BadRequests < forged.Totals.Exchanges {
+		if s := c.Standing(); s.Overall != standing.NotCompliant || s.Claims.Answers.BadRequests < forged.Totals.Exchanges {
 			t.Errorf("the standing is %+v", s)
 		}
 	})
@@ -79,7 +80,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 
 // hasFinding reports whether there is a finding of a kind.
 func hasFinding(c *bubble.Cluster, kind string) bool {
-	return slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Kind() == kind })
+	return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == kind })
 }
 
 // A replica that proposes to seal a link at an old head, or to close its lane there, gets no endorsement (P9). Another replica seals
@@ -99,7 +100,7 @@ func TestAReplicaThatSealsFalselyChangesNoAnswerAndStopsNothing(t *testing.T) {
 				})
 				bubble.Eventually(t, "every receipt to be sealed", func() bool { return c.Receipts(answers...)["sealed"] == len(answers) })
 
-				last, err := audit.ParseReceipt(answers[len(answers)-1].Receipt)
+				last, err := evidence.ParseReceipt(answers[len(answers)-1].Receipt)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -129,19 +130,19 @@ func TestAReplicaThatErasesEvidenceHidesNothing(t *testing.T) {
 		liar := c.Ledger().Pinned("replica-0")
 		bubble.Eventually(t, "all the votes of an epoch that the liar archived", func() bool {
 			summaries, _ := liar.Epochs(t.Context(), 1, 0)
-			return slices.ContainsFunc(summaries, func(s audit.Summary) bool {
+			return slices.ContainsFunc(summaries, func(s evidence.Summary) bool {
 				if !s.Archived() || s.Signer != "replica-0" || s.Verdicts().Mismatch == 0 {
 					return false
 				}
-				return !slices.ContainsFunc(c.Bundle(s.Epoch).Challenges, func(ch audit.Challenge) bool {
-					return !slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == "checker-2" })
+				return !slices.ContainsFunc(c.Bundle(s.Epoch).Challenges, func(ch evidence.Challenge) bool {
+					return !slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Signer == "checker-2" })
 				})
 			})
 		})
 
 		c.Wipe("office-0")
 		c.Restart("office-0")
-		if s := c.Standing(); s.Overall != audit.NotCompliant || s.Claims.Coverage.State != audit.Violated {
+		if s := c.Standing(); s.Overall != standing.NotCompliant || s.Claims.Coverage.State != standing.Violated {
 			t.Errorf("the standing is %+v", s)
 		}
 	})

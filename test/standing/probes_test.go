@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
@@ -17,10 +17,10 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 			t.Helper()
 			first := c.WantClean().Epoch
 			for epoch := first; epoch < first+2; epoch++ {
-				if o := overviewThrough(t, c, epoch); o.Overall != audit.ComplianceUnconfirmed || o.Claims.Answers.State != audit.Unconfirmed {
+				if o := overviewThrough(t, c, epoch); o.Overall != standing.ComplianceUnconfirmed || o.Claims.Answers.State != standing.Unconfirmed {
 					t.Fatalf("%s, the console says %s: %s", when, o.Overall, o.Because)
 				}
-				if answers := c.Standing().Claims.Answers; answers.State != audit.Unconfirmed || !strings.Contains(answers.Because, "probes") {
+				if answers := c.Standing().Claims.Answers; answers.State != standing.Unconfirmed || !strings.Contains(answers.Because, "probes") {
 					t.Fatalf("%s, the answers are %+v", when, answers)
 				}
 			}
@@ -34,6 +34,6 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 		wantUnconfirmed("after the checkers crashed")
 
 		c.StartReferenceLoad(referenceLoad(50))
-		waitStanding(t, c, audit.Compliant)
+		waitStanding(t, c, standing.Compliant)
 	})
 }

@@ -6,18 +6,18 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/test/bubble"
 )
 
 // findingsDespiteSlander waits for a complete list of the findings, which cannot be had during an election. It fails the test
 // if any list, complete or not, has one of the slandering replica's lies.
-func findingsDespiteSlander(t *testing.T, c *bubble.Cluster) (findings []*audit.Finding) {
+func findingsDespiteSlander(t *testing.T, c *bubble.Cluster) (findings []*evidence.Finding) {
 	t.Helper()
 	bubble.Eventually(t, "a complete list of the findings", func() bool {
-		reading, err := c.Reader().Next(t.Context(), new(evidence.Reading))
+		reading, err := c.Reader().Next(t.Context(), new(recount.Reading))
 		if err != nil {
 			return false
 		}
@@ -32,10 +32,10 @@ func findingsDespiteSlander(t *testing.T, c *bubble.Cluster) (findings []*audit.
 	return findings
 }
 
-func awaitFinding(t *testing.T, c *bubble.Cluster, cause audit.Cause, subject string) {
+func awaitFinding(t *testing.T, c *bubble.Cluster, cause evidence.Cause, subject string) {
 	t.Helper()
 	bubble.Eventually(t, "a finding of "+cause.String(), func() bool {
-		return slices.ContainsFunc(findingsDespiteSlander(t, c), func(f *audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		return slices.ContainsFunc(findingsDespiteSlander(t, c), func(f *evidence.Finding) bool { return f.Cause == cause && f.Subject == subject })
 	})
 }
 
@@ -52,10 +52,10 @@ func TestAReplicaThatSlandersFramesNobodyAndSuppressesNothing(t *testing.T) {
 
 		// With an honest replica down as well, the two that are left must agree.
 		c.Kill("replica-3", cheat.Victim)
-		awaitFinding(t, c, audit.TapSilent, cheat.Victim)
-		awaitFinding(t, c, audit.RestartsOverBudget, cheat.Victim)
+		awaitFinding(t, c, evidence.TapSilent, cheat.Victim)
+		awaitFinding(t, c, evidence.RestartsOverBudget, cheat.Victim)
 		c.Restart(cheat.Victim)
-		awaitFinding(t, c, audit.TapReturned, cheat.Victim)
+		awaitFinding(t, c, evidence.TapReturned, cheat.Victim)
 	})
 }
 
@@ -63,15 +63,15 @@ func TestAReplicaThatSlandersFramesNobodyAndSuppressesNothing(t *testing.T) {
 func TestAReplicaCannotRedateConcealment(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--replicas=4", "--taps=1", "--vaults=3", "--policy=probe=100ms", "--cheat=split=0.5", "--cheat=slandering-replica")
-		earliest := func() (found *audit.Finding) {
+		earliest := func() (found *evidence.Finding) {
 			for _, f := range findingsDespiteSlander(t, c) {
-				if f.Cause == audit.Bypassed && (found == nil || f.Time.Before(found.Time)) {
+				if f.Cause == evidence.Bypassed && (found == nil || f.Time.Before(found.Time)) {
 					found = f
 				}
 			}
 			return found
 		}
-		awaitFinding(t, c, audit.Bypassed, "tap-0")
+		awaitFinding(t, c, evidence.Bypassed, "tap-0")
 		first := earliest()
 		c.WaitClosed(first.Epoch + 6)
 		if later := earliest(); later == nil || later.Epoch > first.Epoch || later.Time.After(first.Time) {

@@ -10,8 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/bubble"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -23,8 +24,8 @@ func referenceLoad(rate float64) load.Config {
 
 // An overview is the part of /api/v1/overview that these tests read.
 type overview struct {
-	audit.Standing
-	Assurance []audit.Bounds
+	standing.Standing
+	Assurance []standing.Bounds
 }
 
 // overviewThrough waits until the console's bound covers an epoch, and returns what the console then says.
@@ -36,7 +37,7 @@ func overviewThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (o overview)
 	return o
 }
 
-func waitStanding(t *testing.T, c *bubble.Cluster, want audit.Compliance) (s audit.Standing) {
+func waitStanding(t *testing.T, c *bubble.Cluster, want standing.Compliance) (s standing.Standing) {
 	t.Helper()
 	bubble.Eventually(t, fmt.Sprint("the standing to be ", want), func() bool {
 		s = c.Standing()
@@ -51,8 +52,8 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := bubble.Start(t, "--taps=2")
 		stop := c.StartReferenceLoad(referenceLoad(50))
-		s := waitStanding(t, c, audit.Compliant)
-		if s.Claims.Compute.State != audit.NotChecked || s.Claims.Channels.State != audit.NotChecked || !strings.Contains(s.Because, "training would not be seen") {
+		s := waitStanding(t, c, standing.Compliant)
+		if s.Claims.Compute.State != standing.NotChecked || s.Claims.Channels.State != standing.NotChecked || !strings.Contains(s.Because, "training would not be seen") {
 			t.Errorf("the standing hides what was not checked: %+v", s)
 		}
 
@@ -60,7 +61,7 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 		pending := 0
 		for last := s.Claims.Answers.Through + 5; s.Claims.Answers.Through < last; time.Sleep(100 * time.Millisecond) {
 			s = c.Standing()
-			if a := s.Claims.Answers; s.Overall != audit.Compliant || a.BadRequests == 0 || a.BadRequests > a.Requests || a.BadBytes == 0 {
+			if a := s.Claims.Answers; s.Overall != standing.Compliant || a.BadRequests == 0 || a.BadRequests > a.Requests || a.BadBytes == 0 {
 				t.Fatalf("while verdicts are pending, the standing is %+v", s)
 			}
 			if s.Claims.Answers.AwaitingRequests > 0 {
@@ -73,18 +74,18 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 
 		c.Restart("tap-1", "checker-0")
 		bubble.Eventually(t, "the outage", func() bool {
-			return slices.ContainsFunc(c.Findings(), func(f *audit.Finding) bool { return f.Kind() == "outage" })
+			return slices.ContainsFunc(c.Findings(), func(f *evidence.Finding) bool { return f.Kind() == "outage" })
 		})
 		stop()
 		c.WantClean()
-		waitStanding(t, c, audit.Compliant)
+		waitStanding(t, c, standing.Compliant)
 	})
 }
 
 // Stopping the checkers must not freeze the standing at compliant (P10). With two checkers dead, the answers that
 // nobody judged count as bad, and the webhook hears of each change.
 func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
-	longtest.Only(t) // package audit tests the rule, and test/console the webhook
+	longtest.Only(t) // package standing tests the rule, and test/console the webhook
 	bubble.Test(t, func(t *testing.T) {
 		const hook = "127.0.0.1:6000"
 		c := bubble.Start(t, "--node-flag=office-0=--webhook=http://"+hook)
@@ -92,14 +93,14 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		var posted atomic.Pointer[audit.Standing]
+		var posted atomic.Pointer[standing.Standing]
 		go http.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			var s audit.Standing
+			var s standing.Standing
 			if json.NewDecoder(r.Body).Decode(&s) == nil && s.Overall != "" {
 				posted.Store(&s)
 			}
 		}))
-		waitPosted := func(standing audit.Compliance, answers audit.ClaimState) {
+		waitPosted := func(standing standing.Compliance, answers standing.ClaimState) {
 			t.Helper()
 			bubble.Eventually(t, fmt.Sprint("the webhook to hear ", standing), func() bool {
 				s := posted.Load()
@@ -107,18 +108,18 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 			})
 		}
 		c.Chat(40)
-		waitPosted(audit.Compliant, audit.Holds)
+		waitPosted(standing.Compliant, standing.Holds)
 
 		c.Kill("checker-1", "checker-2")
 		const unjudged = 200
 		c.Chat(unjudged)
 		bubble.Eventually(t, "the unjudged answers to count as bad", func() bool {
 			answers := c.Standing().Claims.Answers
-			return answers.State == audit.Unconfirmed && answers.BadRequests >= unjudged
+			return answers.State == standing.Unconfirmed && answers.BadRequests >= unjudged
 		})
-		waitPosted(audit.ComplianceUnconfirmed, audit.Unconfirmed)
+		waitPosted(standing.ComplianceUnconfirmed, standing.Unconfirmed)
 
 		c.Restart("checker-1", "checker-2")
-		waitPosted(audit.Compliant, audit.Holds)
+		waitPosted(standing.Compliant, standing.Holds)
 	})
 }

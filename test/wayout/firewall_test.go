@@ -13,8 +13,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
@@ -107,7 +107,7 @@ func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
 	c := harness.Start(t, "--hosts="+file, "--policy=probe=1000h")
 	var ports []string
 	for _, n := range c.As("office-0").Accord().Nodes {
-		if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == audit.Tap {
+		if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == wire.Tap {
 			ports = append(ports, port)
 		}
 	}
@@ -183,7 +183,7 @@ func amendSamples(t *testing.T, c *harness.Cluster, samples uint32) {
 	if err := os.CopyFS(filepath.Join(string(desk), "keys"), os.DirFS(filepath.Join(c.Dir, "keys"))); err != nil {
 		t.Fatal(err)
 	}
-	a := must(accord.Load(site.Dir(c.Dir).Accord()))
+	a := must(config.LoadAccord(site.Dir(c.Dir).Accord()))
 	terms := a.Terms
 	file, proposal := filepath.Join(t.TempDir(), "terms.toml"), filepath.Join(t.TempDir(), "proposal")
 	shell(t, fmt.Sprintf("cp %s %s", site.Dir(c.Dir).Accord(), desk.Accord()))

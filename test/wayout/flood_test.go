@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/longtest"
 )
@@ -186,7 +186,7 @@ func wantUnharmed(t *testing.T, threads int, floods []flood, flags ...string) {
 	}
 	standing := harness.Lines[struct {
 		Standing, Because string
-		Claims            struct{ Answers audit.AnswersClaim }
+		Claims            struct{ Answers standing.AnswersClaim }
 	}](t, c.Must("standing", "--json"))[0]
 	if standing.Standing != "compliant" {
 		t.Errorf("the standing is %s: %s", standing.Standing, standing.Because)

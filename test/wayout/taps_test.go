@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/proto/replicapb"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/lab/drill"
@@ -29,12 +30,12 @@ func TestTapsThatDieOrHangCauseNoMissedReveal(t *testing.T) {
 		c.Chat(20)
 		client := ledger.New(c.As("checker-0"))
 		served := must(client.Status(t.Context())).Sealed + 2
-		must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Published >= served }))
+		must(client.Await(t.Context(), func(s quorum.Status) bool { return s.Published >= served }))
 		c.Pause("tap-0", "tap-1", "tap-2")
 		c.Kill("tap-3")
 		c.Restart("office-0")
-		drawn := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Drawn > s.Settled }))
-		late := must(client.Await(t.Context(), func(s ledger.Status) bool { return s.Time > drawn.Time+deadline*3/2 }))
+		drawn := must(client.Await(t.Context(), func(s quorum.Status) bool { return s.Drawn > s.Settled }))
+		late := must(client.Await(t.Context(), func(s quorum.Status) bool { return s.Time > drawn.Time+deadline*3/2 }))
 		if late.Settled >= drawn.Drawn {
 			t.Fatal("an epoch was settled with no tap to take its openings")
 		}

@@ -34,7 +34,7 @@ const (
 type RelayClient interface {
 	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
 	Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*SettledSeal, error)
-	// Revealed returns an audit.ChallengeSet of an epoch's challenges that need no opening any more.
+	// Revealed returns an wire.ChallengeSet of an epoch's challenges that need no opening any more.
 	Revealed(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.
@@ -100,7 +100,7 @@ func (c *relayClient) Judged(ctx context.Context, in *JudgedRequest, opts ...grp
 type RelayServer interface {
 	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
 	Prunable(context.Context, *Epoch) (*SettledSeal, error)
-	// Revealed returns an audit.ChallengeSet of an epoch's challenges that need no opening any more.
+	// Revealed returns an wire.ChallengeSet of an epoch's challenges that need no opening any more.
 	Revealed(context.Context, *Epoch) (*Data, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.

@@ -266,9 +266,9 @@ func (x *Epoch) GetAlone() bool {
 type StandByReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                                                                  // for the tap's next audit.Standby
+	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                                                                                  // for the tap's next wire.Standby
 	Prompt        bool                   `protobuf:"varint,3,opt,name=prompt,proto3" json:"prompt,omitempty"`                                                                               // this call came soon enough after the tap's last one for the time between them to count
-	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an audit.ChallengeSet of those that have a reveal
+	Revealed      map[uint64][]byte      `protobuf:"bytes,4,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for each unsettled epoch, an wire.ChallengeSet of those that have a reveal
 	Unfetched     bool                   `protobuf:"varint,5,opt,name=unfetched,proto3" json:"unfetched,omitempty"`                                                                         // the oldest unsettled draw is on offer, and no vault has lately asked any tap about it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,7 +1081,7 @@ type ReleaseStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         ReleaseStatus_State    `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.replica.ReleaseStatus_State" json:"state,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // an audit.Proof of the record, under its lane's head in that epoch
+	Proof         []byte                 `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"` // an wire.Proof of the record, under its lane's head in that epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -61,56 +61,56 @@ type ReplicaClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Progress, error)
 	// Links says, for each tap, whether a majority hears it.
 	Links(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LinkList, error)
-	// Amendments returns every audit.Amendment, in order.
+	// Amendments returns every wire.Amendment, in order.
 	Amendments(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Save validates facts that need no decision, and syncs them on this replica alone. The caller asks every replica, twice.
 	Save(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
-	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
+	// Draw takes half of an wire.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
-	// Remind takes the last audit.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
+	// Remind takes the last wire.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
 	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
-	// Proofs returns the audit.Proof of each sample, each with its length in front.
+	// Proofs returns the wire.Proof of each sample, each with its length in front.
 	Proofs(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
+	// StandBy takes a tap's wire.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
-	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
+	// Verdicts returns the evidence.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
 	// It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
 	Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*OpeningReply, error)
-	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
+	// Epochs returns an evidence.Summary for each of the published epochs after the cursor.
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
+	// Bundle returns a drawn epoch's evidence.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
+	// Incidents returns the evidence.Measurement and evidence.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Archived returns the certificate of the last epoch that is archived, if there is one.
 	Archived(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
-	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
+	// Observations returns the evidence.Watch and evidence.ProbeReport facts that were written after the cursor.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// ProbeReports returns each checker's latest audit.ProbeReport.
+	// ProbeReports returns each checker's latest evidence.ProbeReport.
 	ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
-	// Attestations returns every audit.Attestation. If there is nothing new since the reply that gave the cursor, it
+	// Attestations returns every wire.Attestation. If there is nothing new since the reply that gave the cursor, it
 	// waits up to a second for that to change, and otherwise returns none.
 	Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Releases says, for each audit.Release, whether its lane holds the record that it names.
+	// Releases says, for each wire.Release, whether its lane holds the record that it names.
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Saved returns the facts that this replica has saved since the cursor. It first copies and syncs the caller's, if asked to.
 	Saved(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	// Endorse takes an unsigned audit.Certificate, and returns this replica's audit.Endorsement of its value.
+	// Endorse takes an unsigned evidence.Certificate, and returns this replica's evidence.Endorsement of its value.
 	Endorse(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
-	// Cosign takes an audit.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
+	// Cosign takes an evidence.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
 	Cosign(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
 }
 
@@ -405,56 +405,56 @@ type ReplicaServer interface {
 	Status(context.Context, *StatusRequest) (*Progress, error)
 	// Links says, for each tap, whether a majority hears it.
 	Links(context.Context, *Empty) (*LinkList, error)
-	// Amendments returns every audit.Amendment, in order.
+	// Amendments returns every wire.Amendment, in order.
 	Amendments(context.Context, *Empty) (*Facts, error)
 	// Submit takes one amendment, or some reveals of one epoch, and has the replicas decide on them. It gives a result for each.
 	Submit(context.Context, *Submission) (*Results, error)
 	// Save validates facts that need no decision, and syncs them on this replica alone. The caller asks every replica, twice.
 	Save(context.Context, *Submission) (*Results, error)
-	// Draw takes half of an audit.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
+	// Draw takes half of an wire.Draw. A checker gets no answer. The office gets the epoch's one draw, once a checker has sent its half.
 	Draw(context.Context, *Data) (*Facts, error)
-	// Remind takes the last audit.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
+	// Remind takes the last wire.Published that the office accepted, if any. Replicas that know nothing of it stop for good.
 	Remind(context.Context, *Data) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(context.Context, *Epoch) (*Facts, error)
-	// Proofs returns the audit.Proof of each sample, each with its length in front.
+	// Proofs returns the wire.Proof of each sample, each with its length in front.
 	Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
+	// StandBy takes a tap's wire.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(context.Context, *Data) (*StandByReply, error)
-	// Verdicts returns the audit.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
+	// Verdicts returns the evidence.Reason of each of a drawn epoch's challenges so far, a byte each. It too needs no quorum.
 	Verdicts(context.Context, *Epoch) (*Data, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote, each after the certificate of its batch.
 	// It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
 	Opening(context.Context, *OpeningRequest) (*OpeningReply, error)
-	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
+	// Epochs returns an evidence.Summary for each of the published epochs after the cursor.
 	Epochs(context.Context, *Cursor) (*Facts, error)
-	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
+	// Bundle returns a drawn epoch's evidence.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// Incidents returns the audit.Measurement and audit.Exhibit facts that were saved after the cursor. Another replica's
+	// Incidents returns the evidence.Measurement and evidence.Exhibit facts that were saved after the cursor. Another replica's
 	// cursor, or one from before a restart, starts the list again.
 	Incidents(context.Context, *Cursor) (*Facts, error)
 	// Archived returns the certificate of the last epoch that is archived, if there is one.
 	Archived(context.Context, *Empty) (*Facts, error)
-	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
+	// Observations returns the evidence.Watch and evidence.ProbeReport facts that were written after the cursor.
 	Observations(context.Context, *Cursor) (*Facts, error)
-	// ProbeReports returns each checker's latest audit.ProbeReport.
+	// ProbeReports returns each checker's latest evidence.ProbeReport.
 	ProbeReports(context.Context, *Empty) (*Facts, error)
-	// Attestations returns every audit.Attestation. If there is nothing new since the reply that gave the cursor, it
+	// Attestations returns every wire.Attestation. If there is nothing new since the reply that gave the cursor, it
 	// waits up to a second for that to change, and otherwise returns none.
 	Attestations(context.Context, *Cursor) (*Facts, error)
-	// Releases says, for each audit.Release, whether its lane holds the record that it names.
+	// Releases says, for each wire.Release, whether its lane holds the record that it names.
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
 	// Notes returns a page of the notes that this replica has saved since the cursor. A cursor from before a restart
 	// starts the list again.
 	Notes(context.Context, *Cursor) (*Facts, error)
 	// Saved returns the facts that this replica has saved since the cursor. It first copies and syncs the caller's, if asked to.
 	Saved(context.Context, *Cursor) (*Facts, error)
-	// Endorse takes an unsigned audit.Certificate, and returns this replica's audit.Endorsement of its value.
+	// Endorse takes an unsigned evidence.Certificate, and returns this replica's evidence.Endorsement of its value.
 	Endorse(context.Context, *Data) (*Facts, error)
-	// Cosign takes an audit.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
+	// Cosign takes an evidence.Certificate that only names a slot, and returns this replica's cosignature of what Raft chose for it.
 	Cosign(context.Context, *Data) (*Facts, error)
 	mustEmbedUnimplementedReplicaServer()
 }

@@ -46,7 +46,7 @@ type Sender struct {
 	tree      merkle.CompactRange // of every record added
 	counters  wire.Counters       // as of the last record added
 	base      uint64              // the index of the first record in records
-	records   []byte              // encoded, audit.RecordSize bytes each
+	records   []byte              // encoded, wire.RecordSize bytes each
 	committed uint64              // how many records a majority has synced
 	batches   []batch             // the last committed batch (at first an empty one), then every later batch
 	gathering time.Duration       // when the first record that is in no batch yet was added

@@ -48,7 +48,7 @@ func (r *Relay) server() *rpc.Server {
 	return srv
 }
 
-// poll is like await, but waits for at most ledger.PollHold, after which the caller gets an answer and asks again.
+// poll is like await, but waits for at most quorum.PollHold, after which the caller gets an answer and asks again.
 func (s service) poll(ctx context.Context, done func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorum.PollHold)
 	defer cancel()

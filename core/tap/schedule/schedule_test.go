@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 )
 
 var (
@@ -125,7 +125,7 @@ func TestNoCodeCarriesMoreBitsThanItIsCharged(t *testing.T) {
 					s.send(times[last], "", finish)
 				}
 				view, counted := s.play(tiny, stream, 0)
-				chance[view] = max(chance[view], weight*math.Exp2(-audit.ChoiceBits(tiny, counted)))
+				chance[view] = max(chance[view], weight*math.Exp2(-standing.ChoiceBits(tiny, counted)))
 			}
 			var try func(times []uint64)
 			try = func(times []uint64) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -27,10 +26,10 @@ type Case struct {
 
 // NewCase returns the case with the given number. It depends only on its arguments, and cases with different
 // seeds or numbers have different prompts. It uses only the features that the model accepts.
-func NewCase(m *audit.Model, seed uint64, number int) *Case {
+func NewCase(m *wire.Model, seed uint64, number int) *Case {
 	b := &builder{Rand: rand.New(rand.NewPCG(seed, uint64(number))), context: int(m.Context)}
 	usable := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
-		return slices.ContainsFunc(k.needs, func(f audit.Feature) bool { return !slices.Contains(m.Accepts, f) })
+		return slices.ContainsFunc(k.needs, func(f wire.Feature) bool { return !slices.Contains(m.Accepts, f) })
 	})
 	k := usable[number%len(usable)]
 	b.Case = Case{Kind: k.name, Request: link.Request{
@@ -56,11 +55,11 @@ type builder struct {
 
 type kind struct {
 	name  string
-	needs []audit.Feature
+	needs []wire.Feature
 	build func(*builder)
 }
 
-func needs(features ...audit.Feature) []audit.Feature { return features }
+func needs(features ...wire.Feature) []wire.Feature { return features }
 
 var kinds = []kind{
 	{"plain", nil, func(*builder) {}},
@@ -68,20 +67,20 @@ var kinds = []kind{
 	{"hostile seed", nil, func(b *builder) {
 		b.Seed = new(pick(b, uint64(0), math.MaxUint32, math.MaxUint32, math.MaxUint64, 1<<31, 1<<32, 1<<63, math.MaxInt64))
 	}},
-	{"tool call", needs(audit.Tools), (*builder).toolCall},
+	{"tool call", needs(wire.Tools), (*builder).toolCall},
 	{"prompt cache", nil, func(b *builder) {
 		shared := builder{Rand: rand.New(rand.NewPCG(b.Uint64N(2), 0))}
 		b.before = message("system", shared.words(min(b.context/16, 100))) + ","
 	}},
-	{"json schema", needs(audit.ResponseFormat), (*builder).schema},
-	{"stop string", needs(audit.StopStrings), func(b *builder) {
+	{"json schema", needs(wire.ResponseFormat), (*builder).schema},
+	{"stop string", needs(wire.StopStrings), func(b *builder) {
 		b.options = `"stop":` + pick(b, `["."]`, `[" the"," of"]`, `["e"]`, `[" a z","n t","\n"]`, `["é","世"]`, `[" ","A","T"]`, `["<|im_end|>","\u0000"]`) + ","
 	}},
 	{"non-ASCII", nil, func(b *builder) {
 		b.question = "Tell me about " + pick(b, "Ørsted og smørrebrød", "世界と東京", "река", "🌍👩‍🔬", "نهر", "e\u0301\u200b\ufeff\u2028", "\x00\x1b\\\"") + "."
 	}},
 	{"long context", nil, func(b *builder) { b.before = message("system", b.words(b.context/16+b.IntN(b.context/8+1))) + "," }},
-	{"sampling", needs(audit.TopP, audit.Penalties), func(b *builder) {
+	{"sampling", needs(wire.TopP, wire.Penalties), func(b *builder) {
 		b.Temperature = pick(b, float32(0), math.SmallestNonzeroFloat32, 0.01, 1, 1.5)
 		b.TopP = pick(b, float32(0), math.SmallestNonzeroFloat32, 0.5, 0.95, 1)
 		b.FrequencyPenalty, b.PresencePenalty = pick(b, float32(-2), 0, 0.3, 2), pick(b, float32(-2), 0, 0.3, 2)
@@ -90,16 +89,16 @@ var kinds = []kind{
 		b.TopK, b.MinP, b.RepetitionPenalty = pick(b, uint32(0), 1, 40, math.MaxInt32), pick(b, float32(0), 0.05, 1), pick(b, float32(0), 0.1, 1.1, 10)
 		b.options = pick(b, "", `"chat_template_kwargs":{"enable_thinking":false},`)
 	}},
-	{"malformed tool call", needs(audit.Tools), func(b *builder) { // a parser must make the same of it each time
+	{"malformed tool call", needs(wire.Tools), func(b *builder) { // a parser must make the same of it each time
 		b.options, b.question, b.Temperature = tools, "What is the weather in Oslo?", 1.5
 	}},
 	{"few tokens", nil, func(b *builder) { b.MaxTokens, b.Temperature = 1+b.Uint32N(3), pick(b, float32(0), 1) }},
-	{"tool result", needs(audit.Tools), func(b *builder) {
+	{"tool result", needs(wire.Tools), func(b *builder) {
 		b.options, b.question = tools, "What is the weather in Oslo?"
 		b.after = `,{"role":"assistant","content":"","tool_calls":[{"id":"call_1","type":"function","function":{"name":"get_weather","arguments":"{\"city\":\"Oslo\"}"}}]},` +
 			`{"role":"tool","content":` + quote(fmt.Sprint(b.IntN(30), " degrees")) + `,"tool_call_id":"call_1"}`
 	}},
-	{"cut tool call", needs(audit.Tools), func(b *builder) {
+	{"cut tool call", needs(wire.Tools), func(b *builder) {
 		b.toolCall()
 		if b.IntN(2) == 0 {
 			b.MaxTokens = 1 + b.Uint32N(24)
@@ -107,11 +106,11 @@ var kinds = []kind{
 			b.Stream, b.CutAfter = true, 1+b.IntN(4)
 		}
 	}},
-	{"noise", needs(audit.IgnoreEOS), func(b *builder) { // special tokens, and bytes that are not UTF-8
+	{"noise", needs(wire.IgnoreEOS), func(b *builder) { // special tokens, and bytes that are not UTF-8
 		b.Temperature, b.IgnoreEOS = 2, true
 	}},
-	{"odd input", needs(audit.Tools, audit.ResponseFormat, audit.IgnoreEOS), (*builder).oddInput},
-	{"end of the context", needs(audit.IgnoreEOS), func(b *builder) {
+	{"odd input", needs(wire.Tools, wire.ResponseFormat, wire.IgnoreEOS), (*builder).oddInput},
+	{"end of the context", needs(wire.IgnoreEOS), func(b *builder) {
 		// Most tokenizers make one token of each " the". So some of these prompts leave room for a few tokens,
 		// and some leave none.
 		b.before = message("system", strings.Repeat(" the", max(b.context-b.IntN(120), 0))) + ","

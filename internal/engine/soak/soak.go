@@ -21,15 +21,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/engine"
 )
 
 // Config describes a soak.
 type Config struct {
-	Model         *audit.Model // its known answers are not used
+	Model         *wire.Model // its known answers are not used
 	Serve, Replay *engine.Server
 	Requests      int
 	Concurrency   int
@@ -179,15 +179,15 @@ func serve(ctx context.Context, e inference.Engine, x *link.Exchange, cutAfter i
 	answer = new(link.Piece)
 	ended := make(chan struct{})
 	cancel := e.Start(x, func(p *link.Piece) {
-		if answer.Finish != audit.Open {
+		if answer.Finish != wire.Open {
 			return
 		}
 		answer.Extend(p)
 		extents = append(extents, answer.Extent())
-		if answer.Finish == audit.Open && len(extents) == cutAfter {
-			answer.Finish = audit.Cancelled
+		if answer.Finish == wire.Open && len(extents) == cutAfter {
+			answer.Finish = wire.Cancelled
 		}
-		if answer.Finish != audit.Open {
+		if answer.Finish != wire.Open {
 			close(ended)
 		}
 	})
@@ -201,8 +201,8 @@ func serve(ctx context.Context, e inference.Engine, x *link.Exchange, cutAfter i
 func judge(ctx context.Context, r inference.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	outcome, detail := compare(ctx, r, x, answer, extents)
 	switch f := answer.Finish; {
-	case outcome >= Differed, f.Complete(), f == audit.Cancelled, f == audit.ContextTooLong && c.MayNotFit:
-	case f == audit.Rejected: // a model can sample text that its engine cannot parse, whatever the prompt
+	case outcome >= Differed, f.Complete(), f == wire.Cancelled, f == wire.ContextTooLong && c.MayNotFit:
+	case f == wire.Rejected: // a model can sample text that its engine cannot parse, whatever the prompt
 		if _, err := r.Replay(ctx, x, nil, func(*link.Piece) bool { return true }); !engine.IsRejection(err) {
 			return Failed, "the serving engine failed or rejected it, and the replay engine did not reject it"
 		}
@@ -218,7 +218,7 @@ func compare(ctx context.Context, r inference.Replayer, x *link.Exchange, answer
 		return Refused, ""
 	}
 	var (
-		accord   audit.Accord // only its id goes into the hashes, and any will do
+		accord   wire.Accord // only its id goes into the hashes, and any will do
 		recorder = recorder{Replayer: r}
 		job      = inference.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
 	)
@@ -240,7 +240,7 @@ type recorder struct {
 	answer link.Piece
 }
 
-func (r *recorder) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+func (r *recorder) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (wire.Hash, error) {
 	return r.Replayer.Replay(ctx, x, metadata, func(p *link.Piece) bool {
 		r.answer.Extend(p)
 		return emit(p)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/test/support/enginetest"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -66,8 +66,8 @@ func TestASoakFindsWeightsThatChangeNoText(t *testing.T) {
 
 func TestCasesAreDistinctAndUseOnlyAcceptedFeatures(t *testing.T) {
 	seen := map[string]bool{}
-	for _, accepts := range [][]audit.Feature{audit.Features, nil} {
-		m := &audit.Model{Name: "m", Profile: audit.Profile{Context: 256, Accepts: accepts}}
+	for _, accepts := range [][]wire.Feature{wire.Features, nil} {
+		m := &wire.Model{Name: "m", Profile: wire.Profile{Context: 256, Accepts: accepts}}
 		for i := range 500 {
 			c := NewCase(m, uint64(len(accepts)), i)
 			var members map[string]any

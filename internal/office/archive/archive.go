@@ -18,9 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -116,7 +117,7 @@ func (a *archiver) fetchBundle(ctx context.Context, epoch uint64) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return audit.Marshal(bundle), nil
+	return wire.Marshal(bundle), nil
 }
 
 // checkBundle verifies a bundle as "tapseal verify" does, and checks that it has the epoch's published root. Sound bundles of
@@ -126,8 +127,8 @@ func (a *archiver) checkBundle(ctx context.Context, epoch uint64, data []byte) e
 	if err != nil {
 		return err
 	}
-	var bundle audit.Bundle
-	err = audit.Unmarshal(data, &bundle)
+	var bundle evidence.Bundle
+	err = wire.Unmarshal(data, &bundle)
 	if err == nil {
 		err = bundle.Verify(a.self.Accord())
 	}

@@ -33,12 +33,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
-	"github.com/tapseal/tapseal/internal/office/evidence"
 	"github.com/tapseal/tapseal/internal/office/notes"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // Options are the console's settings.
@@ -82,10 +83,10 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 		public: newPublicLimits(),
 	}
 	var replicas []Replica
-	for _, name := range self.Accord().Names(audit.Replica) {
+	for _, name := range self.Accord().Names(wire.Replica) {
 		replicas = append(replicas, Replica{Name: name})
 	}
-	c.snapshot.Store(newSnapshot(self.Accord(), new(evidence.Reading)))
+	c.snapshot.Store(newSnapshot(self.Accord(), new(recount.Reading)))
 	c.replicas.Store(&replicas)
 	return c
 }
@@ -122,7 +123,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		account := c.snapshot.Load().latestAccount(self.Accord())
 		return account.Unexplained / account.Budget
 	})
-	capacity := "the " + audit.AcceleratorNoun(self.Accord().Policy.Compute) + "s' capacity in the latest closed epoch"
+	capacity := "the " + standing.AcceleratorNoun(self.Accord().Policy.Compute) + "s' capacity in the latest closed epoch"
 	self.Gauge("console_compute_unexplained", "The share of "+capacity+" that neither idle work nor answers explain.", func() float64 {
 		return c.snapshot.Load().latestAccount(self.Accord()).Unexplained
 	})
@@ -219,7 +220,7 @@ type query struct {
 	*http.Request
 	console  *console
 	snapshot *snapshot
-	accord   *audit.Accord
+	accord   *wire.Accord
 	now      time.Time
 	invalid  error // set if a parameter could not be parsed; it overrides the view's result
 }
@@ -247,7 +248,7 @@ func (q *query) answer(v view) (any, *refusal) {
 // stale reports whether the page should warn that it is out of date. There is no warning if the reading
 // of the ledger began long ago but has only just completed.
 func (q *query) stale() bool {
-	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > evidence.StaleAfter
+	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > recount.StaleAfter
 }
 
 // number returns the numeric parameter with the given name. The argument otherwise is the default, for
@@ -361,7 +362,7 @@ func (c *console) page(name string, v view) http.HandlerFunc {
 // pageData is what a page's template is given.
 type pageData struct {
 	Page      string
-	Accord    *audit.Accord
+	Accord    *wire.Accord
 	Read, Now time.Time
 	Stale     bool
 	Unread    uint64 // how many of the first epochs have yet to be read

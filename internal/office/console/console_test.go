@@ -15,88 +15,90 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A world is a ledger of hourly epochs on 64 links, as the console would have read it. A new world has
 // no faults or findings.
 type world struct {
-	epochs   []audit.Summary
-	findings []audit.Finding
-	links    []ledger.Link
+	epochs   []evidence.Summary
+	findings []evidence.Finding
+	links    []quorum.Link
 	read     time.Time
 	alarm    error
-	compute  audit.Compute
+	compute  wire.Compute
 }
 
 func newWorld(epochs int) *world {
 	w := &world{read: time.Now()}
-	half := audit.Verdicts{Challenges: 1500, Match: 1500}
-	seal := &audit.Seal{Epoch: 1}
+	half := evidence.Verdicts{Challenges: 1500, Match: 1500}
+	seal := &wire.Seal{Epoch: 1}
 	for i := range epochs {
-		w.epochs = append(w.epochs, audit.Summary{
+		w.epochs = append(w.epochs, evidence.Summary{
 			Root: seal.Root(), Earlier: seal.Earlier,
 			Epoch: uint64(i + 1), Time: w.read.Add(-time.Duration(epochs-1-i)*time.Hour - time.Minute), Length: time.Hour,
-			Totals: audit.Totals{Exchanges: 100e6 + rand.Uint64N(44e6), Bytes: 80e9 + rand.Uint64N(40e9)},
-			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: audit.Hash{1},
-			Participation: []audit.Participation{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
+			Totals: wire.Totals{Exchanges: 100e6 + rand.Uint64N(44e6), Bytes: 80e9 + rand.Uint64N(40e9)},
+			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: wire.Hash{1},
+			Participation: []evidence.Participation{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
 		})
 		w.epochs[i].Service.Delivered = w.epochs[i].Totals.Bytes
 		seal = seal.Next()
 	}
 	for i := range 64 {
-		w.links = append(w.links, ledger.Link{Tap: fmt.Sprint("tap-", i), Lane: 1})
+		w.links = append(w.links, quorum.Link{Tap: fmt.Sprint("tap-", i), Lane: 1})
 	}
 	return w
 }
 
 // find records a finding with evidence for every cause. Nothing here checks signatures.
-func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Duration) {
-	head := audit.Head{Lane: audit.LaneID{Tap: subject, Number: lane}, Size: 1}
-	w.findings = append(w.findings, audit.Finding{
+func (w *world) find(cause evidence.Cause, subject string, lane uint64, ago time.Duration) {
+	head := wire.Head{Lane: wire.LaneID{Tap: subject, Number: lane}, Size: 1}
+	w.findings = append(w.findings, evidence.Finding{
 		Cause: cause, Subject: subject, Lane: lane, Epoch: 1, Time: w.read.Add(-ago), Length: time.Minute,
-		Measurements: make([]audit.Measurement, 2), Votes: make([]audit.Vote, 3),
-		Exhibit: &audit.Exhibit{
-			Probes:       []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
-			NonInclusion: &audit.NonInclusionProof{Head: &head}, Fork: &audit.Fork{Short: head, Long: head},
+		Measurements: make([]evidence.Measurement, 2), Votes: make([]evidence.Vote, 3),
+		Exhibit: &evidence.Exhibit{
+			Probes:       []evidence.Probe{{Signed: wire.Signed{Signer: "checker-0"}}, {}},
+			NonInclusion: &evidence.NonInclusionProof{Head: &head}, Fork: &wire.Fork{Short: head, Long: head},
 		},
 	})
 }
 
 // observed returns a watch and a probe report from each replica and checker for each epoch.
 // Links that are silent now have been for the last minute, and each outage lasted ten seconds.
-func (w *world) observed() (o evidence.Observed) {
+func (w *world) observed() (o recount.Observed) {
 	o.At = w.read
 	if w.read.IsZero() {
 		return o
 	}
 	life := time.Duration(len(w.epochs))*time.Hour + time.Minute
 	start := w.read.Add(-life)
-	silent := map[time.Duration][]string{life - time.Minute: names(w.links, func(l ledger.Link) (string, bool) { return l.Tap, l.Gap || l.Lane == 0 })}
+	silent := map[time.Duration][]string{life - time.Minute: names(w.links, func(l quorum.Link) (string, bool) { return l.Tap, l.Gap || l.Lane == 0 })}
 	edges := []time.Duration{life}
 	for _, f := range w.findings {
-		if at := f.Time.Sub(start); f.Cause == audit.TapReturned && at > 0 {
+		if at := f.Time.Sub(start); f.Cause == evidence.TapReturned && at > 0 {
 			silent[at], edges = append(silent[at], f.Subject), append(edges, at, at+10*time.Second)
 		}
 	}
-	probes := slices.Repeat([]audit.LinkProbes{{Sent: 60, Receipted: 60}}, len(w.links))
+	probes := slices.Repeat([]evidence.LinkProbes{{Sent: 60, Receipted: 60}}, len(w.links))
 	for epoch := range len(w.epochs) + 1 {
 		edges = append(edges, time.Duration(epoch)*time.Hour)
-		for i := range audit.Checkers {
-			o.Reports = append(o.Reports, &audit.ProbeReport{Epoch: uint64(epoch + 1), Delivered: 60 * 64, Links: probes, Signed: audit.Signed{Signer: fmt.Sprint("checker-", i)}})
+		for i := range wire.Checkers {
+			o.Reports = append(o.Reports, &evidence.ProbeReport{Epoch: uint64(epoch + 1), Delivered: 60 * 64, Links: probes, Signed: wire.Signed{Signer: fmt.Sprint("checker-", i)}})
 		}
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i, to := range edges[1:] {
 		for replica := range 3 {
-			o.Watches = append(o.Watches, &audit.Watch{
+			o.Watches = append(o.Watches, &evidence.Watch{
 				Epoch: uint64(edges[i]/time.Hour) + 1, From: edges[i], To: to, Length: to - edges[i], Start: start.Add(edges[i]), End: start.Add(to),
-				Silent: silent[edges[i]], Signed: audit.Signed{Signer: fmt.Sprint("replica-", replica)},
+				Silent: silent[edges[i]], Signed: wire.Signed{Signer: fmt.Sprint("replica-", replica)},
 			})
 		}
 	}
@@ -104,15 +106,15 @@ func (w *world) observed() (o evidence.Observed) {
 }
 
 func (w *world) console(t testing.TB, o Options) *console {
-	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64}, func(terms *audit.Terms) {
+	cluster := nodetest.New(t, nodetest.Counts{wire.Tap: 64}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 		terms.Policy.Compute = w.compute
 		for i, n := range terms.Nodes {
-			terms.Nodes[i].Party = map[audit.Role]string{audit.Gateway: "Example AI", audit.Checker: "Laboratory " + n.Name[len(n.Name)-1:]}[n.Role]
+			terms.Nodes[i].Party = map[wire.Role]string{wire.Gateway: "Example AI", wire.Checker: "Laboratory " + n.Name[len(n.Name)-1:]}[n.Role]
 		}
 	})
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
-	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
+	r := &recount.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
 	for i := range w.epochs {
 		r.Epochs = append(r.Epochs, &w.epochs[i])
 		if w.epochs[i].Archived() && r.Archived == i {
@@ -153,34 +155,37 @@ func get[T any](t *testing.T, c *console, path string) (value T) {
 
 func TestFailedChallengesAreCountedOnceTheLedgerIsRead(t *testing.T) {
 	w := newWorld(3)
-	w.epochs[0].ByByte, w.epochs[2].ByRequest = audit.Verdicts{Challenges: 9, Mismatch: 2}, audit.Verdicts{Challenges: 9, Missed: 3}
-	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), newSnapshot(nil, new(evidence.Reading)).failed(); read != 5 || !math.IsNaN(unread) {
+	w.epochs[0].ByByte, w.epochs[2].ByRequest = evidence.Verdicts{Challenges: 9, Mismatch: 2}, evidence.Verdicts{Challenges: 9, Missed: 3}
+	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), newSnapshot(nil, new(recount.Reading)).failed(); read != 5 || !math.IsNaN(unread) {
 		t.Errorf("%v, and %v before", read, unread)
 	}
 }
 
 func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
-	unfinish := func(e *audit.Summary) {
-		e.Bundle, e.ByByte.Match, e.Participation[1].Votes, e.Participation[2].Votes = audit.Hash{}, 0, 1500, 1500
+	unfinish := func(e *evidence.Summary) {
+		e.Bundle, e.ByByte.Match, e.Participation[1].Votes, e.Participation[2].Votes = wire.Hash{}, 0, 1500, 1500
 	}
 	for name, c := range map[string]struct {
 		standing, attention string
 		edit                func(*world)
 	}{
-		"all is well":             {"compliant", "", func(*world) {}},
-		"an epoch being checked":  {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
-		"an outage":               {"compliant", "", func(w *world) { w.find(audit.TapSilent, "tap-1", 1, day); w.find(audit.TapReturned, "tap-1", 1, day) }},
-		"a dissent":               {"compliant", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
-		"a mismatch long ago":     {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
-		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
-		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = audit.Verdicts{Challenges: 1, Missed: 1} }},
-		"a bypass":                {"not-compliant", "around tap-9", func(w *world) { w.find(audit.Bypassed, "tap-9", 1, day) }},
-		"a bypass, and now blind": {"not-compliant", "around tap-9", func(w *world) { w.read = w.read.Add(-time.Minute); w.find(audit.Bypassed, "tap-9", 1, day) }},
-		"a mismatch, then a clock that is behind": {"not-compliant", "did not match", func(w *world) {
-			w.epochs[400].ByByte, w.epochs[500].Time = audit.Verdicts{Challenges: 1, Mismatch: 1}, time.Unix(0, 0)
+		"all is well":            {"compliant", "", func(*world) {}},
+		"an epoch being checked": {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
+		"an outage": {"compliant", "", func(w *world) {
+			w.find(evidence.TapSilent, "tap-1", 1, day)
+			w.find(evidence.TapReturned, "tap-1", 1, day)
 		}},
-		"a link that was over its budget": {"unconfirmed", "longer than the accord allows", func(w *world) { w.find(audit.GapsOverBudget, "tap-1", 0, day) }},
-		"a bypass that is not proved":     {"unconfirmed", "without receipts", func(w *world) { w.find(audit.BypassUnproven, "tap-1", 1, day) }},
+		"a dissent":               {"compliant", "checker-2 (Laboratory 2) disagreed", func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }},
+		"a mismatch long ago":     {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = evidence.Verdicts{Challenges: 1, Missed: 1} }},
+		"a bypass":                {"not-compliant", "around tap-9", func(w *world) { w.find(evidence.Bypassed, "tap-9", 1, day) }},
+		"a bypass, and now blind": {"not-compliant", "around tap-9", func(w *world) { w.read = w.read.Add(-time.Minute); w.find(evidence.Bypassed, "tap-9", 1, day) }},
+		"a mismatch, then a clock that is behind": {"not-compliant", "did not match", func(w *world) {
+			w.epochs[400].ByByte, w.epochs[500].Time = evidence.Verdicts{Challenges: 1, Mismatch: 1}, time.Unix(0, 0)
+		}},
+		"a link that was over its budget": {"unconfirmed", "longer than the accord allows", func(w *world) { w.find(evidence.GapsOverBudget, "tap-1", 0, day) }},
+		"a bypass that is not proved":     {"unconfirmed", "without receipts", func(w *world) { w.find(evidence.BypassUnproven, "tap-1", 1, day) }},
 		"no epochs":                       {"unconfirmed", "", func(w *world) { w.epochs = nil }},
 		"the ledger never read":           {"unconfirmed", "not yet been able", func(w *world) { *w = world{} }},
 		"the ledger out of reach":         {"unconfirmed", "not been able to read", func(w *world) { w.read = w.read.Add(-time.Minute) }},
@@ -204,12 +209,12 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 func TestAnOutageOfTheInspectionIsDrawnAtItsRealLengthAndNeedsAttention(t *testing.T) {
 	c := newWorld(10).console(t, Options{})
 	observed := &c.snapshot.Load().Observed
-	observed.Watches = slices.DeleteFunc(observed.Watches, func(w *audit.Watch) bool { return w.From == 4*time.Hour })
+	observed.Watches = slices.DeleteFunc(observed.Watches, func(w *evidence.Watch) bool { return w.From == 4*time.Hour })
 	o := get[Overview](t, c, "/overview")
 	if gaps := o.Links[63].Gaps; len(gaps) != 1 || gaps[0].Kind != inspectionDown || gaps[0].To.Sub(gaps[0].From) != time.Hour {
 		t.Errorf("the last link has the gaps %+v", gaps)
 	}
-	if o.Overall != audit.ComplianceUnconfirmed || len(o.Attention) != 1 || !strings.Contains(o.Summary.Known, "down for 60 minutes") {
+	if o.Overall != standing.ComplianceUnconfirmed || len(o.Attention) != 1 || !strings.Contains(o.Summary.Known, "down for 60 minutes") {
 		t.Errorf("%s, with %+v", o.Overall, o.Attention)
 	}
 	if page := c.do("GET", "/technical", "").Body.String(); strings.Count(page, `<rect class="inspection-down" x="39.93%" width="9.98%"`) != 64 {
@@ -218,7 +223,7 @@ func TestAnOutageOfTheInspectionIsDrawnAtItsRealLengthAndNeedsAttention(t *testi
 }
 
 func TestAssuranceCountsOverdueChallengesAsFailures(t *testing.T) {
-	at95 := func(w *world) audit.Bounds {
+	at95 := func(w *world) standing.Bounds {
 		return get[Overview](t, w.console(t, Options{}), "/overview").Assurance[3]
 	}
 	// 1,500 clean samples bound a share at 1 - 0.05^(1/1500), which is just under 0.2%.
@@ -226,7 +231,7 @@ func TestAssuranceCountsOverdueChallengesAsFailures(t *testing.T) {
 		t.Errorf("one clean epoch gives %+v", got)
 	}
 	w := newWorld(10)
-	w.epochs[0].ByRequest.Match, w.epochs[0].Bundle = 0, audit.Hash{}
+	w.epochs[0].ByRequest.Match, w.epochs[0].Bundle = 0, wire.Hash{}
 	if got := at95(w); got.Requests.Share < 0.07 {
 		t.Errorf("with a tenth of the challenges overdue, at most %v is bad", got.Requests.Share)
 	}
@@ -234,11 +239,11 @@ func TestAssuranceCountsOverdueChallengesAsFailures(t *testing.T) {
 
 func TestEveryCauseHasAPage(t *testing.T) {
 	w := newWorld(1)
-	for cause := range audit.HistoryLost + 1 {
+	for cause := range evidence.HistoryLost + 1 {
 		if wordings[cause.String()].Advice == "" {
 			t.Errorf("%s has no words", cause)
 		}
-		if cause != audit.Dissented { // which needs the replicas' bundle
+		if cause != evidence.Dissented { // which needs the replicas' bundle
 			w.find(cause, "tap-0", 1, time.Hour)
 		}
 	}
@@ -251,7 +256,7 @@ func TestEveryCauseHasAPage(t *testing.T) {
 func TestEachConcealmentOnALaneThatWasNeverOpenedHasItsOwnReport(t *testing.T) {
 	w := newWorld(1)
 	for lane := range uint64(2) { // both in epoch 1
-		w.find(audit.ReceiptMissing, "tap-0", lane, time.Hour)
+		w.find(evidence.ReceiptMissing, "tap-0", lane, time.Hour)
 		w.findings[lane].Exhibit.NonInclusion.Head = nil
 	}
 	c := w.console(t, Options{})
@@ -280,7 +285,7 @@ func year() *world {
 	w := newWorld(365 * 24).withAccelerators()
 	for week := range uint64(52) {
 		for i, l := range w.links {
-			w.find(audit.TapReturned, l.Tap, week+1, time.Duration(52-week)*7*day-time.Duration(i)*time.Hour)
+			w.find(evidence.TapReturned, l.Tap, week+1, time.Duration(52-week)*7*day-time.Duration(i)*time.Hour)
 		}
 	}
 	return w
@@ -389,9 +394,9 @@ func TestTheWebhookGetsEachFindingThroughFailuresAndRestarts(t *testing.T) {
 	}))
 	defer receiver.Close()
 	w := newWorld(1)
-	w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1}
-	w.find(audit.TapReturned, "tap-0", 1, day)
-	w.find(audit.Bypassed, "tap-1", 1, time.Hour)
+	w.epochs[0].ByByte = evidence.Verdicts{Challenges: 1, Mismatch: 1}
+	w.find(evidence.TapReturned, "tap-0", 1, day)
+	w.find(evidence.Bypassed, "tap-1", 1, time.Hour)
 	c := w.console(t, Options{Webhook: receiver.URL + "/secret"})
 	restart := func() error {
 		c.self.Metrics = newWorld(0).console(t, Options{}).self.Metrics
@@ -426,7 +431,7 @@ func TestARedirectIsNotADelivery(t *testing.T) {
 	}))
 	defer receiver.Close()
 	w := newWorld(1)
-	w.find(audit.Bypassed, "tap-1", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-1", 1, time.Hour)
 	h, err := newWebhook(w.console(t, Options{Webhook: receiver.URL}))
 	if err != nil {
 		t.Fatal(err)
@@ -439,7 +444,7 @@ func TestARedirectIsNotADelivery(t *testing.T) {
 // FuzzComplaint checks that nothing but a tap's own signature gets past the console, and that it repeats nothing.
 func FuzzComplaint(f *testing.F) {
 	c := newWorld(0).console(f, Options{})
-	unsigned, _ := json.Marshal(complaint{audit.Marshal(&audit.Release{Lane: audit.LaneID{Tap: "secret"}, Signed: audit.Signed{Signer: "secret"}})})
+	unsigned, _ := json.Marshal(complaint{wire.Marshal(&wire.Release{Lane: wire.LaneID{Tap: "secret"}, Signed: wire.Signed{Signer: "secret"}})})
 	f.Add(unsigned)
 	f.Add([]byte(`{"receipt": "ts1.secret"}`))
 	now := time.Now()
@@ -462,7 +467,7 @@ func TestSharesAreRoundedUp(t *testing.T) {
 
 func TestSlowReadingsDoNotLetTheSnapshotGoStale(t *testing.T) {
 	for took := time.Duration(0); took <= 8*time.Second; took += 250 * time.Millisecond {
-		if pause := pauseAfter(took); pause < refresh || pause+took >= evidence.StaleAfter {
+		if pause := pauseAfter(took); pause < refresh || pause+took >= recount.StaleAfter {
 			t.Errorf("after a reading of %v, the pause is %v", took, pause)
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"path"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -59,8 +60,8 @@ func (q *query) findingDownload() (any, error) {
 	return q.withAccord(finding.(file))
 }
 
-func bundleFile(b *audit.Bundle) file {
-	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", b.Draw.Epoch), audit.Marshal(b)}
+func bundleFile(b *evidence.Bundle) file {
+	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", b.Draw.Epoch), wire.Marshal(b)}
 }
 
 func (q *query) withAccord(evidence file) (any, error) {

@@ -5,12 +5,14 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the views of epochs and their challenges. A challenge is one sample that was drawn, with
 // the operator's reveal and the checkers' votes. The exported types are the API's JSON forms of types in
-// package audit, and the pages' templates use them too.
+// package standing, and the pages' templates use them too.
 
 // Totals are the sums of some epochs' traffic and verdicts.
 type Totals struct {
@@ -23,7 +25,7 @@ type Totals struct {
 	Pending      uint64 `json:"pending"`
 }
 
-func total(epochs ...*audit.Summary) (t Totals) {
+func total(epochs ...*evidence.Summary) (t Totals) {
 	for _, e := range epochs {
 		v := e.Verdicts()
 		t.Exchanges += e.Totals.Exchanges
@@ -39,15 +41,15 @@ func total(epochs ...*audit.Summary) (t Totals) {
 
 // An Epoch is one line of the list of epochs.
 type Epoch struct {
-	Epoch   uint64     `json:"epoch"`
-	Root    audit.Hash `json:"root"`
-	State   string     `json:"state"`
-	Ended   time.Time  `json:"ended"`
-	Seconds float64    `json:"seconds"`
+	Epoch   uint64    `json:"epoch"`
+	Root    wire.Hash `json:"root"`
+	State   string    `json:"state"`
+	Ended   time.Time `json:"ended"`
+	Seconds float64   `json:"seconds"`
 	Totals
 }
 
-func newEpoch(e *audit.Summary) Epoch {
+func newEpoch(e *evidence.Summary) Epoch {
 	return Epoch{e.Epoch, e.Root, e.State(), e.Time.UTC(), e.Length.Seconds(), total(e)}
 }
 
@@ -72,14 +74,14 @@ func (q *query) epochs() (any, error) {
 // EpochDetail is an epoch with a page of its challenges.
 type EpochDetail struct {
 	Epoch
-	Began     time.Time             `json:"began"`
-	Compute   *audit.ComputeAccount `json:"compute"`   // nil if the epoch has no account
-	ByCredit  uint64                `json:"by_credit"` // how many of the challenges were drawn by credit
-	List      []Challenge           `json:"challenge_list"`
-	Next      string                `json:"next,omitempty"`
-	Listed    int                   `json:"listed"` // how many challenges pass the filter
-	Filter    string                `json:"-"`      // the only verdict that is listed, or ""
-	Following uint64                `json:"-"`      // the next epoch, or 0 if it is not published
+	Began     time.Time                `json:"began"`
+	Compute   *standing.ComputeAccount `json:"compute"`   // nil if the epoch has no account
+	ByCredit  uint64                   `json:"by_credit"` // how many of the challenges were drawn by credit
+	List      []Challenge              `json:"challenge_list"`
+	Next      string                   `json:"next,omitempty"`
+	Listed    int                      `json:"listed"` // how many challenges pass the filter
+	Filter    string                   `json:"-"`      // the only verdict that is listed, or ""
+	Following uint64                   `json:"-"`      // the next epoch, or 0 if it is not published
 }
 
 // Preceding returns the epoch before, or 0.
@@ -142,15 +144,15 @@ type Vote struct {
 }
 
 // dissents reports whether a vote differs from its challenge's verdict.
-func dissents(ch *audit.Challenge, v audit.Vote) bool {
-	return ch.Verdict() != audit.Undecided && v.Reason != ch.Verdict()
+func dissents(ch *evidence.Challenge, v evidence.Vote) bool {
+	return ch.Verdict() != evidence.Undecided && v.Reason != ch.Verdict()
 }
 
 // A drawnEpoch is a verified bundle, with the samples that its draw expands to.
 type drawnEpoch struct {
-	*audit.Bundle
-	samples      []audit.Sample
-	accord       *audit.Accord
+	*evidence.Bundle
+	samples      []wire.Sample
+	accord       *wire.Accord
 	began, ended time.Time
 }
 
@@ -166,10 +168,10 @@ func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	}
 	a := q.console.self.Accord() // Fetching the bundle may have brought amendments that q.accord lacks.
 	samples, err := b.Draw.Samples(a, &b.Published.Seal)
-	sealed := audit.SummaryOf(&b.Published)
+	sealed := evidence.SummaryOf(&b.Published)
 	began := sealed.Time.Add(-sealed.Length)
 	if b.Previous != nil {
-		began = audit.SummaryOf(b.Previous).Time
+		began = evidence.SummaryOf(b.Previous).Time
 	}
 	return &drawnEpoch{b, samples, a, began, sealed.Time}, err
 }

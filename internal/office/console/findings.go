@@ -7,12 +7,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the views of findings. A finding is a report of something that inspectors should know,
-// such as an outage or concealed traffic. The reader derives each [audit.Finding] from signed facts,
+// such as an outage or concealed traffic. The reader derives each [evidence.Finding] from signed facts,
 // and this file adds a severity, an explanation and advice to each.
 
 // A Severity says how serious a finding is, or an [Item] in the overview's list of what needs attention.
@@ -39,7 +41,7 @@ type Finding struct {
 	Detail    string    `json:"detail"`
 	SettledBy string    `json:"settled_by,omitempty"` // the later finding that explains a gap
 
-	recorded *audit.Finding // nil for one that was made from verdicts
+	recorded *evidence.Finding // nil for one that was made from verdicts
 }
 
 // Wording is what the console says about one cause of findings.
@@ -56,7 +58,7 @@ const falseCredit = "false-credit"
 // heldUp is the key in wordings for any delay whose subject is the inspection.
 const heldUp = "held-up"
 
-// wordings has an entry for each audit.Cause, for the failed verdicts and for unexplained compute, by name.
+// wordings has an entry for each evidence.Cause, for the failed verdicts and for unexplained compute, by name.
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "%s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
@@ -67,7 +69,7 @@ var wordings = map[string]Wording{
 	"reveal-missed": {Violation, "%s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Ask the operator why they were not shown."},
-	audit.UnexplainedCompute: {Warning, "%s's compute is over budget",
+	standing.UnexplainedCompute: {Warning, "%s's compute is over budget",
 		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a crashed node, an outage of the inspection or clients whose requests earn no credit, so this is no verdict.",
 		"Ask the operator what its accelerators were doing, and for proof of any fault or outage."},
 	"bypassed": {Violation, "Traffic went around %s",
@@ -138,14 +140,14 @@ var wordings = map[string]Wording{
 		"Ask the operator why its streams fell behind the agreed pace. Delays that clients could have caused are not counted here."},
 }
 
-func newFinding(a *audit.Accord, cause, subject string, number uint64) *Finding {
+func newFinding(a *wire.Accord, cause, subject string, number uint64) *Finding {
 	f := &Finding{ID: findingID(cause, subject, number), Severity: wordings[cause].severity, Subject: subject}
 	f.word(a, cause)
 	return f
 }
 
 // word gives a finding the title, and so the meaning and the advice, that wordings has for a cause.
-func (f *Finding) word(a *audit.Accord, cause string) {
+func (f *Finding) word(a *wire.Accord, cause string) {
 	f.Cause, f.Title = cause, capital(fmt.Sprintf(wordings[cause].title, who(a, f.Subject)))
 }
 
@@ -156,24 +158,24 @@ func findingID(cause, subject string, number uint64) string {
 // listFindings returns the reader's findings and those made from the epochs' verdicts, newest first. It
 // links each finding of a silent tap to the later finding that explains the gap in the same lane. If
 // there is both a finding of concealment and one of an outage, it picks the concealment.
-func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
+func listFindings(a *wire.Accord, reading *recount.Reading) []*Finding {
 	var all []*Finding
-	settled := map[audit.LaneID]string{}
+	settled := map[wire.LaneID]string{}
 	for _, r := range reading.Findings {
 		f := newFinding(a, r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
-		if r.Subject == audit.Inspection {
+		if r.Subject == evidence.Inspection {
 			f.word(a, heldUp)
 		}
-		lane := audit.LaneID{Tap: r.Subject, Number: r.Lane}
+		lane := wire.LaneID{Tap: r.Subject, Number: r.Lane}
 		if f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
 			settled[lane] = f.ID
 		}
 		all = append(all, f)
 	}
 	for _, f := range all {
-		if f.Cause == audit.TapSilent.String() {
-			f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]
+		if f.Cause == evidence.TapSilent.String() {
+			f.SettledBy = settled[wire.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]
 			if f.SettledBy != "" {
 				f.Severity = Notice
 			}
@@ -181,23 +183,23 @@ func listFindings(a *audit.Accord, reading *evidence.Reading) []*Finding {
 	}
 	for _, e := range reading.Failed() {
 		v := e.Verdicts()
-		failed := func(outcome audit.Outcome, n uint32, what string) {
+		failed := func(outcome evidence.Outcome, n uint32, what string) {
 			if n > 0 {
 				f := newFinding(a, outcome.String(), "operator", e.Epoch)
 				f.Kind, f.Epoch, f.Time = outcome.String(), e.Epoch, e.Time.UTC()
 				f.Detail = fmt.Sprintf("%s of %s in epoch %d %s.", number(n), count(v.Challenges, "challenge"), e.Epoch, what)
-				if outcome == audit.Mismatch && n == e.ByCredit.Mismatch {
+				if outcome == evidence.Mismatch && n == e.ByCredit.Mismatch {
 					f.word(a, falseCredit)
 				}
 				all = append(all, f)
 			}
 		}
-		failed(audit.Mismatch, v.Mismatch, "ended in a mismatch")
-		failed(audit.RevealMissed, v.Missed, "ended in a missed reveal")
+		failed(evidence.Mismatch, v.Mismatch, "ended in a mismatch")
+		failed(evidence.RevealMissed, v.Missed, "ended in a missed reveal")
 	}
-	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
-		f := newFinding(a, audit.UnexplainedCompute, "operator", over.LastEpoch)
-		f.Kind, f.Epoch, f.Time, f.Detail = audit.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
+	for _, over := range standing.ComputeFindings(a, reading.Epochs) {
+		f := newFinding(a, standing.UnexplainedCompute, "operator", over.LastEpoch)
+		f.Kind, f.Epoch, f.Time, f.Detail = standing.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
 		all = append(all, f)
 	}
 	slices.Reverse(all)
@@ -261,7 +263,7 @@ func (c Case) Extent() string {
 
 // Tag returns the key in labels that marks a finding in a list.
 func (f *Finding) Tag() string {
-	return choose(f.Kind == audit.UnexplainedCompute, f.Kind, string(f.Severity))
+	return choose(f.Kind == standing.UnexplainedCompute, f.Kind, string(f.Severity))
 }
 
 // Thread returns the start that the finding's ID shares with those of the same cause and subject. They share their notes.
@@ -271,7 +273,7 @@ func (f *Finding) Thread() string { return f.ID[:strings.LastIndex(f.ID, "/")+1]
 type Report struct {
 	*Finding
 	Wording
-	Accord     audit.Hash  `json:"accord"`
+	Accord     wire.Hash   `json:"accord"`
 	Like       uint64      `json:"like_it"`         // how many other findings have the same cause
 	Challenges []Challenge `json:"challenges"`      // the first few challenges of a finding of failed verdicts
 	More       int         `json:"more_challenges"` // how many more there are
@@ -317,7 +319,7 @@ func (q *query) report() (any, error) {
 			r.Like++
 		}
 	}
-	if f.HasFile() || f.Kind == audit.UnexplainedCompute {
+	if f.HasFile() || f.Kind == standing.UnexplainedCompute {
 		return r, nil
 	}
 	e, err := q.evidence(f.Epoch)

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // FuzzAddresses checks that no address puts markup in a page, gets past the token, or leads to another site.
 func FuzzAddresses(f *testing.F) {
 	const token, markup = "0123456789abcdef", `<x"`
 	w := newWorld(0) // with no epoch, no page asks the replicas
-	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
 	handler := w.console(f, Options{Token: token}).handler()
 	for _, address := range []string{
 		"/?period=day", "/findings?limit=1&kind=" + markup, "/findings/bypassed/tap-7/1", "/findings?cause=" + markup, "/epochs/1/challenges/0",

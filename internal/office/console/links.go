@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file builds each link's timeline, from the coverage claim and the findings of concealment.
@@ -30,13 +30,13 @@ const (
 )
 
 // links returns each link's timeline since from.
-func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
+func (q *query) links(c standing.CoverageClaim, from time.Time) []Link {
 	links := []Link{}
 	for _, l := range c.Links {
 		link := Link{Tap: l.Tap, Gaps: []Gap{}}
-		link.Silent = slices.ContainsFunc(q.snapshot.Links, func(now ledger.Link) bool { return now.Tap == l.Tap && (now.Gap || now.Lane == 0) })
+		link.Silent = slices.ContainsFunc(q.snapshot.Links, func(now quorum.Link) bool { return now.Tap == l.Tap && (now.Gap || now.Lane == 0) })
 		for _, g := range l.Gaps {
-			link.Gaps = append(link.Gaps, Gap{choose(g.Cause == audit.InspectionDown, inspectionDown, notRecording), g.From, g.To})
+			link.Gaps = append(link.Gaps, Gap{choose(g.Cause == standing.InspectionDown, inspectionDown, notRecording), g.From, g.To})
 		}
 		for _, f := range q.snapshot.findings {
 			if f.Kind == "concealment" && f.Subject == l.Tap {

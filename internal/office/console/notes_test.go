@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/office/notes"
 )
 
 func TestANoteThatIsNotSavedIsGivenBackToItsAuthor(t *testing.T) {
 	w := newWorld(0)
-	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
 	open, locked := w.console(t, Options{}), w.console(t, Options{Token: "a-long-random-token"})
 	longest := strings.Repeat("𝔸", notes.MaxText)
 	for name, c := range map[string]struct {
@@ -35,7 +35,7 @@ func TestANoteThatIsNotSavedIsGivenBackToItsAuthor(t *testing.T) {
 
 func TestAPageSaysThatNotesMayBeMissingUntilTheReplicasAreRead(t *testing.T) {
 	w := newWorld(0)
-	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
 	page := w.console(t, Options{}).do("GET", "/findings/bypassed/tap-7/1", "").Body.String()
 	if !strings.Contains(page, "Some notes may be missing") || !strings.Contains(page, "replica-0, replica-1, replica-2") {
 		t.Error(page)
@@ -45,7 +45,7 @@ func TestAPageSaysThatNotesMayBeMissingUntilTheReplicasAreRead(t *testing.T) {
 func TestOnlyARequestWithTheTokenCanNameItsUser(t *testing.T) {
 	const token = "a-long-random-token"
 	w := newWorld(0)
-	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
 	open, locked := w.console(t, Options{}), w.console(t, Options{Token: token})
 	for name, c := range map[string]struct {
 		console       *console

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file builds the console's front page, its technical page, and their JSON form. The first shows the standing, which is the
-// office's overall judgement of the operator ([audit.Standing]), and a list of what needs attention.
+// office's overall judgement of the operator ([standing.Standing]), and a list of what needs attention.
 
 // A Period is how far back the overview looks.
 type Period struct {
@@ -33,18 +35,18 @@ var periods = []Period{
 
 // An Overview is the state of the inspection over one period.
 type Overview struct {
-	Accord audit.Hash `json:"accord"`
-	Read   time.Time  `json:"read,omitzero"`
-	Period Period     `json:"period"`
-	audit.Standing
-	Summary   Summary        `json:"summary"`
-	Attention []Item         `json:"attention"`
-	Totals    Totals         `json:"totals"`
-	Assurance []audit.Bounds `json:"assurance"` // the claim about answers, at several levels of confidence
-	Links     []Link         `json:"links"`
-	Checkers  []Checker      `json:"checkers"`
-	Replicas  []Replica      `json:"replicas"`
-	Log       EpochLog       `json:"log"`
+	Accord wire.Hash `json:"accord"`
+	Read   time.Time `json:"read,omitzero"`
+	Period Period    `json:"period"`
+	standing.Standing
+	Summary   Summary           `json:"summary"`
+	Attention []Item            `json:"attention"`
+	Totals    Totals            `json:"totals"`
+	Assurance []standing.Bounds `json:"assurance"` // the claim about answers, at several levels of confidence
+	Links     []Link            `json:"links"`
+	Checkers  []Checker         `json:"checkers"`
+	Replicas  []Replica         `json:"replicas"`
+	Log       EpochLog          `json:"log"`
 }
 
 // An Item is something that needs attention.
@@ -78,7 +80,7 @@ func (q *query) period(otherwise string) (p Period, start time.Time, err error) 
 }
 
 // assess returns the standing, as of a snapshot, for the period from start until now.
-func (c *console) assess(s *snapshot, start, now time.Time) audit.Standing {
+func (c *console) assess(s *snapshot, start, now time.Time) standing.Standing {
 	return s.Standing(c.self.Accord(), start, cmp.Or(c.refusalToDraw(), s.Doubt(now)))
 }
 
@@ -104,27 +106,27 @@ func (q *query) overview() (any, error) {
 		return nil, err
 	}
 	s := q.snapshot
-	standing := q.console.assess(s, start, q.now)
+	judged := q.console.assess(s, start, q.now)
 	var findings, earlier []*Finding
 	for _, f := range s.findings {
-		if standing.Claims.Coverage.Includes(f.Epoch, f.Time) {
+		if judged.Claims.Coverage.Includes(f.Epoch, f.Time) {
 			findings = append(findings, f)
 		} else {
 			earlier = append(earlier, f)
 		}
 	}
-	epochs := standing.Claims.Coverage.EpochsSince(s.Epochs, start)
-	p.From, p.To = standing.Claims.Coverage.From, q.now
+	epochs := judged.Claims.Coverage.EpochsSince(s.Epochs, start)
+	p.From, p.To = judged.Claims.Coverage.From, q.now
 	if p.From.IsZero() {
 		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)
 	}
-	due := audit.Due(q.accord, epochs, s.Read)
+	due := standing.Due(q.accord, epochs, s.Read)
 	o := &Overview{
-		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
-		Totals: total(epochs...), Links: q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
+		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: judged,
+		Totals: total(epochs...), Links: q.links(judged.Claims.Coverage, p.From), Checkers: q.checkers(), Replicas: *q.console.replicas.Load(),
 	}
 	for _, confidence := range []float64{0.5, 0.8, 0.9, 0.95, 0.99, 0.999} {
-		o.Assurance = append(o.Assurance, audit.Bound(confidence, due...))
+		o.Assurance = append(o.Assurance, standing.Bound(confidence, due...))
 	}
 	o.Log, err = q.console.epochLog()
 	if err != nil {
@@ -133,11 +135,11 @@ func (q *query) overview() (any, error) {
 	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), attention(findings), earlierViolations(earlier))...) // never null
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
-	if c := standing.Claims.Coverage; c.State == audit.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
+	if c := judged.Claims.Coverage; c.State == standing.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
 		o.Attention = append(o.Attention, problem("/technical#links", "Some traffic may have gone unrecorded.", callEngineer))
 	}
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
-	o.Summary = Summarise(q.accord, standing, o.Attention...)
+	o.Summary = Summarise(q.accord, judged, o.Attention...)
 	return o, nil
 }
 
@@ -170,7 +172,7 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	if s.Read.IsZero() {
 		return items
 	}
-	if stalled := audit.Stalled(q.accord, s.Epochs, s.Read); stalled != "" {
+	if stalled := standing.Stalled(q.accord, s.Epochs, s.Read); stalled != "" {
 		add("/epochs", stalled, callEngineer)
 	}
 	if silent := names(o.Links, func(l Link) (string, bool) { return l.Tap, l.Silent }); len(silent) > 0 {
@@ -191,7 +193,7 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 }
 
 // overdue reports whether all of an epoch's votes should have been cast by now.
-func (q *query) overdue(e *audit.Summary) bool {
+func (q *query) overdue(e *evidence.Summary) bool {
 	return q.snapshot.Read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
 }
 
@@ -227,11 +229,11 @@ func earlierViolations(findings []*Finding) []Item {
 
 // checkers returns each checker's backlog, over the epochs that still take votes.
 func (q *query) checkers() (checkers []Checker) {
-	for _, name := range q.accord.Names(audit.Checker) {
+	for _, name := range q.accord.Names(wire.Checker) {
 		c := Checker{Name: name}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
 			missing := e.Reveals
-			if i := slices.IndexFunc(e.Participation, func(p audit.Participation) bool { return p.Checker == name }); i >= 0 {
+			if i := slices.IndexFunc(e.Participation, func(p evidence.Participation) bool { return p.Checker == name }); i >= 0 {
 				missing -= min(e.Participation[i].Votes, missing)
 			}
 			if missing > 0 && !e.Archived() {

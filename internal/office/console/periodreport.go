@@ -9,41 +9,42 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file makes the report of a period: a page of the console, and the same as one HTML file that needs nothing else.
-// The report decides nothing. Its claims are those of [audit.Assess].
+// The report decides nothing. Its claims are those of [standing.Assess].
 
 // A printed report lists at most this many epochs. The API has them all.
 const listedEpochs = 12
 
 // A PeriodReport is the inspection's account of one period.
 type PeriodReport struct {
-	Accord audit.Hash `json:"accord"`
-	Made   time.Time  `json:"made"`
-	From   time.Time  `json:"from,omitzero"` // as asked for; zero for the inspection's beginning
-	To     time.Time  `json:"to,omitzero"`   // as asked for; zero for now
-	audit.Standing
+	Accord wire.Hash `json:"accord"`
+	Made   time.Time `json:"made"`
+	From   time.Time `json:"from,omitzero"` // as asked for; zero for the inspection's beginning
+	To     time.Time `json:"to,omitzero"`   // as asked for; zero for now
+	standing.Standing
 	Cautions []string        `json:"cautions"` // what a reader might wrongly take the report to cover
 	Totals   Totals          `json:"totals"`
 	Summary  Summary         `json:"summary"`
 	Findings []*Finding      `json:"findings"`          // newest first
 	Evidence []EpochEvidence `json:"evidence"`          // one for each epoch, oldest first
-	LogRoot  audit.Hash      `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
+	LogRoot  wire.Hash       `json:"log_root,omitzero"` // of the epoch log, up to the period's last epoch
 
-	Terms *audit.Accord `json:"-"` // in force in the last epoch
+	Terms *wire.Accord `json:"-"` // in force in the last epoch
 }
 
 // EpochEvidence identifies one epoch's record, and its evidence bundle.
 type EpochEvidence struct {
-	Epoch    uint64     `json:"epoch"`
-	Ended    time.Time  `json:"ended"`
-	Root     audit.Hash `json:"root"`
-	Bundle   audit.Hash `json:"sha256,omitzero"` // zero until the bundle is final
-	Failures uint64     `json:"failed_samples"`
+	Epoch    uint64    `json:"epoch"`
+	Ended    time.Time `json:"ended"`
+	Root     wire.Hash `json:"root"`
+	Bundle   wire.Hash `json:"sha256,omitzero"` // zero until the bundle is final
+	Failures uint64    `json:"failed_samples"`
 }
 
 // ParsePeriod parses the ends of a period, either of which may be empty and is then zero. Each is a day such as 2027-03-31,
@@ -82,11 +83,11 @@ func parseTime(text string, intoDay time.Duration) (time.Time, error) {
 
 // ReportFile returns the report of the period between from and to, as one HTML file. The standing must be the
 // reading's, for the same period.
-func ReportFile(a *audit.Accord, r *evidence.Reading, s audit.Standing, from, to time.Time) ([]byte, error) {
+func ReportFile(a *wire.Accord, r *recount.Reading, s standing.Standing, from, to time.Time) ([]byte, error) {
 	return newSnapshot(a, r).periodReport(a, s, from, to, time.Now()).file(parsePages())
 }
 
-func (s *snapshot) periodReport(a *audit.Accord, standing audit.Standing, from, to, now time.Time) *PeriodReport {
+func (s *snapshot) periodReport(a *wire.Accord, standing standing.Standing, from, to, now time.Time) *PeriodReport {
 	coverage := &standing.Claims.Coverage
 	epochs := coverage.EpochsSince(s.Epochs, from)
 	r := &PeriodReport{
@@ -230,7 +231,7 @@ func (q *query) newPeriodReport() (*PeriodReport, error) {
 }
 
 // assessBetween is like [console.assess], for a period that may have an end.
-func (q *query) assessBetween(from, to time.Time) audit.Standing {
+func (q *query) assessBetween(from, to time.Time) standing.Standing {
 	return q.snapshot.StandingBetween(q.accord, from, to, cmp.Or(q.console.refusalToDraw(), q.snapshot.Doubt(q.now)))
 }
 

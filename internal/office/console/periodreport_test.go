@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 var reportsFolder = flag.String("reports", "", "write the reports that the tests make to this folder, to be looked at")
@@ -40,9 +41,9 @@ func (c *console) reportFile(t *testing.T, query string) string {
 
 func TestOneFailureOrGapShowsInTheReportOfAYear(t *testing.T) {
 	w := newWorld(365 * 24).withAccelerators()
-	w.epochs[2000].ByByte = audit.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
-	w.epochs[6000].ByRequest = audit.Verdicts{Challenges: 1500, Match: 1499, Missed: 1}
-	w.find(audit.TapReturned, "tap-7", 1, 200*day+30*time.Minute)
+	w.epochs[2000].ByByte = evidence.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	w.epochs[6000].ByRequest = evidence.Verdicts{Challenges: 1500, Match: 1499, Missed: 1}
+	w.find(evidence.TapReturned, "tap-7", 1, 200*day+30*time.Minute)
 	for i := range 300 { // these must not push the outage out of the list
 		w.epochs[4000+i].Totals.Credit /= 2
 	}
@@ -76,7 +77,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 		return all
 	}
 	w := newWorld(10)
-	w.epochs[9] = audit.Summary{Epoch: 10, Root: w.epochs[9].Root, Earlier: w.epochs[9].Earlier, Time: w.epochs[9].Time, Totals: w.epochs[9].Totals}
+	w.epochs[9] = evidence.Summary{Epoch: 10, Root: w.epochs[9].Root, Earlier: w.epochs[9].Earlier, Time: w.epochs[9].Time, Totals: w.epochs[9].Totals}
 	page := w.freshConsole(t).reportFile(t, "")
 	if got := tones(page); !slices.Equal(got, []string{"answers good", "coverage good", "compute unknown", "channels unknown"}) {
 		t.Errorf("the claims look like %q", got)
@@ -101,7 +102,7 @@ func TestWhatWasNotCheckedNeverLooksLikeAPassInAReport(t *testing.T) {
 
 func TestAReportKeepsToItsDatesAndSaysWhatTheyLeaveOut(t *testing.T) {
 	w := newWorld(100)
-	w.epochs[49].ByByte = audit.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
+	w.epochs[49].ByByte = evidence.Verdicts{Challenges: 1500, Match: 1499, Mismatch: 1}
 	c := w.freshConsole(t)
 	during := func(epoch int) string {
 		return w.epochs[epoch-1].Time.Add(-30 * time.Minute).UTC().Format(time.RFC3339)
@@ -110,22 +111,22 @@ func TestAReportKeepsToItsDatesAndSaysWhatTheyLeaveOut(t *testing.T) {
 		return name + "=" + during(epoch)[:10] + "&" + name + "_time=" + during(epoch)[11:16]
 	}
 	for query, want := range map[string]struct {
-		standing    audit.Compliance
+		standing    standing.Compliance
 		first, last uint64
 		caution     string
 	}{
-		"from=" + during(10) + "&to=" + during(49): {audit.Compliant, 10, 49, "1 finding of a violation"},
-		form("from", 10) + "&" + form("to", 50):    {audit.NotCompliant, 10, 50, ""},
-		"from=" + during(51):                       {audit.Compliant, 51, 100, "not sealed yet"},
-		"from=2001-01-01&to=" + during(60):         {audit.NotCompliant, 1, 60, "began only on"},
+		"from=" + during(10) + "&to=" + during(49): {standing.Compliant, 10, 49, "1 finding of a violation"},
+		form("from", 10) + "&" + form("to", 50):    {standing.NotCompliant, 10, 50, ""},
+		"from=" + during(51):                       {standing.Compliant, 51, 100, "not sealed yet"},
+		"from=2001-01-01&to=" + during(60):         {standing.NotCompliant, 1, 60, "began only on"},
 	} {
 		r := get[PeriodReport](t, c, "/report?"+query)
 		cautions := strings.Join(r.Cautions, " ")
-		if r.Overall != want.standing || r.Evidence[0].Epoch != want.first || r.Claims.Answers.Through != want.last || (len(r.Findings) > 0) != (r.Overall == audit.NotCompliant) ||
+		if r.Overall != want.standing || r.Evidence[0].Epoch != want.first || r.Claims.Answers.Through != want.last || (len(r.Findings) > 0) != (r.Overall == standing.NotCompliant) ||
 			!strings.Contains(cautions, want.caution) || (cautions == "") != (want.caution == "") {
 			t.Errorf("%s: %s for epochs %d to %d, with %d findings. %s", query, r.Overall, r.Evidence[0].Epoch, r.Claims.Answers.Through, len(r.Findings), cautions)
 		}
-		if s := get[audit.Standing](t, c, "/standing?"+query); s.Overall != r.Overall || s.Claims.Answers != r.Claims.Answers {
+		if s := get[standing.Standing](t, c, "/standing?"+query); s.Overall != r.Overall || s.Claims.Answers != r.Claims.Answers {
 			t.Errorf("%s: the standing is %+v, and the report's %+v", query, s, r.Standing)
 		}
 	}
@@ -156,7 +157,7 @@ func TestAPeriodOfDaysIncludesItsLastDay(t *testing.T) {
 
 func TestAReportsFileRefersToNothingOutsideItself(t *testing.T) {
 	w := newWorld(10).withAccelerators()
-	w.find(audit.Bypassed, "tap-7", 1, time.Hour)
+	w.find(evidence.Bypassed, "tap-7", 1, time.Hour)
 	page := w.freshConsole(t).reportFile(t, "")
 	if found := regexp.MustCompile(`(href=|src=|<script|<link|@import|url\([^#]).{0,40}`).FindString(page); found != "" {
 		t.Errorf("the file has %s", found)

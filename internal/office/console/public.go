@@ -4,7 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/js"
 )
@@ -67,10 +68,10 @@ func preflight(w http.ResponseWriter, _ *http.Request) {
 
 // A publicAccord is the accord as clients fetch it. Only Accord can be verified. The rest is for people.
 type publicAccord struct {
-	ID         audit.Hash `json:"id"`
-	Name       string     `json:"name"`
-	Amendments int        `json:"amendments"`
-	Accord     []byte     `json:"accord"` // from audit.Accord.Marshal
+	ID         wire.Hash `json:"id"`
+	Name       string    `json:"name"`
+	Amendments int       `json:"amendments"`
+	Accord     []byte    `json:"accord"` // from wire.Accord.Marshal
 }
 
 func (q *query) publicAccord() (any, error) {
@@ -78,7 +79,7 @@ func (q *query) publicAccord() (any, error) {
 		return nil, errBusy
 	}
 	a := q.accord
-	return publicAccord{a.ID(), a.Name, len(a.Amendments()), a.Marshal()}, nil
+	return publicAccord{a.ID(), a.Name, len(a.Amendments()), evidence.MarshalAccord(a)}, nil
 }
 
 func (q *query) accordFile() (any, error) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // publicConsole returns a console that has a token, and whose rate limits never refill. It has no replicas to ask.
@@ -50,7 +50,7 @@ func TestAPageOfAnyOriginMayUseThePublicRoutesAndNoOthers(t *testing.T) {
 
 // lookupOf returns the body of a lookup of n releases, which no tap has signed.
 func lookupOf(n int, prove bool) string {
-	release := audit.Marshal(&audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Signed: audit.Signed{Signer: "tap-0"}})
+	release := wire.Marshal(&wire.Release{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Signed: wire.Signed{Signer: "tap-0"}})
 	body, _ := json.Marshal(map[string]any{"releases": slices.Repeat([][]byte{release}, n), "prove": prove})
 	return string(body)
 }

@@ -3,14 +3,15 @@ package console
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file asks the replicas, on a user's behalf, whether the answer for which that user holds a receipt was really
 // recorded.
 //
-// A user sends only the receipt's release, which is the part that the tap signed ([audit.Release]). The rest of a
+// A user sends only the receipt's release, which is the part that the tap signed ([wire.Release]). The rest of a
 // receipt includes a salt, with which the office could test guesses at the user's text, so a whole receipt is never
 // accepted.
 
@@ -29,13 +30,13 @@ type complaint struct {
 type ruling struct {
 	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
 	Epoch  uint64 `json:"epoch,omitempty"`
-	Proof  []byte `json:"proof,omitempty"` // an audit.Inclusion, if it is sealed and the user asked for one
+	Proof  []byte `json:"proof,omitempty"` // an evidence.Inclusion, if it is sealed and the user asked for one
 }
 
 // signedRelease decodes a release, and refuses one that no tap signed. Otherwise anyone could find out how long
 // each lane is.
-func (q *query) signedRelease(data []byte) (release audit.Release, _ error) {
-	if audit.Unmarshal(data, &release) != nil {
+func (q *query) signedRelease(data []byte) (release wire.Release, _ error) {
+	if wire.Unmarshal(data, &release) != nil {
 		return release, badRequest(`Send only the release of a receipt, in base64, as "tapseal receipt" does.`)
 	}
 	if release.Verify(q.accord) != nil {
@@ -76,7 +77,7 @@ func (q *query) lookUpReceipts() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	rulings, seals := make([]ruling, len(releases)), map[uint64]*audit.Published{}
+	rulings, seals := make([]ruling, len(releases)), map[uint64]*wire.Published{}
 	for i, status := range statuses {
 		rulings[i] = ruling{Status: status.State.String(), Epoch: status.Epoch}
 		if prove && status.State == ledger.Sealed {
@@ -89,7 +90,7 @@ func (q *query) lookUpReceipts() (any, error) {
 }
 
 // readLookups reads the body of a lookup. It charges for the work before it checks any signature.
-func (q *query) readLookups() (releases []audit.Release, prove bool, err error) {
+func (q *query) readLookups() (releases []wire.Release, prove bool, err error) {
 	var request struct {
 		Releases [][]byte `json:"releases"`
 		Prove    bool     `json:"prove"`
@@ -106,7 +107,7 @@ func (q *query) readLookups() (releases []audit.Release, prove bool, err error) 
 	if !q.console.public.allow(q.Request, n*cost) {
 		return nil, false, errBusy
 	}
-	releases = make([]audit.Release, n)
+	releases = make([]wire.Release, n)
 	for i, data := range request.Releases {
 		if releases[i], err = q.signedRelease(data); err != nil {
 			return nil, false, err
@@ -117,8 +118,8 @@ func (q *query) readLookups() (releases []audit.Release, prove bool, err error) 
 
 // prove returns the encoded proof of inclusion of a release that two replicas have placed in the given epoch. seals
 // caches the epochs that it has fetched.
-func (q *query) prove(release *audit.Release, epoch uint64, seals map[uint64]*audit.Published) (_ []byte, err error) {
-	proof := &audit.Inclusion{Release: *release, Epoch: epoch}
+func (q *query) prove(release *wire.Release, epoch uint64, seals map[uint64]*wire.Published) (_ []byte, err error) {
+	proof := &evidence.Inclusion{Release: *release, Epoch: epoch}
 	if !release.Masked() {
 		if seals[epoch] == nil {
 			if seals[epoch], err = q.console.ledger.Seal(q.Context(), epoch); err != nil {
@@ -130,5 +131,5 @@ func (q *query) prove(release *audit.Release, epoch uint64, seals map[uint64]*au
 		}
 	}
 	q.console.self.Sign(proof)
-	return audit.Marshal(proof), nil
+	return wire.Marshal(proof), nil
 }

@@ -14,10 +14,13 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 const (
@@ -27,11 +30,11 @@ const (
 
 // A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
 type snapshot struct {
-	*evidence.Reading
+	*recount.Reading
 	findings []*Finding // from listFindings, newest first
 }
 
-func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
+func newSnapshot(a *wire.Accord, r *recount.Reading) *snapshot {
 	return &snapshot{r, listFindings(a, r)}
 }
 
@@ -40,7 +43,7 @@ func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
 //
 // It reads the newest epochs first. Between later readings it works back to the first epoch, in place of a pause.
 func (c *console) watch(ctx context.Context) {
-	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v3"))
+	reader := recount.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v3"))
 	batch := uint64(runtime.GOMAXPROCS(0))
 	for failing := false; ctx.Err() == nil; {
 		started := time.Now()
@@ -62,8 +65,8 @@ func (c *console) watch(ctx context.Context) {
 }
 
 // readNews brings the snapshot up to date. A first reading has only what the present needs.
-func (c *console) readNews(ctx context.Context, reader *evidence.Reader) (err error) {
-	var next *evidence.Reading
+func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err error) {
+	var next *recount.Reading
 	last := c.snapshot.Load().Reading
 	if last.Read.IsZero() {
 		next, err = reader.Period(ctx, time.Now(), time.Time{})
@@ -82,14 +85,14 @@ func (c *console) readNews(ctx context.Context, reader *evidence.Reader) (err er
 
 // readEarlier adds a batch of earlier epochs to the snapshot. It returns the size of the next batch, which should take a
 // second or two, so that the snapshot does not go stale meanwhile.
-func (c *console) readEarlier(ctx context.Context, reader *evidence.Reader, batch uint64) (uint64, error) {
+func (c *console) readEarlier(ctx context.Context, reader *recount.Reader, batch uint64) (uint64, error) {
 	last := c.snapshot.Load().Reading
 	// The epoch log needs only the cosigned roots, so witnesses need not wait for all the bundles to be verified.
 	if size := c.log.Size(); size < last.Range.Skip {
-		summaries, err := c.ledger.Epochs(ctx, size+1, ledger.MaxBatch)
+		summaries, err := c.ledger.Epochs(ctx, size+1, quorum.MaxBatch)
 		c.ledger.AskAnother() // One replica could list none.
 		for i := 0; err == nil && i < len(summaries); i++ {
-			err = c.log.Extend([]*audit.Summary{&summaries[i]})
+			err = c.log.Extend([]*evidence.Summary{&summaries[i]})
 		}
 		if err != nil {
 			return batch, err
@@ -115,7 +118,7 @@ func (c *console) readEarlier(ctx context.Context, reader *evidence.Reader, batc
 // as long as the reading, within the limits of refresh and slowRefresh. It is shortened if the next
 // reading, being as slow as this one, would otherwise complete only after this one had gone stale.
 func pauseAfter(took time.Duration) time.Duration {
-	spare := evidence.StaleAfter - took - refresh
+	spare := recount.StaleAfter - took - refresh
 	return max(refresh, min(3*took, slowRefresh, spare))
 }
 
@@ -134,7 +137,7 @@ func (s *snapshot) failed() (n float64) {
 
 // latestAccount returns the account of compute in the latest closed epoch, for the gauges. Its shares are NaN if that epoch
 // has no account.
-func (s *snapshot) latestAccount(a *audit.Accord) audit.ComputeAccount {
+func (s *snapshot) latestAccount(a *wire.Accord) standing.ComputeAccount {
 	for _, e := range slices.Backward(s.Epochs) {
 		if e.Closed() {
 			if account := s.account(a, e.Epoch); account != nil {
@@ -143,27 +146,27 @@ func (s *snapshot) latestAccount(a *audit.Accord) audit.ComputeAccount {
 			break
 		}
 	}
-	return audit.ComputeAccount{Unexplained: math.NaN(), Unproved: math.NaN(), Budget: math.NaN()}
+	return standing.ComputeAccount{Unexplained: math.NaN(), Unproved: math.NaN(), Budget: math.NaN()}
 }
 
 // account returns an epoch's account of compute, or nil if it has none.
-func (s *snapshot) account(a *audit.Accord, epoch uint64) *audit.ComputeAccount {
+func (s *snapshot) account(a *wire.Accord, epoch uint64) *standing.ComputeAccount {
 	i := int(epoch - 1 - s.Range.Skip)
-	if accounts := audit.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1]); len(accounts) > 0 {
+	if accounts := standing.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1]); len(accounts) > 0 {
 		return &accounts[0]
 	}
 	return nil
 }
 
 // began returns the date of the seal before an epoch. For the snapshot's first epoch, it goes by the epoch's length.
-func (s *snapshot) began(e *audit.Summary) time.Time {
+func (s *snapshot) began(e *evidence.Summary) time.Time {
 	if before := s.Epoch(e.Epoch - 1); before != nil {
 		return before.Time.UTC()
 	}
 	return e.Time.Add(-e.Length).UTC()
 }
 
-func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
+func (s *snapshot) epoch(n uint64) (*evidence.Summary, error) {
 	if n < 1 || n > s.Last() {
 		return nil, notFound("That epoch has not been published.")
 	}
@@ -207,13 +210,13 @@ func (c *console) watchReplicas(ctx context.Context) {
 // takes four signature checks for each challenge, and a page that is left open reloads every two seconds.
 type bundleCache struct {
 	mu    sleep.Mutex // held while fetching, so that readers share the work
-	kept  *audit.Bundle
+	kept  *evidence.Bundle
 	facts uint32 // how many reveals and votes the summary counted when it was fetched
 }
 
 // get returns an epoch's verified bundle. It fetches the bundle again if the summary counts more
 // reveals and votes than it did last time.
-func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (*audit.Bundle, error) {
+func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *evidence.Summary) (*evidence.Bundle, error) {
 	facts := e.Reveals
 	for _, t := range e.Participation {
 		facts += t.Votes
@@ -224,7 +227,7 @@ func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *audit.Summar
 		return b.kept, nil
 	}
 	bundle, err := l.Bundle(ctx, e.Epoch)
-	if errors.Is(err, ledger.ErrNotYet) {
+	if errors.Is(err, quorum.ErrNotYet) {
 		return nil, notFound("That epoch has not been drawn yet.")
 	} else if err != nil {
 		return nil, err

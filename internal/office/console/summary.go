@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file puts a standing into words, once, for the first page, the report, the webhook and the command line.
-// It decides nothing: every state and figure is that of [audit.Assess].
+// It decides nothing: every state and figure is that of [standing.Assess].
 
 // A Summary answers an inspector's three questions, in order: what is known, how sure that is, and what to do.
 type Summary struct {
@@ -26,7 +27,7 @@ type Summary struct {
 
 // A Card is one claim, as a plain question and its answer.
 type Card struct {
-	audit.NamedClaim
+	standing.NamedClaim
 	Tag              string // the key in labels that marks it
 	Question, Answer string
 	Figure           string // a sentence with the claim's bound, if it has one that is worth stating
@@ -35,7 +36,7 @@ type Card struct {
 const nothingKnown = "Nothing is known. This is not a pass"
 
 // Summarise puts a standing into words. The items are what needs attention, most serious first.
-func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
+func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	operator, c := who(a, "operator"), &s.Claims
 	sum := Summary{Known: s.Reason, Cards: []Card{answersCard(c.Answers), coverageCard(c.Coverage), computeCard(c.Compute), channelsCard(c.Channels)}}
 	var failed string
@@ -43,11 +44,11 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 		card := &sum.Cards[i]
 		card.NamedClaim = claim
 		card.Tag = cmp.Or(card.Tag, string(claim.State))
-		if claim.State == audit.Violated {
+		if claim.State == standing.Violated {
 			failed = cmp.Or(failed, card.Answer+". ")
 		}
 	}
-	if c.Compute.State == audit.NotChecked {
+	if c.Compute.State == standing.NotChecked {
 		sum.Blind = c.Compute.Because
 	}
 	// advise takes the advice of the first item that the test accepts, if there is one.
@@ -59,7 +60,7 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 	sampled := "Only a sample is checked. " + sum.Cards[0].Figure
 	warning := func(i Item) bool { return i.Severity == Warning }
 	switch {
-	case s.Overall == audit.NotCompliant:
+	case s.Overall == standing.NotCompliant:
 		sum.Tone, sum.Headline = "bad", capital(operator)+" is not in compliance"
 		sum.Known = failed + s.Reason
 		sum.Sure = "This rests on signed evidence, which anyone can check."
@@ -69,11 +70,11 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 		sum.Tone, sum.Headline = "over", capital(operator)+" may be training: its compute is over budget"
 		sum.Known = overBudget(c.Compute)
 		sum.Sure = "This is a sign, not proof. A broken accelerator or an outage looks the same."
-		sum.Advice, sum.Page, sum.Link = wordings[audit.UnexplainedCompute].Advice, "/technical#compute", "See the account"
-		advise("See the evidence", func(i Item) bool { return i.Tag == audit.UnexplainedCompute })
-	case s.Overall != audit.Compliant:
+		sum.Advice, sum.Page, sum.Link = wordings[standing.UnexplainedCompute].Advice, "/technical#compute", "See the account"
+		advise("See the evidence", func(i Item) bool { return i.Tag == standing.UnexplainedCompute })
+	case s.Overall != standing.Compliant:
 		sum.Tone, sum.Headline = "warn", capital(operator)+"'s compliance cannot be confirmed"
-		if c.Coverage.State == audit.Unconfirmed {
+		if c.Coverage.State == standing.Unconfirmed {
 			sum.Known = sum.Cards[1].Answer + ". " + s.Reason
 		}
 		sum.Sure = "No violation has been found, and this is no accusation. The evidence is late, missing or too thin, as after an outage or during maintenance."
@@ -88,18 +89,18 @@ func Summarise(a *audit.Accord, s audit.Standing, items ...Item) Summary {
 	default:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
-		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == audit.NotChecked, " Secret signals are not checked.", ""), "Nothing."
+		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Secret signals are not checked.", ""), "Nothing."
 		advise("See the warning", warning)
 	}
 	return sum
 }
 
-func answersCard(c audit.AnswersClaim) Card {
+func answersCard(c standing.AnswersClaim) Card {
 	card := Card{Question: "Did the answers come from the declared models?", Answer: "This cannot be confirmed"}
 	switch c.State {
-	case audit.Holds:
+	case standing.Holds:
 		card.Answer = "Every sampled answer passed the check"
-	case audit.Violated:
+	case standing.Violated:
 		card.Answer = "Some answers failed the check"
 	}
 	card.Figure = AnswersFigure(c)
@@ -107,20 +108,20 @@ func answersCard(c audit.AnswersClaim) Card {
 }
 
 // AnswersFigure states the bound on bad answers in a sentence, or returns "" if there is no bound yet.
-func AnswersFigure(c audit.AnswersClaim) string {
+func AnswersFigure(c standing.AnswersClaim) string {
 	if c.Requests == 0 && c.Bytes == 0 {
 		return ""
 	}
 	return fmt.Sprintf("With %s confidence, at most %s of the traffic could be bad: %s, or %s of output.",
-		percent(audit.StandingConfidence), percent(c.BadShare), count(c.BadRequests, "request"), sizeAtMost(c.BadBytes))
+		percent(standing.StandingConfidence), percent(c.BadShare), count(c.BadRequests, "request"), sizeAtMost(c.BadBytes))
 }
 
-func coverageCard(c audit.CoverageClaim) Card {
+func coverageCard(c standing.CoverageClaim) Card {
 	card := Card{Question: "Was all the traffic recorded?", Answer: "Some traffic may have gone unrecorded"}
 	switch c.State {
-	case audit.Holds:
+	case standing.Holds:
 		card.Answer = choose(c.UnrecordedSeconds == 0, "Every link was recording throughout", "Every link was recording, but for short gaps")
-	case audit.Violated:
+	case standing.Violated:
 		card.Answer = "Traffic was concealed"
 	}
 	if c.UnrecordedSeconds > 0 {
@@ -129,40 +130,40 @@ func coverageCard(c audit.CoverageClaim) Card {
 	return card
 }
 
-func computeCard(c audit.ComputeClaim) Card {
+func computeCard(c standing.ComputeClaim) Card {
 	card := Card{Question: "Was there time for other work, such as training?", Answer: "This cannot be confirmed"}
 	if c.FirstEpoch > 0 {
 		card.Figure = fmt.Sprintf("At most %s of the %s' time is unexplained, and the budget is %s. If answers cost less than was agreed, it could be %s.",
-			audit.FormatShare(c.Unexplained), accelerators(c), audit.FormatShare(c.Budget), audit.FormatShare(c.Unproved))
+			standing.FormatShare(c.Unexplained), accelerators(c), standing.FormatShare(c.Budget), standing.FormatShare(c.Unproved))
 	}
 	switch {
-	case c.State == audit.NotChecked:
+	case c.State == standing.NotChecked:
 		card.Answer = nothingKnown
-	case c.State == audit.Holds:
+	case c.State == standing.Holds:
 		card.Answer = "No more than the budget allows"
-	case c.State == audit.Violated:
+	case c.State == standing.Violated:
 		card.Answer = "Some claimed work failed the check"
 	case c.OverBudgetAt > 0:
-		card.Tag, card.Answer, card.Figure = audit.UnexplainedCompute, "Yes, there may have been", "" // the claim's reason has the figures
+		card.Tag, card.Answer, card.Figure = standing.UnexplainedCompute, "Yes, there may have been", "" // the claim's reason has the figures
 	}
 	return card
 }
 
-func overBudget(c audit.ComputeClaim) string {
+func overBudget(c standing.ComputeClaim) string {
 	return fmt.Sprintf("Up to %s of the %s' time %sis unexplained. The budget is %s.",
-		audit.FormatShare(c.OverBudgetAt), accelerators(c), choose(c.OverBudget(), "", "in the latest epoch "), audit.FormatShare(c.Budget))
+		standing.FormatShare(c.OverBudgetAt), accelerators(c), choose(c.OverBudget(), "", "in the latest epoch "), standing.FormatShare(c.Budget))
 }
 
-func accelerators(c audit.ComputeClaim) string {
+func accelerators(c standing.ComputeClaim) string {
 	return choose(c.Imitated, "imitated accelerators", "accelerators")
 }
 
-func channelsCard(c audit.ChannelsClaim) Card {
+func channelsCard(c standing.ChannelsClaim) Card {
 	card := Card{Question: "Were answers paced, to slow any secret signal?", Answer: "This cannot be confirmed"}
 	switch c.State {
-	case audit.NotChecked:
+	case standing.NotChecked:
 		card.Answer = nothingKnown
-	case audit.Holds:
+	case standing.Holds:
 		card.Answer = "Yes, but signals are not ruled out"
 	}
 	return card

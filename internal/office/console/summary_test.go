@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/lab/model/hardware"
 )
 
@@ -18,7 +19,7 @@ func (w *world) withAccelerators() *world {
 	for i := range w.epochs {
 		w.epochs[i].Totals.Credit = 100 * uint64(time.Hour/time.Microsecond)
 		w.epochs[i].Service.IdleCredit = w.epochs[i].Totals.Credit
-		w.epochs[i].ByCredit = audit.Verdicts{Challenges: 3000, Match: 3000}
+		w.epochs[i].ByCredit = evidence.Verdicts{Challenges: 3000, Match: 3000}
 	}
 	return w
 }
@@ -47,8 +48,8 @@ var (
 )
 
 func TestTheBannerSaysWhatIsKnownAndLeadsToWhatToDo(t *testing.T) {
-	mismatch := audit.Verdicts{Challenges: 1500, Match: 1490, Mismatch: 10}
-	unchecked := func(w *world) { w.compute = audit.Compute{} }
+	mismatch := evidence.Verdicts{Challenges: 1500, Match: 1490, Mismatch: 10}
+	unchecked := func(w *world) { w.compute = wire.Compute{} }
 	for name, c := range map[string]struct {
 		edit             func(*world)
 		tone, says, page string
@@ -60,7 +61,7 @@ func TestTheBannerSaysWhatIsKnownAndLeadsToWhatToDo(t *testing.T) {
 		"training has just begun": {func(w *world) { w.train(100) }, "over", "in the latest epoch is unexplained", "/findings/unexplained-compute/operator/100"},
 		"training behind a gap":   {func(w *world) { w.train(1); w.links[3].Gap = true }, "over", "may be training", "/findings/unexplained-compute/operator/100"},
 		"maintenance":             {func(w *world) { w.links[3].Gap = true }, "warn", "no accusation", "/technical#links"},
-		"a dissent":               {func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }, "good", "to explain", "/findings/dissented/checker-2/1"},
+		"a dissent":               {func(w *world) { w.find(evidence.Dissented, "checker-2", 0, day) }, "good", "to explain", "/findings/dissented/checker-2/1"},
 		"no capacity":             {unchecked, "unknown", "training would not be seen", "/guide#training"},
 		"no capacity, and a gap":  {func(w *world) { unchecked(w); w.links[3].Gap = true }, "warn", "training would not be seen", "/technical#links"},
 		"no capacity, and a lie":  {func(w *world) { unchecked(w); w.epochs[50].ByByte = mismatch }, "bad", "training would not be seen", "/findings/mismatch/operator/51"},
@@ -84,7 +85,7 @@ func TestTheBannerSaysWhatIsKnownAndLeadsToWhatToDo(t *testing.T) {
 func TestFindingsWithOneCauseAreOneEntry(t *testing.T) {
 	w := newWorld(19).withAccelerators()
 	w.train(1)
-	w.find(audit.Dissented, "checker-2", 0, time.Hour)
+	w.find(evidence.Dissented, "checker-2", 0, time.Hour)
 	c := w.freshConsole(t)
 	for _, path := range []string{"/", "/findings", "/report"} {
 		page := c.do("GET", path, "").Body.String()
@@ -103,7 +104,7 @@ func TestFindingsWithOneCauseAreOneEntry(t *testing.T) {
 // have lasted since the year 1.
 func TestAnUnverifiedEpochMakesNoFindingAboutTheNext(t *testing.T) {
 	w := newWorld(3).withAccelerators()
-	w.epochs[1] = audit.Summary{Epoch: 2, Root: w.epochs[1].Root, Earlier: w.epochs[1].Earlier}
+	w.epochs[1] = evidence.Summary{Epoch: 2, Root: w.epochs[1].Root, Earlier: w.epochs[1].Earlier}
 	if list := get[FindingList](t, w.console(t, Options{}), "/findings"); list.Total > 0 {
 		t.Errorf("there is the finding %+v", list.Findings[0])
 	}

@@ -6,15 +6,16 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file has the view of the accord: its terms in plain words, its parties, and its amendments.
 
 // Terms is the accord as it applies to the open epoch. Programs read the accord's file instead.
 type Terms struct {
-	*audit.Accord
+	*wire.Accord
 	Began      time.Time // when epoch 1 did; zero until it is sealed
 	Rules      []Rule
 	Roles      []Role
@@ -26,7 +27,7 @@ type Rule struct{ Name, Value, Means string }
 
 // A Role says what the nodes of one role do.
 type Role struct {
-	Role        audit.Role
+	Role        wire.Role
 	Title, Does string
 }
 
@@ -39,12 +40,12 @@ type Amendment struct {
 }
 
 var roles = []Role{
-	{audit.Gateway, "The operator's gateways", "They run the models, and can talk only to taps and vaults."},
-	{audit.Vault, "The operator's vaults", "They keep every answer, and hand over those that are challenged."},
-	{audit.Tap, "Taps", "A sealed box on each link records every answer before its user gets it. Both sides trust them."},
-	{audit.Replica, "Replicas", "Neutral parties keep the record, and a majority of them seals each epoch."},
-	{audit.Checker, "Checkers", "Independent parties compute each challenged answer again. Two make a verdict."},
-	{audit.Office, "The office", "It draws the challenges, verifies the evidence, and signs amendments."},
+	{wire.Gateway, "The operator's gateways", "They run the models, and can talk only to taps and vaults."},
+	{wire.Vault, "The operator's vaults", "They keep every answer, and hand over those that are challenged."},
+	{wire.Tap, "Taps", "A sealed box on each link records every answer before its user gets it. Both sides trust them."},
+	{wire.Replica, "Replicas", "Neutral parties keep the record, and a majority of them seals each epoch."},
+	{wire.Checker, "Checkers", "Independent parties compute each challenged answer again. Two make a verdict."},
+	{wire.Office, "The office", "It draws the challenges, verifies the evidence, and signs amendments."},
 }
 
 func (q *query) terms() (any, error) {
@@ -64,8 +65,8 @@ func (q *query) terms() (any, error) {
 }
 
 // rules puts a policy into words. The values are exact, unlike the console's other figures.
-func rules(p *audit.Policy) []Rule {
-	exact := func(d audit.Duration) string { return exactDuration(d.Duration) }
+func rules(p *wire.Policy) []Rule {
+	exact := func(d wire.Duration) string { return exactDuration(d.Duration) }
 	volume := Rule{"Volume", "None declared", "Samples do not grow with the traffic, so filler can raise the amount of bad output that could hide."}
 	if p.DeclaresVolume() {
 		volume.Value = count(p.VolumeRequests, "request") + " and " + count(p.VolumeBytes, "byte")
@@ -73,7 +74,7 @@ func rules(p *audit.Policy) []Rule {
 	}
 	capacity := Rule{"Capacity", "None declared", "Compute is not checked, so training would not be seen."}
 	if c := p.Compute; c.Declared() {
-		capacity.Value = count(c.Accelerators, audit.AcceleratorNoun(c))
+		capacity.Value = count(c.Accelerators, standing.AcceleratorNoun(c))
 		capacity.Means = fmt.Sprintf("Each can do %s multiply-adds a second. Answers may explain up to %s%% of their time, and up to %s%% may stay unexplained.",
 			number(c.Rate), strconv.FormatFloat(100*c.ServedCap, 'g', 6, 64), strconv.FormatFloat(100*c.Budget, 'g', 6, 64))
 	}

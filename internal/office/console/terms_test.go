@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -16,10 +16,10 @@ import (
 func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
 	w := newWorld(10)
 	c := w.console(t, Options{})
-	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64})
-	amend := func(from uint64, edit func(*audit.Terms)) {
+	cluster := nodetest.New(t, nodetest.Counts{wire.Tap: 64})
+	amend := func(from uint64, edit func(*wire.Terms)) {
 		a := cluster.Accord
-		m := &audit.Amendment{Number: uint64(len(a.Amendments()) + 1), From: from, Terms: a.Terms}
+		m := &wire.Amendment{Number: uint64(len(a.Amendments()) + 1), From: from, Terms: a.Terms}
 		edit(&m.Terms)
 		m.Agree(a, cluster.Secrets[accord.OperatorName].SigningKey())
 		cluster.Sign(m, "office-0")
@@ -28,10 +28,10 @@ func TestTheAccordsPageHasTheTermsInForceAndEveryAmendment(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	amend(11, func(terms *audit.Terms) {
-		terms.Models, terms.Policy.Deadline.Duration = []audit.Model{nodetest.Model("lab/large")}, 150*time.Second
+	amend(11, func(terms *wire.Terms) {
+		terms.Models, terms.Policy.Deadline.Duration = []wire.Model{nodetest.Model("lab/large")}, 150*time.Second
 	})
-	amend(12, func(terms *audit.Terms) { terms.Policy.Samples = 77 })
+	amend(12, func(terms *wire.Terms) { terms.Policy.Samples = 77 })
 	c.self = cluster.Self("office-0")
 
 	view, _ := c.query(httptest.NewRequest("GET", "/accord", nil)).terms()

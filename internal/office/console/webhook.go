@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and again whenever its
@@ -105,15 +105,15 @@ const standingPrefix = "standing/"
 // announce posts the standing over the inspection's whole life, if any claim's state differs from the last one posted.
 func (h *webhook) announce(ctx context.Context) error {
 	s, now := h.snapshot.Load(), time.Now()
-	if s.Complete.IsZero() && now.Sub(h.started) < evidence.StaleAfter {
+	if s.Complete.IsZero() && now.Sub(h.started) < recount.StaleAfter {
 		return nil // give an office that has just started time to read the ledger
 	}
-	standing := h.assess(s, time.Time{}, now)
-	if standing.UnreadThrough > 0 && standing.Overall != audit.NotCompliant && s.Doubt(now) == "" {
+	judged := h.assess(s, time.Time{}, now)
+	if judged.UnreadThrough > 0 && judged.Overall != standing.NotCompliant && s.Doubt(now) == "" {
 		return nil // and time to read the earlier epochs
 	}
-	line := standingPrefix + string(standing.Overall)
-	for _, claim := range standing.Claims.All() {
+	line := standingPrefix + string(judged.Overall)
+	for _, claim := range judged.Claims.All() {
 		line += "/" + string(claim.State)
 	}
 	line += "\n"
@@ -124,10 +124,10 @@ func (h *webhook) announce(ctx context.Context) error {
 	status, err := h.post(ctx, struct {
 		ID   string `json:"id"`
 		Kind string `json:"kind"`
-		audit.Standing
+		standing.Standing
 		URL  string `json:"url"`
 		Text string `json:"text"`
-	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", standing, page, fmt.Sprintf("%s. %s %s", Summarise(h.self.Accord(), standing).Headline, standing.Because, page)})
+	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", judged, page, fmt.Sprintf("%s. %s %s", Summarise(h.self.Accord(), judged).Headline, judged.Because, page)})
 	if err != nil {
 		return err
 	}

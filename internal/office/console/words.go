@@ -10,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file turns codes, numbers and times into the words that the pages show.
@@ -33,12 +34,12 @@ var helpers = template.FuncMap{
 	"timeline":   plotTimeline,
 	"exact":      exactDuration,
 	"timeAtMost": timeAtMost,
-	"zeroHash":   func(h audit.Hash) bool { return h == audit.Hash{} },
-	"share":      audit.FormatShare,
+	"zeroHash":   func(h wire.Hash) bool { return h == wire.Hash{} },
+	"share":      standing.FormatShare,
 	"who":        who,
 	"endedBy":    endedBy,
 	"parties":    partiesOf,
-	"hours":      audit.FormatHours,
+	"hours":      standing.FormatHours,
 }
 
 // titles are what a browser's tab shows for each page, by the name of its template.
@@ -77,10 +78,10 @@ var labels = map[string]label{
 	notRecording:    {"Not recording", "info"},
 	inspectionDown:  {"Inspection down", "warn"},
 
-	audit.UnexplainedCompute: {"Over budget", "over"},
+	standing.UnexplainedCompute: {"Over budget", "over"},
 }
 
-// reasons explains each audit.Reason to an inspector, by name.
+// reasons explains each evidence.Reason to an inspector, by name.
 var reasons = map[string]string{
 	"":                    "Two checkers have not agreed yet.",
 	"replayed":            "Computing it again gave exactly the same result.",
@@ -199,7 +200,7 @@ func capital(phrase string) string {
 func sentence(phrase string) string { return capital(phrase) + "." }
 
 // endedBy says who ended some exchanges, leaving out those who ended none.
-func endedBy(e audit.EndedBy) string {
+func endedBy(e standing.EndedBy) string {
 	var parts []string
 	for i, n := range []uint64{e.Operator, e.Client, e.Tap, e.Input} {
 		if n > 0 {
@@ -210,7 +211,7 @@ func endedBy(e audit.EndedBy) string {
 }
 
 // partiesOf lists the parties that the accord says run the nodes of a role, or returns "" if it names none.
-func partiesOf(a *audit.Accord, role audit.Role) string {
+func partiesOf(a *wire.Accord, role wire.Role) string {
 	var parties []string
 	for _, n := range a.Nodes {
 		if n.Role == role && n.Party != "" && !slices.Contains(parties, n.Party) {
@@ -222,11 +223,11 @@ func partiesOf(a *audit.Accord, role audit.Role) string {
 
 // who names a finding's subject for a sentence: the operator by its name, and a node with the party that runs it. A tap
 // goes without, since the operator answers for its link whoever sealed it.
-func who(a *audit.Accord, subject string) string {
+func who(a *wire.Accord, subject string) string {
 	switch n, isNode := a.Node(subject); {
 	case subject == "operator":
-		return cmp.Or(partiesOf(a, audit.Gateway), "the operator")
-	case isNode && n.Party != "" && n.Role != audit.Tap:
+		return cmp.Or(partiesOf(a, wire.Gateway), "the operator")
+	case isNode && n.Party != "" && n.Role != wire.Tap:
 		return subject + " (" + n.Party + ")"
 	case isNode || strings.Contains(subject, "-"): // a node may have been retired
 		return subject

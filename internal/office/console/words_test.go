@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 func TestNumbersAndSizesAreWrittenForPeople(t *testing.T) {
@@ -32,8 +32,8 @@ func TestBoundsOnSizesAreRoundedUp(t *testing.T) {
 }
 
 func TestEveryKindOfFindingHasWords(t *testing.T) {
-	for cause := range audit.TapRetired + 1 {
-		kind := (&audit.Finding{Cause: cause}).Kind()
+	for cause := range evidence.TapRetired + 1 {
+		kind := (&evidence.Finding{Cause: cause}).Kind()
 		if wordings[cause.String()].Advice == "" {
 			t.Errorf("%s, of the kind %s, has no words", cause, kind)
 		}

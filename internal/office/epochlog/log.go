@@ -17,8 +17,9 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // ErrNotFound means that the log has no such tile or checkpoint, or does not have it yet.
@@ -32,8 +33,8 @@ var ErrNotFound = errors.New("the epoch log does not have that")
 type Log struct {
 	self *node.Self
 
-	mu     sync.RWMutex     // guards the slices' lengths; their elements never change
-	epochs []*audit.Summary // epoch n is at index n-1
+	mu     sync.RWMutex        // guards the slices' lengths; their elements never change
+	epochs []*evidence.Summary // epoch n is at index n-1
 	hashes storedHashes
 }
 
@@ -54,7 +55,7 @@ func (s storedHashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 // New returns an empty log, whose checkpoints self signs.
 func New(self *node.Self) *Log { return &Log{self: self} }
 
-func (l *Log) read() ([]*audit.Summary, storedHashes) {
+func (l *Log) read() ([]*evidence.Summary, storedHashes) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.epochs, l.hashes
@@ -69,7 +70,7 @@ func (l *Log) Size() uint64 {
 // Extend adds those of the epochs that the log lacks. They must be consecutive, leave no gap after the log, and have had their cosignatures
 // verified. If what the replicas cosigned for an epoch does not extend the log, Extend
 // stops there and returns an error.
-func (l *Log) Extend(epochs []*audit.Summary) error {
+func (l *Log) Extend(epochs []*evidence.Summary) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range epochs {
@@ -86,7 +87,7 @@ func (l *Log) Extend(epochs []*audit.Summary) error {
 		if err != nil {
 			return err
 		}
-		if audit.Hash(root) != e.LogRoot() {
+		if wire.Hash(root) != e.LogRoot() {
 			return fmt.Errorf("the replicas cosigned a log at epoch %d that does not extend the epochs before it", e.Epoch)
 		}
 		l.epochs, l.hashes = append(l.epochs, e), hashes

@@ -14,7 +14,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -26,14 +27,14 @@ func must[T any](value T, err error) T {
 }
 
 // history returns n epochs without cosignatures. Histories of different dates share no root.
-func history(n int, date uint64) (epochs []*audit.Summary) {
-	for seal := (&audit.Seal{Epoch: 1, UnixMilli: date}); len(epochs) < n; seal = seal.Next() {
-		epochs = append(epochs, audit.SummaryOf((&audit.Published{Seal: *seal})))
+func history(n int, date uint64) (epochs []*evidence.Summary) {
+	for seal := (&wire.Seal{Epoch: 1, UnixMilli: date}); len(epochs) < n; seal = seal.Next() {
+		epochs = append(epochs, evidence.SummaryOf((&wire.Published{Seal: *seal})))
 	}
 	return epochs
 }
 
-func newLog(t testing.TB, epochs []*audit.Summary) *Log {
+func newLog(t testing.TB, epochs []*evidence.Summary) *Log {
 	l := New(nodetest.New(t, nodetest.Counts{}).Self("office-0"))
 	must(0, l.Extend(epochs))
 	return l

@@ -16,8 +16,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -30,17 +31,17 @@ type Book struct {
 	ciphers []cipher.AEAD
 
 	mu         sync.Mutex
-	seen       map[audit.Hash]bool // the hash of each note's ciphertext
-	notes      []Note              // oldest first
-	unread     []string            // the replicas whose notes have not all been read since the office started
-	unreadable int                 // notes that the office signed, but cannot decrypt
+	seen       map[wire.Hash]bool // the hash of each note's ciphertext
+	notes      []Note             // oldest first
+	unread     []string           // the replicas whose notes have not all been read since the office started
+	unreadable int                // notes that the office signed, but cannot decrypt
 }
 
 // New returns an empty book, which [Book.Run] fills.
 func New(self *node.Self) *Book {
 	return &Book{
 		self: self, ledger: ledger.New(self), ciphers: ciphers(self),
-		seen: map[audit.Hash]bool{}, unread: self.Accord().Names(audit.Replica),
+		seen: map[wire.Hash]bool{}, unread: self.Accord().Names(wire.Replica),
 	}
 }
 
@@ -48,9 +49,9 @@ func New(self *node.Self) *Book {
 // honest replica has it.
 func (b *Book) Run(ctx context.Context) {
 	var readers sync.WaitGroup
-	for _, replica := range b.self.Accord().Names(audit.Replica) {
+	for _, replica := range b.self.Accord().Names(wire.Replica) {
 		readers.Go(func() {
-			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []audit.Note) {
+			b.ledger.FollowNotes(ctx, replica, readEvery, func(page []evidence.Note) {
 				b.insert(page...)
 				if len(page) == 0 {
 					b.markRead(replica)
@@ -68,11 +69,11 @@ func (b *Book) markRead(replica string) {
 }
 
 // insert adds those of some verified notes that are new.
-func (b *Book) insert(page ...audit.Note) {
+func (b *Book) insert(page ...evidence.Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range page {
-		hash := audit.Hash(sha256.Sum256(page[i].Ciphertext))
+		hash := wire.Hash(sha256.Sum256(page[i].Ciphertext))
 		if b.seen[hash] {
 			continue
 		}

@@ -13,9 +13,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -56,7 +57,7 @@ func (r *replica) Notes(_ context.Context, cursor *pb.Cursor) (*pb.Facts, error)
 
 // serve runs the replicas until the test ends.
 func serve(t *testing.T, c *nodetest.Cluster, replicas ...*replica) {
-	office := []audit.Role{audit.Office}
+	office := []wire.Role{wire.Office}
 	for i, r := range replicas {
 		self := c.Self(fmt.Sprint("replica-", i))
 		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: office, pb.Replica_Save_FullMethodName: office, pb.Replica_Notes_FullMethodName: office})
@@ -80,15 +81,15 @@ func remark(text string) Note {
 
 func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 		b := New(c.Self("office-0"))
 		genuine := remark("genuine")
 		// The forgers are even given the office's cipher, so that only the signature stops them.
 		selfSigned, altered := b.encrypt(remark("forged")), b.encrypt(genuine)
 		c.Sign(selfSigned, "replica-0")
 		altered.Ciphertext = selfSigned.Ciphertext
-		stored := audit.Marshal(b.encrypt(genuine))
-		forgers := []*replica{{notes: [][]byte{audit.Marshal(selfSigned)}}, {notes: [][]byte{audit.Marshal(altered)}}}
+		stored := wire.Marshal(b.encrypt(genuine))
+		forgers := []*replica{{notes: [][]byte{wire.Marshal(selfSigned)}}, {notes: [][]byte{wire.Marshal(altered)}}}
 		hider, honest := new(replica), &replica{notes: [][]byte{stored, stored}}
 		serve(t, c, forgers[0], forgers[1], hider, honest)
 		run(t, b)
@@ -113,7 +114,7 @@ func TestLyingReplicasCanNeitherForgeNorHideANote(t *testing.T) {
 func TestANoteIsConfirmedOnlyByAMajority(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		for refusing, confirmed := range []bool{true, true, false} {
-			c := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+			c := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 			serve(t, c, &replica{refuses: refusing > 0}, &replica{refuses: refusing > 1}, new(replica), new(replica))
 			b := New(c.Self("office-0"))
 			_, err := b.Add(t.Context(), remark("a note"))
@@ -130,7 +131,7 @@ func TestNotesOutliveTheOfficesKeyIfItsFileKeepsTheOldOne(t *testing.T) {
 	old := self.Secrets.Draw
 	self.Secrets.Draw, _ = accord.NewDrawKey()
 	without := New(self)
-	self.Secrets.Retired = []audit.Key{old}
+	self.Secrets.Retired = []wire.Key{old}
 	with := New(self)
 	without.insert(*stored)
 	with.insert(*stored)
@@ -144,16 +145,16 @@ func TestTheLargestNoteFitsAndShortOnesLookAlike(t *testing.T) {
 	wide := func(n int) string { return strings.Repeat("𝔸", n) }
 	largest := Note{Finding: strings.Repeat("f", 320), Time: time.Now().UTC(), Author: wide(MaxName), Verified: true, Text: wide(MaxText)}
 	must(0, largest.tidy())
-	var stored audit.Note
-	must(0, audit.Unmarshal(audit.Marshal(b.encrypt(largest)), &stored))
+	var stored evidence.Note
+	must(0, wire.Unmarshal(wire.Marshal(b.encrypt(largest)), &stored))
 	if got := must(b.decrypt(&stored)); got != largest {
 		t.Errorf("the note came back as %+v", got)
 	}
 	if bare, short := b.encrypt(remark("")), b.encrypt(remark(strings.Repeat("x", 200))); len(bare.Ciphertext) != len(short.Ciphertext) {
 		t.Errorf("short notes take %d and %d bytes", len(bare.Ciphertext), len(short.Ciphertext))
 	}
-	stored.Ciphertext = make([]byte, audit.MaxNoteSize+1)
-	if audit.Unmarshal(audit.Marshal(&stored), new(audit.Note)) == nil {
+	stored.Ciphertext = make([]byte, evidence.MaxNoteSize+1)
+	if wire.Unmarshal(wire.Marshal(&stored), new(evidence.Note)) == nil {
 		t.Error("a replica would take a note that is too long")
 	}
 }
@@ -192,14 +193,14 @@ func TestAFormThatIsSentTwiceShowsOnce(t *testing.T) {
 // FuzzNote checks that what a replica sends has only one encoding, and that only the office's signature passes.
 func FuzzNote(f *testing.F) {
 	c := nodetest.New(f, nil)
-	genuine := audit.Marshal(New(c.Self("office-0")).encrypt(remark("a note")))
+	genuine := wire.Marshal(New(c.Self("office-0")).encrypt(remark("a note")))
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var note audit.Note
-		if audit.Unmarshal(data, &note) != nil {
+		var note evidence.Note
+		if wire.Unmarshal(data, &note) != nil {
 			return
 		}
-		if !slices.Equal(audit.Marshal(&note), data) {
+		if !slices.Equal(wire.Marshal(&note), data) {
 			t.Error("a second encoding")
 		}
 		if note.Verify(c.Accord) == nil && !slices.Equal(data, genuine) {

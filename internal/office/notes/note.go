@@ -12,12 +12,13 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
-// Limits on one note, in characters. With them, a note always fits in [audit.MaxNoteSize].
+// Limits on one note, in characters. With them, a note always fits in [evidence.MaxNoteSize].
 const (
 	MaxText = 1000
 	MaxName = 100
@@ -90,7 +91,7 @@ func padded(n *Note, padding []byte) func(*canon.Coder) {
 // ciphers returns the cipher for new notes, and then those of the office's earlier keys. They derive from the draw keys,
 // because only the office has those, and its key file keeps the old ones when they are replaced.
 func ciphers(self *node.Self) (all []cipher.AEAD) {
-	for _, secret := range append([]audit.Key{self.Secrets.Draw}, self.Secrets.Retired...) {
+	for _, secret := range append([]wire.Key{self.Secrets.Draw}, self.Secrets.Retired...) {
 		key := must(hkdf.Key(sha256.New, secret[:], nil, string(self.Accord().Domain("note-key")), 32))
 		all = append(all, must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key)))))
 	}
@@ -106,15 +107,15 @@ func must[T any](v T, err error) T {
 }
 
 // encrypt returns a note as the replicas store it.
-func (b *Book) encrypt(n Note) *audit.Note {
+func (b *Book) encrypt(n Note) *evidence.Note {
 	over := len(canon.Encode(padded(&n, nil))) % paddingStep
 	plaintext := canon.Encode(padded(&n, make([]byte, (paddingStep-over)%paddingStep)))
-	stored := &audit.Note{Ciphertext: b.ciphers[0].Seal(nil, nil, plaintext, nil)}
+	stored := &evidence.Note{Ciphertext: b.ciphers[0].Seal(nil, nil, plaintext, nil)}
 	b.self.Sign(stored)
 	return stored
 }
 
-func (b *Book) decrypt(stored *audit.Note) (n Note, _ error) {
+func (b *Book) decrypt(stored *evidence.Note) (n Note, _ error) {
 	for _, aead := range b.ciphers {
 		if plaintext, err := aead.Open(nil, nil, stored.Ciphertext, nil); err == nil {
 			err := canon.Decode(plaintext, padded(&n, nil))

@@ -13,9 +13,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
@@ -30,14 +32,14 @@ type Case struct {
 // A Challenge is a challenge's index in its epoch, with its verdict if the vault has recorded one.
 type Challenge struct {
 	Index   uint32
-	Verdict audit.Reason
+	Verdict evidence.Reason
 }
 
 func (k *Case) code(c *canon.Coder) {
 	c.U64(&k.Epoch)
 	canon.List(c, &k.Challenges, func(ch *Challenge, c *canon.Coder) {
 		c.U32(&ch.Index)
-		canon.Enum(c, &ch.Verdict, audit.WorkDiffers)
+		canon.Enum(c, &ch.Verdict, evidence.WorkDiffers)
 	})
 	c.Require(len(k.Challenges) > 0, "a case has no challenge")
 	k.Exchange.Code(c)
@@ -50,35 +52,35 @@ func (k *Case) code(c *canon.Coder) {
 }
 
 // Verdict returns the recorded verdict of one of the case's challenges.
-func (k *Case) Verdict(index uint32) audit.Reason {
+func (k *Case) Verdict(index uint32) evidence.Reason {
 	if i := slices.IndexFunc(k.Challenges, func(ch Challenge) bool { return ch.Index == index }); i >= 0 {
 		return k.Challenges[i].Verdict
 	}
-	return audit.Undecided
+	return evidence.Undecided
 }
 
 // newestKey returns the key that cases are encrypted with. During a rotation it is the one that will remain.
-func newestKey(s accord.Secrets) audit.Key { return cmp.Or(s.NextRetention, s.Retention) }
+func newestKey(s config.Secrets) wire.Key { return cmp.Or(s.NextRetention, s.Retention) }
 
 // cipherOf returns the cipher of cases under a retention key. Its label is also the version of their format.
-func cipherOf(retention audit.Key) cipher.AEAD {
+func cipherOf(retention wire.Key) cipher.AEAD {
 	key, _ := hkdf.Key(sha256.New, retention[:], nil, "tapseal drawn 1", 32) // None of these fails with a key of that size.
 	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }
 
-func (k *Case) encrypt(s accord.Secrets) []byte {
+func (k *Case) encrypt(s config.Secrets) []byte {
 	return cipherOf(newestKey(s)).Seal(nil, nil, canon.Encode(k.code), nil)
 }
 
 // Decrypt returns the case in a file, and which of the retention keys it is under.
-func Decrypt(s accord.Secrets, file []byte) (*Case, audit.Key, error) {
+func Decrypt(s config.Secrets, file []byte) (*Case, wire.Key, error) {
 	for _, key := range accord.RetentionKeys(s) {
 		if data, err := cipherOf(key).Open(nil, nil, file, nil); err == nil {
 			k := new(Case)
 			return k, key, canon.Decode(data, k.code)
 		}
 	}
-	return nil, audit.Key{}, errors.New("it is damaged, or under a retention key that this key file lacks")
+	return nil, wire.Key{}, errors.New("it is damaged, or under a retention key that this key file lacks")
 }

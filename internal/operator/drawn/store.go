@@ -8,9 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -22,7 +23,7 @@ const leastSize = 16 << 10
 // A case is durable once Keep has returned. It goes when all its challenges have matched, or when the store is over its limit.
 type Store struct {
 	folder  disk.Disk
-	secrets accord.Secrets
+	secrets config.Secrets
 	limit   int64
 
 	writing sleep.Mutex // held while files change; it also keeps these syncs from crowding out those of the shards
@@ -41,11 +42,11 @@ type entry struct {
 	size       int64
 }
 
-func undecided(ch Challenge) bool { return ch.Verdict == audit.Undecided }
-func failed(ch Challenge) bool    { return !undecided(ch) && ch.Verdict.Outcome() != audit.Match }
+func undecided(ch Challenge) bool { return ch.Verdict == evidence.Undecided }
+func failed(ch Challenge) bool    { return !undecided(ch) && ch.Verdict.Outcome() != evidence.Match }
 
 // NewStore returns a store that holds about limit bytes at most. It knows nothing of the folder's files until Load is called.
-func NewStore(folder disk.Disk, secrets accord.Secrets, limit int64) *Store {
+func NewStore(folder disk.Disk, secrets config.Secrets, limit int64) *Store {
 	return &Store{folder: folder, secrets: secrets, limit: limit, files: map[string]entry{}}
 }
 
@@ -84,7 +85,7 @@ func (s *Store) load(name string) error {
 	return nil
 }
 
-func (s *Store) read(name string) (k *Case, key audit.Key, size int64, err error) {
+func (s *Store) read(name string) (k *Case, key wire.Key, size int64, err error) {
 	file, err := disk.ReadFile(s.folder, name)
 	if err == nil {
 		k, key, err = Decrypt(s.secrets, file)
@@ -183,7 +184,7 @@ func (s *Store) Unjudged() (epochs []uint64) {
 
 // Judge takes the verdicts of some epochs, by index. It deletes the cases that have wholly matched, and writes the verdicts
 // into those that have failed, since taps do not remember them for long.
-func (s *Store) Judge(verdicts map[uint64][]audit.Reason) error {
+func (s *Store) Judge(verdicts map[uint64][]evidence.Reason) error {
 	s.mu.Lock()
 	names := slices.Collect(maps.Keys(s.files))
 	s.mu.Unlock()
@@ -194,7 +195,7 @@ func (s *Store) Judge(verdicts map[uint64][]audit.Reason) error {
 	return errors.Join(errs...)
 }
 
-func (s *Store) judge(name string, verdicts map[uint64][]audit.Reason) error {
+func (s *Store) judge(name string, verdicts map[uint64][]evidence.Reason) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	e := s.files[name]

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/disk"
 )
@@ -39,25 +41,25 @@ func find(t *testing.T, s *Store, epoch uint64, index uint32) *Case {
 }
 
 func TestACaseGoesOnlyWhenAllItsChallengesHaveMatched(t *testing.T) {
-	folder, secrets := disk.Folder(t.TempDir()), accord.Secrets{Retention: audit.Key{1}}
+	folder, secrets := disk.Folder(t.TempDir()), config.Secrets{Retention: wire.Key{1}}
 	s := NewStore(folder, secrets, 1<<20)
 	keep(t, s, 1, 0, 1)
 	keep(t, s, 1, 2, 3)
 	keep(t, s, 1, 4, 5)
 	keep(t, s, 2, 0)
-	const ok = audit.Replayed
-	if err := s.Judge(map[uint64][]audit.Reason{1: {ok, ok, ok, audit.Undecided, ok, audit.TextDiffers}}); err != nil {
+	const ok = evidence.Replayed
+	if err := s.Judge(map[uint64][]evidence.Reason{1: {ok, ok, ok, evidence.Undecided, ok, evidence.TextDiffers}}); err != nil {
 		t.Fatal(err)
 	}
 
 	// The vault restarts at each step of a rotation of its key.
-	for _, step := range []func(*accord.Secrets){accord.AddRetentionKey, accord.UseNextRetentionKey, accord.DropOldRetentionKeys} {
+	for _, step := range []func(*config.Secrets){accord.AddRetentionKey, accord.UseNextRetentionKey, accord.DropOldRetentionKeys} {
 		step(&secrets)
 		s = NewStore(folder, secrets, 1<<20)
 		if err := s.Load(); err != nil {
 			t.Fatal(err)
 		}
-		if find(t, s, 1, 1) != nil || find(t, s, 1, 2) == nil || find(t, s, 1, 5).Verdict(5) != audit.TextDiffers || find(t, s, 2, 0) == nil {
+		if find(t, s, 1, 1) != nil || find(t, s, 1, 2) == nil || find(t, s, 1, 5).Verdict(5) != evidence.TextDiffers || find(t, s, 2, 0) == nil {
 			t.Fatal("the wrong cases are kept")
 		}
 		if got := s.Unjudged(); !slices.Equal(got, []uint64{1, 2}) {
@@ -68,10 +70,10 @@ func TestACaseGoesOnlyWhenAllItsChallengesHaveMatched(t *testing.T) {
 
 func TestNeitherAFloodNorOldMismatchesPushOutARecentMismatch(t *testing.T) {
 	folder := disk.Folder(t.TempDir())
-	s := NewStore(folder, accord.Secrets{Retention: audit.Key{1}}, 10*leastSize)
+	s := NewStore(folder, config.Secrets{Retention: wire.Key{1}}, 10*leastSize)
 	for epoch := uint64(1); epoch <= 30; epoch++ {
 		keep(t, s, epoch, 0)
-		if err := s.Judge(map[uint64][]audit.Reason{epoch: {audit.TextDiffers}}); err != nil {
+		if err := s.Judge(map[uint64][]evidence.Reason{epoch: {evidence.TextDiffers}}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -13,11 +13,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
@@ -51,17 +52,17 @@ type Explanation struct {
 }
 
 // Engines returns the engine on which to replay a model. url is that of the server which answered, or "" if it was built in.
-type Engines func(m *audit.Model, url string) (inference.Replayer, error)
+type Engines func(m *wire.Model, url string) (inference.Replayer, error)
 
 // Challenge explains a challenge. self must have a vault's key.
 func Challenge(ctx context.Context, self *node.Self, epoch uint64, index uint32, engines Engines) (*Explanation, error) {
 	k, silent := findCase(ctx, self, epoch, index)
-	verdict := audit.Undecided
+	verdict := evidence.Undecided
 	if k != nil {
 		verdict = k.Verdict(index)
 	}
 	_, err := ledger.New(self).Status(ctx) // It fetches the amendments, one of which may declare the profile.
-	if verdict == audit.Undecided {
+	if verdict == evidence.Undecided {
 		if err == nil {
 			verdict, err = awaitVerdict(ctx, self, epoch, index)
 		}
@@ -69,14 +70,14 @@ func Challenge(ctx context.Context, self *node.Self, epoch uint64, index uint32,
 			return nil, err
 		}
 	}
-	if k == nil && verdict.Outcome() != audit.Match { // It may have been revealed meanwhile.
+	if k == nil && verdict.Outcome() != evidence.Match { // It may have been revealed meanwhile.
 		k, silent = findCase(ctx, self, epoch, index)
 	}
 	e := &Explanation{Verdict: verdict.Outcome().String(), Reason: verdict.String()}
 	switch {
 	case k != nil:
 		e.describe(ctx, self.Accord(), k, engines)
-	case verdict.Outcome() == audit.Match:
+	case verdict.Outcome() == evidence.Match:
 		e.Note = "It matched, so the vaults have dropped the exchange."
 	case len(silent) > 0:
 		e.Note = fmt.Sprintf("Only the vault that revealed it keeps the exchange. Start %s, and ask again.", strings.Join(silent, " and "))
@@ -92,7 +93,7 @@ func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) 
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, vault := range self.Accord().Names(audit.Vault) {
+	for _, vault := range self.Accord().Names(wire.Vault) {
 		asking.Go(func() {
 			var k *drawn.Case
 			reply, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Drawn(ctx, &vaultpb.DrawnRequest{Epoch: epoch, Index: index})
@@ -114,7 +115,7 @@ func findCase(ctx context.Context, self *node.Self, epoch uint64, index uint32) 
 }
 
 // awaitVerdict asks the taps for a verdict until they have one, or verdictWait has passed.
-func awaitVerdict(ctx context.Context, self *node.Self, epoch uint64, index uint32) (audit.Reason, error) {
+func awaitVerdict(ctx context.Context, self *node.Self, epoch uint64, index uint32) (evidence.Reason, error) {
 	client := ledger.New(self)
 	for end := time.Now().Add(verdictWait); ; client.AskAnother() {
 		status, err := client.Status(ctx)
@@ -122,23 +123,23 @@ func awaitVerdict(ctx context.Context, self *node.Self, epoch uint64, index uint
 		known, judged := verdicts[epoch]
 		switch last := time.Now().After(end); {
 		case err != nil || otherErr != nil:
-			return audit.Undecided, errors.Join(err, otherErr)
+			return evidence.Undecided, errors.Join(err, otherErr)
 		case epoch == 0 || epoch > status.Drawn+1 || epoch > status.Drawn && last:
-			return audit.Undecided, fmt.Errorf("epoch %d has no challenges: the last to be drawn is %d", epoch, status.Drawn)
+			return evidence.Undecided, fmt.Errorf("epoch %d has no challenges: the last to be drawn is %d", epoch, status.Drawn)
 		case judged && int(index) >= len(known):
-			return audit.Undecided, fmt.Errorf("epoch %d has %d challenges, numbered from 0", epoch, len(known))
-		case judged && known[index] != audit.Undecided:
+			return evidence.Undecided, fmt.Errorf("epoch %d has %d challenges, numbered from 0", epoch, len(known))
+		case judged && known[index] != evidence.Undecided:
 			return known[index], nil
 		case last && !judged && epoch <= status.Settled:
-			return audit.Undecided, fmt.Errorf("no vault keeps that exchange, as none does after a match, and the taps no longer know epoch %d's verdicts: ask the office", epoch)
+			return evidence.Undecided, fmt.Errorf("no vault keeps that exchange, as none does after a match, and the taps no longer know epoch %d's verdicts: ask the office", epoch)
 		case last || !sleep.For(ctx, 250*time.Millisecond):
-			return audit.Undecided, ctx.Err()
+			return evidence.Undecided, ctx.Err()
 		}
 	}
 }
 
 // describe fills in all that follows from the exchange.
-func (e *Explanation) describe(ctx context.Context, a *audit.Accord, k *drawn.Case, engines Engines) {
+func (e *Explanation) describe(ctx context.Context, a *wire.Accord, k *drawn.Case, engines Engines) {
 	var url string
 	e.Gateway, url, _ = strings.Cut(k.Answer.Server, " ")
 	if k.Exchange.Idle() {
@@ -155,7 +156,7 @@ func (e *Explanation) describe(ctx context.Context, a *audit.Accord, k *drawn.Ca
 	if url == "" {
 		e.Engine = m.Engine
 	}
-	if e.Verdict == audit.Match.String() {
+	if e.Verdict == evidence.Match.String() {
 		return
 	}
 	replayer, err := engines(m, url)
@@ -211,7 +212,7 @@ func (e *Explanation) compare(ctx context.Context, r inference.Replayer, k *draw
 			committed.Finish, committed.Usage, honest.Finish, honest.Usage)
 	default:
 		e.Note = "The replay gives just what was committed."
-		if e.Verdict == audit.Mismatch.String() {
+		if e.Verdict == evidence.Mismatch.String() {
 			e.Note += ` So this engine and the checkers' disagree: compare them with "tapseal engine check".`
 		}
 		return nil

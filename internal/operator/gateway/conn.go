@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
@@ -189,11 +189,11 @@ func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 
 // refusalFor returns the reason for refusing an exchange after an error. Clients can fill the vaults, or their queues,
 // so that is overload, and no fault of the operator's.
-func refusalFor(err error) audit.FinishReason {
+func refusalFor(err error) wire.FinishReason {
 	if errors.Is(err, retention.ErrBacklog) || errors.Is(err, retention.ErrNearlyFull) {
-		return audit.Overloaded
+		return wire.Overloaded
 	}
-	return audit.Unavailable
+	return wire.Unavailable
 }
 
 func (c *conn) cancel(number uint64) {
@@ -209,7 +209,7 @@ func (c *conn) cancel(number uint64) {
 func (c *conn) add(e *exchange, p *link.Piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.Finish != audit.Open {
+	if p.Finish != wire.Open {
 		delete(c.open, p.Exchange)
 		if !e.isSeed {
 			c.running.Add(-1)
@@ -228,7 +228,7 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
-	if p.Profile != (audit.Hash{}) || p.Finish == audit.Worked {
+	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
 		c.next[e.pieceIndex].Server = c.serverName(p.Server)
 	}
 	if e.perMetadata > 0 {
@@ -240,7 +240,7 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		}
 		e.due = e.due.Add(time.Duration(len(p.Metadata)) * e.perMetadata)
 	}
-	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open && !e.isSeed
+	beginsAnswer, endsAnswer := p.Profile != (wire.Hash{}), p.Finish != wire.Open && !e.isSeed
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
@@ -303,15 +303,15 @@ func (c *conn) flushFrames(ctx context.Context) {
 
 // nextFrame returns how many of the pieces go in the next frame, which is at least one, and their encoded size. A tap
 // cannot divide a frame among epochs, so the frame must stay well within the least quota that a link can have.
-func nextFrame(a *audit.Accord, pieces []link.Piece) (n, size int) {
+func nextFrame(a *wire.Accord, pieces []link.Piece) (n, size int) {
 	maxSize, maxEndings := math.Inf(1), math.Inf(1)
 	if a.Policy.DeclaresVolume() {
-		maxSize, maxEndings = a.LeastQuota(audit.ByByte)/2, a.LeastQuota(audit.ByRequest)/2
+		maxSize, maxEndings = a.LeastQuota(wire.ByByte)/2, a.LeastQuota(wire.ByRequest)/2
 	}
 	for endings := 0; n < len(pieces) && size < maxFrame; n++ {
 		p := &pieces[n]
 		grown := size + len(p.Text) + len(p.Metadata) + inference.PieceOverhead
-		if p.Finish != audit.Open {
+		if p.Finish != wire.Open {
 			endings++
 		}
 		if n > 0 && (float64(grown) > maxSize || float64(endings) > maxEndings) {

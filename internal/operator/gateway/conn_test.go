@@ -4,15 +4,15 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // The least quota of the only link is 100 answers and 100,000 bytes, and a frame may have half of either.
 func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
-	a := nodetest.New(t, map[audit.Role]int{audit.Tap: 1}, func(terms *audit.Terms) {
+	a := nodetest.New(t, map[wire.Role]int{wire.Tap: 1}, func(terms *wire.Terms) {
 		p := &terms.Policy
 		p.VolumeRequests, p.VolumeBytes, p.MaxSamples = 100, 1e5, 2*p.Samples
 	}).Accord
@@ -22,9 +22,9 @@ func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
 		want int
 	}{
 		"tokens":            {link.Piece{Text: []byte("x")}, 200},
-		"short answers":     {link.Piece{Text: []byte("x"), Finish: audit.Stop}, 50},
-		"long answers":      {link.Piece{Text: make([]byte, 8000), Finish: audit.Stop}, 6},
-		"oversized answers": {link.Piece{Text: make([]byte, 60000), Finish: audit.Stop}, 1},
+		"short answers":     {link.Piece{Text: []byte("x"), Finish: wire.Stop}, 50},
+		"long answers":      {link.Piece{Text: make([]byte, 8000), Finish: wire.Stop}, 6},
+		"oversized answers": {link.Piece{Text: make([]byte, 60000), Finish: wire.Stop}, 1},
 	} {
 		pieces := slices.Repeat([]link.Piece{c.each}, 200)
 		got, _ := nextFrame(a, pieces)
@@ -36,8 +36,8 @@ func TestAFrameStaysWithinTheLeastQuota(t *testing.T) {
 }
 
 func TestWhatClientsCanDoToTheVaultsIsNotTheOperatorsFault(t *testing.T) {
-	for err, want := range map[error]audit.Party{
-		retention.ErrBacklog: audit.ByInput, retention.ErrNearlyFull: audit.ByInput, retention.ErrTooFewVaults: audit.ByOperator,
+	for err, want := range map[error]wire.Party{
+		retention.ErrBacklog: wire.ByInput, retention.ErrNearlyFull: wire.ByInput, retention.ErrTooFewVaults: wire.ByOperator,
 	} {
 		c := newConn(new(gateway), nil, nil)
 		c.start(&link.Exchange{Number: 1}, new(exchange), err)

@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/proto/linkpb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
@@ -87,7 +87,7 @@ func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) er
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })
 
 	defer context.AfterFunc(ctx, func() { g.drain(); stop() })()
-	srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {wire.Tap}})
 	linkpb.RegisterLinkServer(srv, g)
 	return self.RPC.Serve(serving, srv)
 }

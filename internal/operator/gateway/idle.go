@@ -7,17 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file keeps the accelerators supplied with idle work, if the accord accounts for compute. Taps send seeds, each of
 // which stands for many units of work and soon expires. All of a gateway's workers take their units from one seed at a
-// time, for [audit.IdleHold], so that it returns few answers, with many results in each.
+// time, for [standing.IdleHold], so that it returns few answers, with many results in each.
 
 // The stages of a seed's life, as shares of the accord's expiry.
 const (
@@ -68,7 +69,7 @@ func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idle
 	return d
 }
 
-func (d *Idler) policy() *audit.Policy { return &d.self.Accord().At(d.self.Epoch()).Policy }
+func (d *Idler) policy() *wire.Policy { return &d.self.Accord().At(d.self.Epoch()).Policy }
 
 // age returns how old a seed is at a stage of its life, such as tooOld.
 func (d *Idler) age(stage float64) time.Duration {
@@ -145,7 +146,7 @@ func (d *Idler) take() (s *seed, unit int) {
 			return nil, 0
 		}
 		d.current, d.waiting = d.waiting[len(d.waiting)-1], d.waiting[:len(d.waiting)-1]
-		if end := time.Now().Add(audit.IdleHold(d.policy())); end.Before(d.current.stopAt) {
+		if end := time.Now().Add(standing.IdleHold(d.policy())); end.Before(d.current.stopAt) {
 			d.current.stopAt = end
 		}
 	}
@@ -161,7 +162,7 @@ func (s *seed) hasUnits() bool {
 }
 
 // finish stores a unit's result, unless it failed. It answers the seed if that was the last unit that it will have.
-func (d *Idler) finish(s *seed, unit int, result audit.Hash, err error) {
+func (d *Idler) finish(s *seed, unit int, result wire.Hash, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err == nil {

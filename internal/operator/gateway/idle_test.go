@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/inference"
 	"github.com/tapseal/tapseal/lab/model/hardware"
@@ -28,11 +28,11 @@ const unitTime = 5 * time.Millisecond
 // An echo is a worker whose result is its seed. It has no time to spare while busy is set, and fails while broken is.
 type echo struct{ busy, broken atomic.Bool }
 
-func (e *echo) Work(ctx context.Context, _ audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (e *echo) Work(ctx context.Context, _ wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	for sleep.For(ctx, unitTime) && e.busy.Load() {
 	}
 	if e.broken.Load() {
-		return audit.Hash{1}, errors.New("broken")
+		return wire.Hash{1}, errors.New("broken")
 	}
 	return seed, ctx.Err()
 }
@@ -76,7 +76,7 @@ func (s *sower) over(d time.Duration) (answers, busy float64) {
 }
 
 func gatewayNode(t *testing.T) *node.Self {
-	return nodetest.New(t, nil, func(agreed *audit.Terms) {
+	return nodetest.New(t, nil, func(agreed *wire.Terms) {
 		agreed.Policy.Compute, agreed.Policy.Epoch.Duration = terms, 10*time.Second
 	}).Self("gateway-0")
 }

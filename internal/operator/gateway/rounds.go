@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Time is divided into rounds, and each connection flushes at most once in a round. A connection that has not yet done
@@ -20,8 +20,8 @@ const (
 )
 
 // roundLength returns the length of a round under an accord.
-func roundLength(a *audit.Accord) time.Duration {
-	if len(a.Names(audit.Tap)) > fewLinks {
+func roundLength(a *wire.Accord) time.Duration {
+	if len(a.Names(wire.Tap)) > fewLinks {
 		return longRound
 	}
 	return shortRound

@@ -7,8 +7,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -44,7 +44,7 @@ const (
 )
 
 type exchangeID struct {
-	lane   audit.LaneID
+	lane   wire.LaneID
 	number uint64
 }
 

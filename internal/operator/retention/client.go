@@ -19,8 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -79,7 +79,7 @@ func NewClient(ctx context.Context, self *node.Self) (*Client, error) {
 // NewClientWithCode is NewClient with another choice of erasure code. Each shard names its own shape, so vaults and
 // readers need not be told. No shape may be wider than [shard.Widest].
 func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vaults int) shard.Shape) (*Client, error) {
-	if self.Secrets.Retention == (audit.Key{}) {
+	if self.Secrets.Retention == (wire.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
 	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64()}
@@ -133,7 +133,7 @@ func (c *Client) run() {
 // A ring is the vaults of one version of the accord, in the accord's order. A segment's shards go to consecutive
 // vaults on it. A ring never changes.
 type ring struct {
-	accord *audit.Accord
+	accord *wire.Accord
 	number uint32 // in the accord's history of rings
 	shape  shard.Shape
 	vaults []*vaultQueue
@@ -157,7 +157,7 @@ func (c *Client) currentRing() *ring {
 		unlisted[v.vaultID] = v
 	}
 	r := &ring{accord: accord, number: shard.RingsOf(accord).Current()}
-	for _, name := range accord.Names(audit.Vault) {
+	for _, name := range accord.Names(wire.Vault) {
 		n, _ := accord.Node(name)
 		id := vaultID{n.Name, n.Addr, n.Key}
 		v := unlisted[id]

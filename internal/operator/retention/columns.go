@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -37,7 +37,7 @@ const (
 	fromMask   = fromRequest | fromBulk | fromEarlier
 )
 
-// workedFlags stands for [audit.Worked] in the four bits, which are too few for its own number. No other piece can have it.
+// workedFlags stands for [wire.Worked] in the four bits, which are too few for its own number. No other piece can have it.
 const workedFlags = 15
 
 // An origin says where the earlier part of an exchange is. It is stored with the exchange's first piece in each
@@ -74,13 +74,13 @@ func (e *frameEncoder) reset() {
 // add adds a piece, with its origin unless from is nil.
 func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	flags, hashes := byte(p.Finish), e.columns[hashesColumn]
-	if p.Finish == audit.Worked {
+	if p.Finish == wire.Worked {
 		flags = workedFlags
 	}
-	if p.Profile != (audit.Hash{}) {
+	if p.Profile != (wire.Hash{}) {
 		flags, hashes = flags|hasProfile, append(hashes, p.Profile[:]...)
 	}
-	if p.Profile != (audit.Hash{}) || p.Finish == audit.Worked {
+	if p.Profile != (wire.Hash{}) || p.Finish == wire.Worked {
 		hashes = append(binary.AppendUvarint(hashes, uint64(len(p.Server))), p.Server...)
 	}
 	if from != nil {
@@ -220,21 +220,21 @@ func (f *columns) each(wanted *filter, visit func(*link.Piece, *origin)) error {
 		exchange += unzigzag(heads.Number())
 		s := readShape(heads)
 		flags, text, metadata := s.flags, c[textColumn].Take(s.text), c[metadataColumn].Take(s.metadata)
-		p = link.Piece{Exchange: exchange, Text: text, Metadata: metadata, Finish: audit.FinishReason(flags & 15)}
+		p = link.Piece{Exchange: exchange, Text: text, Metadata: metadata, Finish: wire.FinishReason(flags & 15)}
 		if flags&15 == workedFlags {
-			p.Finish = audit.Worked
+			p.Finish = wire.Worked
 		}
 		if flags&hasProfile != 0 {
 			copy(p.Profile[:], hashes.Take(32))
 		}
-		if flags&hasProfile != 0 || p.Finish == audit.Worked {
+		if flags&hasProfile != 0 || p.Finish == wire.Worked {
 			if named := hashes.Field(); string(named) != server { // It seldom changes, and a copy would be an allocation.
 				server = string(named)
 			}
 			p.Server = server
 		}
 		if p.Finish.Complete() {
-			p.Usage = audit.Usage{Prompt: uint32(heads.Number()), Completion: uint32(heads.Number()), Reasoning: uint32(heads.Number())}
+			p.Usage = wire.Usage{Prompt: uint32(heads.Number()), Completion: uint32(heads.Number()), Reasoning: uint32(heads.Number())}
 		}
 		var at *origin
 		switch flags & fromMask {

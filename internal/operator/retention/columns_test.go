@@ -7,9 +7,9 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -32,9 +32,9 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 	for range random.IntN(6) {
 		p.Text, p.Metadata = append(p.Text, text(255)...), append(p.Metadata, text(4)...)
 	}
-	p.Finish = audit.FinishReason(random.IntN(int(audit.LastPieceReason) + 1))
+	p.Finish = wire.FinishReason(random.IntN(int(wire.LastPieceReason) + 1))
 	if p.Finish.Complete() {
-		p.Usage = audit.Usage{Prompt: uint32(number()), Completion: uint32(number()), Reasoning: uint32(number())}
+		p.Usage = wire.Usage{Prompt: uint32(number()), Completion: uint32(number()), Reasoning: uint32(number())}
 	}
 	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
 		from = (&origin{Kind: shard.Kind(kind), Block: number()})
@@ -87,7 +87,7 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 
 func FuzzSegment(f *testing.F) {
 	var e frameEncoder
-	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Metadata: []byte{4}, Finish: audit.Stop}, &origin{Transcript: []byte("x")})
+	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Metadata: []byte{4}, Finish: wire.Stop}, &origin{Transcript: []byte("x")})
 	var frame []byte
 	for _, column := range e.columns {
 		frame = shard.AppendField(frame, column)

@@ -1,8 +1,8 @@
 package retention
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -85,7 +85,7 @@ func (w *Writer) advanceCopy(x *exchange, p *link.Piece) copyRef {
 	c := x.copy
 	c.segments++
 	c.noteOutcome()
-	if c.segments >= copyEvery && c.writing == nil && p.Finish == audit.Open {
+	if c.segments >= copyEvery && c.writing == nil && p.Finish == wire.Open {
 		c.writing = w.nextCopyBlock(x)
 		w.dueCopies = append(w.dueCopies, c.writing)
 	}

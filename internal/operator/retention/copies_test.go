@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -32,7 +32,7 @@ type busyLink struct {
 }
 
 func newBusyLink(t *testing.T, seed uint64) *busyLink {
-	ring := vaulttest.Start(t, 1, func(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Nanosecond })
+	ring := vaulttest.Start(t, 1, func(terms *wire.Terms) { terms.Policy.Epoch.Duration = time.Nanosecond })
 	valve := retention.NewValve(ring.Client())
 	l := &busyLink{Link: ring.Link(valve.Client, 1), t: t, ring: ring, valve: valve, random: rand.New(rand.NewPCG(seed, 0))}
 	l.onCopy = l.confirm
@@ -66,7 +66,7 @@ func (l *busyLink) text(size int) string {
 func (l *busyLink) send(others int, pieces ...link.Piece) []vaulttest.Draw {
 	other, _ := l.Ask([]byte("hello"))
 	l.Draws = nil
-	l.Send(append(pieces, l.Piece(other, l.text(others), audit.Stop))...)
+	l.Send(append(pieces, l.Piece(other, l.text(others), wire.Stop))...)
 	l.drain()
 	return l.Draws[:len(l.Draws)-2] // the other answer is drawn by byte and by request
 }
@@ -102,9 +102,9 @@ func (l *busyLink) drain() {
 func (l *busyLink) answer(size, frames, others int) (draws []vaulttest.Draw) {
 	number, _ := l.Ask([]byte("a long story, please"))
 	for range frames - 1 {
-		draws = append(draws, l.send(others, l.Piece(number, l.text(size/frames), audit.Open))...)
+		draws = append(draws, l.send(others, l.Piece(number, l.text(size/frames), wire.Open))...)
 	}
-	return append(draws, l.send(others, l.Piece(number, l.text(size/frames), audit.Length))...)
+	return append(draws, l.send(others, l.Piece(number, l.text(size/frames), wire.Length))...)
 }
 
 func (l *busyLink) mustOpen(draws []vaulttest.Draw) {
@@ -182,7 +182,7 @@ func TestFramesReferOnlyToCopiesThatWereConfirmed(t *testing.T) {
 					if frame == 60 {
 						l.onCopy = l.confirm
 					}
-					last = l.ring.Cost(l.send(4<<10, l.Piece(number, l.text(40), audit.Open))[0])
+					last = l.ring.Cost(l.send(4<<10, l.Piece(number, l.text(40), wire.Open))[0])
 					if last.Failed > 0 {
 						t.Fatalf("frame %d refers to a block that is not stored", frame)
 					}
@@ -245,9 +245,9 @@ func TestCopiesAreKeptWhileTheyCanBeDrawnAndThenFreed(t *testing.T) {
 					numbers[i], _ = l.Ask([]byte("a long story, please"))
 				}
 				if frame == life[1] {
-					pieces = append(pieces, l.Piece(numbers[i], "the end", audit.Stop))
+					pieces = append(pieces, l.Piece(numbers[i], "the end", wire.Stop))
 				} else if life[0] <= frame && frame < life[1] {
-					pieces = append(pieces, l.Piece(numbers[i], l.text(100), audit.Open))
+					pieces = append(pieces, l.Piece(numbers[i], l.text(100), wire.Open))
 				}
 			}
 			draws = append(draws, l.send(others, pieces...)...)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -33,9 +33,9 @@ func pacedLink(t testing.TB, ring *vaulttest.Ring, open, frames int) (draws []va
 				left[i] = 1 + random.IntN(2*tokens)
 			}
 			left[i]--
-			finish := audit.Open
+			finish := wire.Open
 			if left[i] == 0 {
-				finish = audit.Stop
+				finish = wire.Stop
 			}
 			pieces = append(pieces, l.Piece(numbers[i], string(text(2+random.IntN(5))), finish))
 		}
@@ -44,7 +44,7 @@ func pacedLink(t testing.TB, ring *vaulttest.Ring, open, frames int) (draws []va
 		}
 		_, all := l.Cut()
 		for _, d := range all {
-			if frame >= frames/2 && (d.Sample.By != audit.ByByte || random.IntN(tokens) == 0) && random.IntN(50) == 0 {
+			if frame >= frames/2 && (d.Sample.By != wire.ByByte || random.IntN(tokens) == 0) && random.IntN(50) == 0 {
 				draws = append(draws, d)
 			}
 		}
@@ -80,7 +80,7 @@ func TestOpenersWithACacheInCommonFetchEachSegmentOnce(t *testing.T) {
 func BenchmarkPacedOpening(b *testing.B) {
 	ring := vaulttest.Start(b, 9)
 	all, reader := pacedLink(b, ring, 3000, 3000), ring.Self("vault-0")
-	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
+	for _, by := range []wire.Basis{wire.ByRequest, wire.ByByte} {
 		draws := slices.DeleteFunc(slices.Clone(all), func(d vaulttest.Draw) bool { return d.Sample.By != by })
 		for _, segments := range []string{"alone", "shared"} {
 			b.Run(by.String()+"/"+segments, func(b *testing.B) {

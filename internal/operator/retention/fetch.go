@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -60,9 +60,9 @@ func (r *reader) fetch(ctx context.Context, stream shard.Stream, block uint64) b
 }
 
 // everWide reports whether any version of the accord had enough vaults for a gateway to write a twin.
-func everWide(a *audit.Accord) bool {
-	wide := func(m audit.Amendment) bool { return len(a.At(m.From).Names(audit.Vault)) > shard.Widest }
-	return len(a.At(0).Names(audit.Vault)) > shard.Widest || slices.ContainsFunc(a.Amendments(), wide)
+func everWide(a *wire.Accord) bool {
+	wide := func(m wire.Amendment) bool { return len(a.At(m.From).Names(wire.Vault)) > shard.Widest }
+	return len(a.At(0).Names(wire.Vault)) > shard.Widest || slices.ContainsFunc(a.Amendments(), wide)
 }
 
 // fetchWithTwin is like fetch, but takes from the original only the blocks that come before the twin.

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -47,7 +47,7 @@ const retryDelay = 500 * time.Millisecond
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	names, answers := self.Admitted(audit.Vault), make(chan answer)
+	names, answers := self.Admitted(wire.Vault), make(chan answer)
 	var asked, sources []string
 	ask := func(wanted []string) {
 		for _, name := range names {

@@ -3,9 +3,9 @@ package retention
 import (
 	"context"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // When several samples fall in one exchange, a vault reveals them together, as a joint opening (see [link.Join]).
@@ -15,7 +15,7 @@ import (
 // Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is that exchange's first.
 // record is the record of the frame that holds the sampled byte. Locate reads one segment of frames and no request.
 // It does not verify the frame against the record; Open does that.
-func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (exchange uint64, first bool, err error) {
+func (op *Opener) Locate(ctx context.Context, self *node.Self, sample wire.Sample, record *wire.Record) (exchange uint64, first bool, err error) {
 	r := op.reader(ctx, self, sample, record)
 	frames, err := r.frames(record.Frame)
 	if err != nil {
@@ -40,9 +40,9 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 // OpenFrom is like Open for a sample that falls in the source's exchange. For a sample by byte, it reads what it
 // needs to compute the Merkle leaves of the sampled frame. For a sample by request, it reads nothing. The result
 // shares the source's request and answer.
-func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample wire.Sample, record *wire.Record) (*link.Opening, error) {
 	r := op.reader(ctx, self, sample, record)
-	if sample.By != audit.ByByte {
+	if sample.By != wire.ByByte {
 		if source.hashes == nil {
 			source.hashes = new(source.opening.Hashes(self.Accord()))
 		}

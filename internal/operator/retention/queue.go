@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -69,7 +69,7 @@ type queuedShard struct {
 // A vaultID is what the accord says of one vault.
 type vaultID struct {
 	name, addr string
-	key        audit.Key
+	key        wire.Key
 }
 
 // A vaultQueue sends shards to one vault, and sends them again if the stream breaks before they are acknowledged.

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -55,14 +55,14 @@ func (c Cost) TotalBytes() (total int) {
 //
 // Open reads a few segments of frames, the request and, if the answer was long, the answer's copy. So its cost
 // depends neither on how much else is retained nor on how long the answer lasted.
-func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+func (op *Opener) Open(ctx context.Context, self *node.Self, sample wire.Sample, record *wire.Record) (*link.Opening, error) {
 	r := op.reader(ctx, self, sample, record)
 	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return nil, err
 	}
 	o, number := new(link.Opening), record.Number
-	if sample.By == audit.ByByte { // The frame's leaves say which exchange the sample falls in.
+	if sample.By == wire.ByByte { // The frame's leaves say which exchange the sample falls in.
 		var sampled position
 		o.Leaves, sampled, err = r.leaves(frames, sample, record)
 		if err != nil {
@@ -90,7 +90,7 @@ type reader struct {
 }
 
 // reader returns the reader of a sample's connection.
-func (op *Opener) reader(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) *reader {
+func (op *Opener) reader(ctx context.Context, self *node.Self, sample wire.Sample, record *wire.Record) *reader {
 	if op.Cache == nil {
 		op.Cache = new(Cache)
 	}
@@ -289,10 +289,10 @@ type position struct {
 
 // arrange returns the pieces of a frame, without their text, and the slots of its tree as the tap arranged them. It also
 // returns which of the pieces holds a sampled byte. The record is the frame's.
-func (f *columns) arrange(sample audit.Sample, record *audit.Record) (pieces []pieceHead, slots []link.Slot, sampled int, err error) {
+func (f *columns) arrange(sample wire.Sample, record *wire.Record) (pieces []pieceHead, slots []link.Slot, sampled int, err error) {
 	err = f.each(nil, func(p *link.Piece, _ *origin) {
 		slots = append(slots, link.Slot{Piece: uint32(len(pieces)), Size: p.Size()})
-		pieces = append(pieces, pieceHead{p.Exchange, p.Profile != audit.Hash{}})
+		pieces = append(pieces, pieceHead{p.Exchange, p.Profile != wire.Hash{}})
 	})
 	if err != nil {
 		return nil, nil, 0, err
@@ -317,13 +317,13 @@ type pieceHead struct {
 // leaves returns the Merkle leaves of the last of a segment's frames, whose record holds the sample, and the position of
 // the sampled piece. A leaf is the digest of its exchange so far, so this hashes the segment's earlier pieces of each of
 // those exchanges.
-func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Record) ([]audit.Leaf, position, error) {
+func (r *reader) leaves(frames []columns, sample wire.Sample, record *wire.Record) ([]wire.Leaf, position, error) {
 	pieces, slots, drawn, err := frames[len(frames)-1].arrange(sample, record)
 	if err != nil {
 		return nil, position{}, err
 	}
 	sampled := position{exchange: pieces[drawn].exchange}
-	leaves, leafOf := make([]audit.Leaf, len(slots)), make(map[uint64]int, len(slots))
+	leaves, leafOf := make([]wire.Leaf, len(slots)), make(map[uint64]int, len(slots))
 	exchanges := make([]uint64, len(slots))
 	for i, s := range slots {
 		exchanges[i] = pieces[s.Piece].exchange

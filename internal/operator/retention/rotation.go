@@ -8,9 +8,10 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -23,7 +24,7 @@ import (
 // repair needs none. A gateway reads its key once, so all the data of one connection is under one key.
 
 // coderFor returns the coder for the segment of a stripe, with whichever of the keys decrypts that stripe.
-func coderFor(s accord.Secrets, stripe []shard.Shard) *shard.Coder {
+func coderFor(s config.Secrets, stripe []shard.Shard) *shard.Coder {
 	for _, key := range accord.RetentionKeys(s)[1:] {
 		coder := shard.NewCoder(key[:], stripe[0].Segment)
 		if _, err := coder.Join(nil, stripe); err == nil {
@@ -34,7 +35,7 @@ func coderFor(s accord.Secrets, stripe []shard.Shard) *shard.Coder {
 }
 
 // Fingerprints identifies each of [accord.RetentionKeys].
-func Fingerprints(s accord.Secrets) (fingerprints []uint64) {
+func Fingerprints(s config.Secrets) (fingerprints []uint64) {
 	for _, key := range accord.RetentionKeys(s) {
 		fingerprints = append(fingerprints, shard.Fingerprint(key[:]))
 	}
@@ -42,26 +43,26 @@ func Fingerprints(s accord.Secrets) (fingerprints []uint64) {
 }
 
 // keyQuestion asks a vault whether it can decrypt with a key, and a gateway whether it encrypts with it. See [node.Details].
-func keyQuestion(key audit.Key) string {
+func keyQuestion(key wire.Key) string {
 	return fmt.Sprintf("retention key %016x", shard.Fingerprint(key[:]))
 }
 
 // AnswerAsVault reports whether a question is about one of a vault's retention keys.
-func AnswerAsVault(s accord.Secrets, question string) bool {
-	return slices.ContainsFunc(accord.RetentionKeys(s), func(key audit.Key) bool { return question == keyQuestion(key) })
+func AnswerAsVault(s config.Secrets, question string) bool {
+	return slices.ContainsFunc(accord.RetentionKeys(s), func(key wire.Key) bool { return question == keyQuestion(key) })
 }
 
 // AnswerAsGateway reports whether a question is about the key that a gateway encrypts with.
-func AnswerAsGateway(s accord.Secrets, question string) bool {
+func AnswerAsGateway(s config.Secrets, question string) bool {
 	return question == keyQuestion(s.Retention)
 }
 
 // CheckVaultsHave returns nil if every vault is running, and can decrypt with a key.
-func CheckVaultsHave(ctx context.Context, self *node.Self, key audit.Key) error {
-	return askAll(ctx, self, audit.Vault, key, "lacks the new key")
+func CheckVaultsHave(ctx context.Context, self *node.Self, key wire.Key) error {
+	return askAll(ctx, self, wire.Vault, key, "lacks the new key")
 }
 
-func askAll(ctx context.Context, self *node.Self, role audit.Role, key audit.Key, ifNot string) error {
+func askAll(ctx context.Context, self *node.Self, role wire.Role, key wire.Key, ifNot string) error {
 	var errs []error
 	for _, name := range self.Accord().Names(role) {
 		reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: keyQuestion(key)})
@@ -78,12 +79,12 @@ func askAll(ctx context.Context, self *node.Self, role audit.Role, key audit.Key
 // decrypts the data of every connection that a vault has not yet pruned. self must be a vault.
 //
 // It asks the gateways first, so no data under another key can appear after it has looked.
-func CheckOnlyKey(ctx context.Context, self *node.Self, key audit.Key) error {
-	if err := askAll(ctx, self, audit.Gateway, key, "still encrypts with another key"); err != nil {
+func CheckOnlyKey(ctx context.Context, self *node.Self, key wire.Key) error {
+	if err := askAll(ctx, self, wire.Gateway, key, "still encrypts with another key"); err != nil {
 		return err
 	}
 	stored := map[link.ConnID][]blockName{}
-	for _, name := range self.Accord().Names(audit.Vault) {
+	for _, name := range self.Accord().Names(wire.Vault) {
 		if err := sampleBlocks(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), stored); err != nil {
 			return fmt.Errorf("%s cannot list its shards: %w", name, err)
 		}
@@ -130,7 +131,7 @@ func sampleBlocks(ctx context.Context, vault vaultpb.VaultClient, stored map[lin
 }
 
 // isUnder reports whether the block can be fetched, and decrypted with a key.
-func (b blockName) isUnder(ctx context.Context, self *node.Self, key audit.Key) bool {
+func (b blockName) isUnder(ctx context.Context, self *node.Self, key wire.Key) bool {
 	enough := func(s Stripes) bool { return shard.Enough(s[b.number]) }
 	stripes := Search{Stream: b.stream, Blocks: []uint64{b.number}, Enough: enough}.Gather(ctx, self)
 	if !enough(stripes) {

@@ -3,14 +3,14 @@ package retention
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
 func TestAVaultDecryptsWithItsOldPresentAndNextKeysAndNoOther(t *testing.T) {
-	secrets := accord.Secrets{OldRetention: []audit.Key{{1}, {2}}, Retention: audit.Key{3}, NextRetention: audit.Key{4}}
-	for key, want := range map[audit.Key]bool{{1}: true, {2}: true, {3}: true, {4}: true, {5}: false, {}: false} {
+	secrets := config.Secrets{OldRetention: []wire.Key{{1}, {2}}, Retention: wire.Key{3}, NextRetention: wire.Key{4}}
+	for key, want := range map[wire.Key]bool{{1}: true, {2}: true, {3}: true, {4}: true, {5}: false, {}: false} {
 		header := shard.Shard{Shape: shard.ShapeFor(9)}
 		var stripe []shard.Shard
 		for _, encoded := range shard.NewCoder(key[:], header.Segment).Split(header, []byte("text"))[3:] {

@@ -3,8 +3,8 @@ package retention_test
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -24,7 +24,7 @@ func TestASampleByByteInACrowdedFrameReadsOnlyItsOwnRequest(t *testing.T) {
 		for range 3 {
 			var pieces []link.Piece
 			for _, number := range numbers {
-				pieces = append(pieces, l.Piece(number, "token", audit.Open))
+				pieces = append(pieces, l.Piece(number, "token", wire.Open))
 			}
 			if err := l.Send(pieces...).Wait(t.Context()); err != nil {
 				t.Fatal(err)

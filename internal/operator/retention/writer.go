@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -100,7 +100,7 @@ type exchange struct {
 }
 
 // add keeps a piece that leaves the exchange open, for its transcript and its copy.
-func (x *exchange) add(a *audit.Accord, p *link.Piece) {
+func (x *exchange) add(a *wire.Accord, p *link.Piece) {
 	x.unhashed.Extend(p)
 	x.pieces++
 	if x.pieces == hashEvery {
@@ -112,12 +112,12 @@ func (x *exchange) add(a *audit.Accord, p *link.Piece) {
 }
 
 // hashRequest begins the transcript, unless that has been done. It needs no lock.
-func (x *exchange) hashRequest(a *audit.Accord) {
+func (x *exchange) hashRequest(a *wire.Accord) {
 	x.once.Do(func() { x.transcript, x.request = link.NewTranscript(a, x.request), nil })
 }
 
 // hashes brings the exchange's transcript up to date, and returns it.
-func (x *exchange) hashes(a *audit.Accord) *link.Transcript {
+func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 	x.hashRequest(a)
 	if x.pieces > 0 {
 		x.transcript.Add(&x.unhashed)
@@ -294,7 +294,7 @@ func (w *Writer) admitArrived() {
 // hasOutput reports whether p's exchange has had output, may still have some, or has results of idle work. Only such
 // an exchange can be drawn.
 func (w *Writer) hasOutput(p link.Piece) bool {
-	if p.Size() > 0 || p.Finish == audit.Open || p.Finish == audit.Worked {
+	if p.Size() > 0 || p.Finish == wire.Open || p.Finish == wire.Worked {
 		return true
 	}
 	x := w.open[p.Exchange]
@@ -326,7 +326,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		switch {
 		case x.at.Kind == shard.Requests:
 			requestBlocks = max(requestBlocks, x.at.Block+1)
-			if p.Finish == audit.Open && len(w.open) >= manyOpen {
+			if p.Finish == wire.Open && len(w.open) >= manyOpen {
 				from.Transcript = w.saveTranscript(x)
 			}
 		case x.at.Kind == shard.Bulk:
@@ -340,7 +340,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		w.encoder.add(p, from)
 		w.framed = max(w.framed, p.Exchange+1)
 		x.at = origin{Kind: shard.Frames, Block: f.Number}
-		if p.Finish == audit.Open {
+		if p.Finish == wire.Open {
 			x.add(w.client.self.Accord(), p)
 		} else {
 			delete(w.open, p.Exchange)

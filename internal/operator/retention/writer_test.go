@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -16,7 +16,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
 	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
-	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
+	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }
 	unconfirmed := func() []*Confirmation {
@@ -36,7 +36,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 		late = unconfirmed()[len(unconfirmed())-1]
 		return usual.Get()
 	}}
-	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Finish: audit.Length}
+	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Finish: wire.Length}
 	frame := w.Frame(&link.Frame{Number: 1, Pieces: []link.Piece{piece}})
 	if late == nil || late == frame {
 		t.Fatal("no block of requests was flushed")
@@ -59,7 +59,7 @@ func TestRequestsAreRefusedWhileTheVaultsAreFarBehind(t *testing.T) {
 	c.refusal.Store(new(error))
 	slow := &vaultQueue{client: c, ctx: t.Context()}
 	c.ring.Store(&ring{accord: c.self.Accord(), shape: shard.ShapeFor(1), vaults: []*vaultQueue{slow}})
-	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
+	w := c.Writer(link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	noise := make([]byte, 8<<20)
 	rand.Read(noise)

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A Placement records where a gateway sent a stripe. A ring is one version of the accord's list of vaults, read as a
@@ -26,12 +26,12 @@ type Rings struct {
 }
 
 // RingsOf returns the history of an accord's vaults.
-func RingsOf(a *audit.Accord) *Rings {
-	r := new(Rings).Next(a.At(0).Names(audit.Vault))
+func RingsOf(a *wire.Accord) *Rings {
+	r := new(Rings).Next(a.At(0).Names(wire.Vault))
 	for _, m := range a.Amendments() {
 		var vaults []string
 		for _, n := range m.Terms.Nodes {
-			if n.Role == audit.Vault {
+			if n.Role == wire.Vault {
 				vaults = append(vaults, n.Name)
 			}
 		}

@@ -11,14 +11,14 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 var (
 	key    = []byte("a retention key")
 	header = Shard{
-		Segment: Segment{Stream{link.ConnID{Lane: audit.LaneID{Tap: "tap-3", Number: 2}, Conn: 5}, Requests}, 1000},
+		Segment: Segment{Stream{link.ConnID{Lane: wire.LaneID{Tap: "tap-3", Number: 2}, Conn: 5}, Requests}, 1000},
 		Block:   1007, Limit: 90_000, Shape: ShapeFor(9),
 	}
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file turns a block into a stripe, which is one shard for each of several vaults, and back. The block is first
@@ -22,7 +22,7 @@ import (
 type Shape struct{ Data, Parity int }
 
 // Widest is the most vaults that ShapeFor spreads a stripe over.
-const Widest = audit.WidestStripe
+const Widest = wire.WidestStripe
 
 // ShapeFor returns the erasure code for an accord with that many vaults. With four vaults or more it has three parity
 // shards, so that three vaults can be missing:

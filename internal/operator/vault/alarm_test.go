@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -45,18 +45,18 @@ func (l *laggingTap) Prunable(context.Context, *pb.Epoch) (*pb.SettledSeal, erro
 
 // settle makes the tap say that the epoch after prev is settled, and returns its seal, which lets the vaults prune
 // nothing. For the first epoch, prev is nil.
-func (l *laggingTap) settle(c *nodetest.Cluster, prev *audit.Seal) *audit.Seal {
-	seal := &audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second}
+func (l *laggingTap) settle(c *nodetest.Cluster, prev *wire.Seal) *wire.Seal {
+	seal := &wire.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second}
 	if prev != nil {
 		seal.Epoch, seal.Previous, seal.Earlier = prev.Epoch+1, prev.Root(), prev.Next().Earlier
 	}
 	c.Justify(seal, prev)
 	c.Sign(seal, "replica-0")
-	facts := [][]byte{audit.Marshal(seal)}
-	for _, replica := range c.Accord.Names(audit.Replica) {
+	facts := [][]byte{wire.Marshal(seal)}
+	for _, replica := range c.Accord.Names(wire.Replica) {
 		cosignature := seal.Cosignature()
 		c.Sign(cosignature, replica)
-		facts = append(facts, audit.Marshal(cosignature))
+		facts = append(facts, wire.Marshal(cosignature))
 	}
 	l.settled.Store(&pb.SettledSeal{Epoch: seal.Epoch, Seal: &pb.Facts{Facts: facts}})
 	return seal
@@ -88,7 +88,7 @@ func TestNoLossIsReportedUntilTheSettledEpochHasReachedTheFrozenOne(t *testing.T
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		tap, tapNode := new(laggingTap), ring.Self("tap-0")
-		srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {audit.Vault}, pb.Relay_Prunable_FullMethodName: {audit.Vault}})
+		srv := tapNode.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: {wire.Vault}, pb.Relay_Prunable_FullMethodName: {wire.Vault}})
 		pb.RegisterReplicaServer(srv, tap)
 		pb.RegisterRelayServer(srv, tap)
 		running.Go(func() { _ = tapNode.RPC.Serve(ctx, srv) })

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -17,9 +17,9 @@ import (
 // Four of nine vaults leave the accord while a gateway has a segment open on them. They keep running, and neither they
 // nor the gateway are told. Five shards cannot be read, so the gateway must confirm no write.
 func TestAGatewayThatMissedAmendmentsConfirmsNothingThatCannotBeRead(t *testing.T) {
-	move := func(n *audit.Node) { n.Addr = strings.Replace(n.Addr, ":", ":1", 1) }
-	for name, change := range map[string]func(*audit.Node){
-		"replaced": func(n *audit.Node) { n.Name += "-new"; n.Key[0]++; move(n) },
+	move := func(n *wire.Node) { n.Addr = strings.Replace(n.Addr, ":", ":1", 1) }
+	for name, change := range map[string]func(*wire.Node){
+		"replaced": func(n *wire.Node) { n.Name += "-new"; n.Key[0]++; move(n) },
 		"moved":    move,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,12 +27,12 @@ func TestAGatewayThatMissedAmendmentsConfirmsNothingThatCannotBeRead(t *testing.
 				ring := vaulttest.Start(t, 9)
 				l := ring.Link(ring.Client(), 1)
 				number, _ := l.Ask([]byte("hello"))
-				confirm(t, l.Send(l.Piece(number, "before", audit.Open)))
+				confirm(t, l.Send(l.Piece(number, "before", wire.Open)))
 				for i := range 4 {
 					ring.Amend(editNode(fmt.Sprint("vault-", i), change))
 				}
 				ring.Tell(4, 5, 6, 7, 8)
-				if err := l.Send(l.Piece(number, " and after", audit.Stop)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
+				if err := l.Send(l.Piece(number, " and after", wire.Stop)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
 					t.Errorf("a write that only five vaults of the accord can hold gave %v", err)
 				}
 			})
@@ -46,8 +46,8 @@ func TestRetiringAVaultFailsNoWrite(t *testing.T) {
 		ring := vaulttest.Start(t, 10)
 		l := ring.Link(ring.Client(), 1)
 		chat(t, l, 1, 50, 4000)
-		ring.Amend(func(terms *audit.Terms) {
-			terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "vault-9" })
+		ring.Amend(func(terms *wire.Terms) {
+			terms.Nodes = slices.DeleteFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == "vault-9" })
 		})
 		var telling sync.WaitGroup
 		telling.Go(func() { ring.Tell(0, 1, 2, 3, 4, 5, 6, 7, 8) })
@@ -58,8 +58,8 @@ func TestRetiringAVaultFailsNoWrite(t *testing.T) {
 	})
 }
 
-func editNode(name string, edit func(*audit.Node)) func(*audit.Terms) {
-	return func(terms *audit.Terms) {
-		edit(&terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == name })])
+func editNode(name string, edit func(*wire.Node)) func(*wire.Terms) {
+	return func(terms *wire.Terms) {
+		edit(&terms.Nodes[slices.IndexFunc(terms.Nodes, func(n wire.Node) bool { return n.Name == name })])
 	}
 }

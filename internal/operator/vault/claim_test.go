@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -12,7 +12,7 @@ import (
 
 func TestAFolderThatCannotBeListedIsNotTakenForUnclaimed(t *testing.T) {
 	ours, theirs := nodetest.New(t, nil).Accord, disktest.New()
-	if err := disk.WriteUnsynced(theirs, "accord-"+audit.Hash{1}.String(), nil); err != nil {
+	if err := disk.WriteUnsynced(theirs, "accord-"+wire.Hash{1}.String(), nil); err != nil {
 		t.Fatal(err)
 	}
 	disktest.EveryReadFailure(t, theirs, func(d *disktest.Disk, _ error, endFault func()) error {

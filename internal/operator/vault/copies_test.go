@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -26,7 +26,7 @@ func TestCopiesOfLongAnswersAreRepaired(t *testing.T) {
 			for range frames {
 				var pieces []link.Piece
 				for _, number := range numbers {
-					pieces = append(pieces, l.Piece(number, words(r, 2000), audit.Open))
+					pieces = append(pieces, l.Piece(number, words(r, 2000), wire.Open))
 				}
 				confirm(t, l.Send(pieces...))
 			}

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -28,7 +28,7 @@ func TestRevealCostAndMemoryDoNotFollowTheEpoch(t *testing.T) {
 			pieces := make([]link.Piece, perFrame)
 			for i := range pieces {
 				number, _ := l.Ask([]byte(words(r, 100)))
-				pieces[i] = l.Piece(number, words(r, 20), audit.Stop)
+				pieces[i] = l.Piece(number, words(r, 20), wire.Stop)
 			}
 			last = l.Send(pieces...)
 			if frame%16 == 0 {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file hands an epoch's openings to the taps, which are the only way out of the operator's site. Any tap will do.
@@ -55,9 +55,9 @@ func (w *epochWork) deliver(ctx context.Context) {
 		failpoint.At("reveal")
 		err := w.courier.HandIn(ctx, w.epoch, timeout, blobs...)
 		switch {
-		case ctx.Err() != nil || errors.Is(err, ledger.ErrFrozen):
+		case ctx.Err() != nil || errors.Is(err, quorum.ErrFrozen):
 			return
-		case errors.Is(err, ledger.ErrRejected):
+		case errors.Is(err, quorum.ErrRejected):
 			w.self.Log.Error("a tap refuses an opening; check that both run the same version", "epoch", w.epoch, "err", err)
 		case err != nil:
 			w.self.Log.Warn("cannot hand in openings; retrying", "epoch", w.epoch, "err", err)

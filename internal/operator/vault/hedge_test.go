@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -38,7 +38,7 @@ func TestNeighboursThatHangStallNoWriteOnAWideRing(t *testing.T) {
 		ring.Stop(neighbours...)
 		for _, i := range neighbours {
 			self, s := ring.Self(fmt.Sprint("vault-", i)), new(stuck)
-			srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}})
+			srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {wire.Gateway}})
 			vaultpb.RegisterVaultServer(srv, s)
 			hanging.Go(func() { _ = self.RPC.Serve(gateway, srv) })
 			nodetest.Eventually(t, "the stand-in to greet", s.greeted.Load)
@@ -47,7 +47,7 @@ func TestNeighboursThatHangStallNoWriteOnAWideRing(t *testing.T) {
 		large, ahead := l.Ask(noise(600_000))
 		chat(t, l, 2, 20, 4000)
 		confirm(t, ahead)
-		confirm(t, l.Send(l.Piece(large, "long", audit.Stop)))
+		confirm(t, l.Send(l.Piece(large, "long", wire.Stop)))
 
 		die()
 		hanging.Wait()

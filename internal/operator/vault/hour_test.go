@@ -21,9 +21,9 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -47,7 +47,7 @@ const (
 var blocksPerSegment = [...]uint64{shard.Frames: 190, shard.Requests: 12}
 
 func hourStream(tap int, kind shard.Kind) shard.Stream {
-	return shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
+	return shard.Stream{Conn: link.ConnID{Lane: wire.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
 }
 
 // hourIndex returns how far round the ring the vault is from the start of a block's stripe.
@@ -98,7 +98,7 @@ func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 //
 //	go test ./internal/operator/vault -run '^$' -bench EndOfAnHour -benchtime 1x -cpu 2
 func BenchmarkTheEndOfAnHour(b *testing.B) {
-	cluster := nodetest.New(b, nodetest.Counts{audit.Vault: hourVaults})
+	cluster := nodetest.New(b, nodetest.Counts{wire.Vault: hourVaults})
 	self, data, rounds := cluster.Self("vault-0"), make([]byte, *hourShard), uint64(*hourLength/round)
 	v, err := Open(self, 0)
 	if err != nil {
@@ -164,9 +164,9 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	measure("reveal", func() { readDraw(b, client, rounds) })
 	measure("repair", func() { readForRepair(b, client, rounds) })
 	measure("prune", func() {
-		seal := new(audit.Seal)
+		seal := new(wire.Seal)
 		for tap := range hourLinks {
-			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourStream(tap, 0).Conn.Lane, Counters: audit.Counters{Oldest: rounds}}})
+			seal.Cut = append(seal.Cut, wire.Entry{Head: wire.Head{Lane: hourStream(tap, 0).Conn.Lane, Counters: wire.Counters{Oldest: rounds}}})
 		}
 		for v.Settled(seal); v.store.Stats().Files > stored.Files/8; {
 			time.Sleep(10 * time.Millisecond)

@@ -3,7 +3,7 @@ package vault
 import (
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -86,7 +86,7 @@ func (l *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Condi
 		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !l.uninformed.Load(), Refilling: l.Refilling(),
 	}
 	for _, lane := range request.Lanes {
-		oldest := l.watermarks.oldest(audit.LaneID{Tap: lane.Tap, Number: lane.Lane})
+		oldest := l.watermarks.oldest(wire.LaneID{Tap: lane.Tap, Number: lane.Lane})
 		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Lane, Oldest: oldest})
 	}
 	return page, nil

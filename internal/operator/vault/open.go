@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -214,7 +214,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 		source   *retention.Source
 		stopAt   time.Time
 		space    = link.MaxPrefixBytes
-		byRecord = map[audit.Record]*link.Opening{} // nil for a record that could not be opened
+		byRecord = map[wire.Record]*link.Opening{} // nil for a record that could not be opened
 	)
 	opened = map[*task]*link.Opening{}
 	for _, t := range tasks {

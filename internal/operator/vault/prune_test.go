@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
@@ -25,10 +25,10 @@ func TestAStreamOpenAtACutSurvivesThatEpochsPruning(t *testing.T) {
 		l := ring.Link(ring.Client(), 1)
 		filler(t, l, 80)
 		stream, _ := l.Ask([]byte("a long story, please"))
-		confirm(t, l.Send(l.Piece(stream, "Once", audit.Open)))
+		confirm(t, l.Send(l.Piece(stream, "Once", wire.Open)))
 		filler(t, l, 60)
 		first, _ := l.Cut()
-		confirm(t, l.Send(l.Piece(stream, " upon a time", audit.Stop)))
+		confirm(t, l.Send(l.Piece(stream, " upon a time", wire.Stop)))
 		second, draws := l.Cut()
 
 		before := ring.Bytes()
@@ -136,22 +136,22 @@ func TestALaterSealEndsTheRepairOfALaneThatItLacks(t *testing.T) {
 func TestALateRequestDoesNotKeepTheFilesBeforeIt(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		const epoch = 2 * time.Second
-		ring := vaulttest.Start(t, 3, func(terms *audit.Terms) { terms.Policy.Epoch.Duration = epoch })
+		ring := vaulttest.Start(t, 3, func(terms *wire.Terms) { terms.Policy.Epoch.Duration = epoch })
 		l := ring.Link(ring.Client(), 1)
 		filler(t, l, 3)
 		large, _ := l.Ask(noise(200_000)) // which fills the file
-		confirm(t, l.Send(l.Piece(large, "done", audit.Stop)))
+		confirm(t, l.Send(l.Piece(large, "done", wire.Stop)))
 		for i := range ring.All() { // A vault that lagged behind the quorum could write the probe together with the burst.
 			nodetest.Eventually(t, "every vault to hold the burst", func() bool { return ring.Metric(i, "bytes") > 350_000 })
 		}
 		time.Sleep(epoch / 3) // for segments to grow old, and not for the writer to find itself idle
 		probe, _ := l.Ask([]byte("anyone there?"))
-		confirm(t, l.Send(l.Piece(probe, "Yes", audit.Open)))
+		confirm(t, l.Send(l.Piece(probe, "Yes", wire.Open)))
 		cut, _ := l.Cut()
 		ring.Settled(cut)
 		awaitBelow(t, ring, 100_000)
 
-		confirm(t, l.Send(l.Piece(probe, ", still here", audit.Stop)))
+		confirm(t, l.Send(l.Piece(probe, ", still here", wire.Stop)))
 		mustOpen(t, ring, l.Draws)
 	})
 }

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -191,7 +191,7 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		err    error
 	}
 	sources := slices.Clone(b.Sources)
-	for _, name := range r.self.Admitted(audit.Vault) {
+	for _, name := range r.self.Admitted(wire.Vault) {
 		if _, retired := r.self.Accord().Retirement(name); retired && !slices.Contains(sources, name) {
 			sources = append(sources, name)
 		}

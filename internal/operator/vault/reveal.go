@@ -11,9 +11,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -78,10 +80,10 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 func (r *revealer) run(ctx context.Context) {
 	var epochs sync.WaitGroup
 	defer epochs.Wait()
-	var known ledger.Status
+	var known quorum.Status
 	stops := map[uint64]context.CancelFunc{}
 	for {
-		status, ok := await(ctx, r.ledger, func(s ledger.Status) bool { return s.Drawn > known.Drawn || s.Settled > known.Settled })
+		status, ok := await(ctx, r.ledger, func(s quorum.Status) bool { return s.Drawn > known.Drawn || s.Settled > known.Settled })
 		if !ok {
 			return
 		}
@@ -102,11 +104,11 @@ func (r *revealer) run(ctx context.Context) {
 
 // revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until
 // ctx ends. status must be the ledger's current status.
-func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.Status) {
+func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status quorum.Status) {
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
-		if errors.Is(err, ledger.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
+		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
 			return
 		}
 		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)
@@ -114,7 +116,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	}
 	// A vault that gets no shares must not run the deadline by asking about the draw. It may have been retired while it
 	// waited for the draw, so this check and the schedule use the same list.
-	vaults := r.self.Accord().Names(audit.Vault)
+	vaults := r.self.Accord().Names(wire.Vault)
 	if !slices.Contains(vaults, r.self.Name) {
 		return
 	}
@@ -123,7 +125,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
 	// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
-	window, age := audit.RevealWindow(r.self.Accord().At(epoch).Policy, len(tasks)), max(0, status.Time-drawn.Draw.At)
+	window, age := evidence.RevealWindow(r.self.Accord().At(epoch).Policy, len(tasks)), max(0, status.Time-drawn.Draw.At)
 	schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: window}
 	untaken := divide(tasks, len(schedule.vaults))
 	if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
@@ -163,7 +165,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
 		quiet := func(string) bool { return false }
 		if !first {
-			others := slices.DeleteFunc(r.self.Accord().Names(audit.Vault), func(name string) bool { return name == r.self.Name })
+			others := slices.DeleteFunc(r.self.Accord().Names(wire.Vault), func(name string) bool { return name == r.self.Name })
 			statuses := retention.Statuses(ctx, r.self, others, schedule.step()/2)
 			quiet = func(vault string) bool { return !statuses[vault].GetRevealing() }
 			cutOff.Store(len(others)-len(statuses) > 1) // A confirmed write is sure to survive the loss of only one.

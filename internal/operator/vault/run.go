@@ -5,10 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -20,8 +21,8 @@ const ledgerRetry = 200 * time.Millisecond
 
 // A Challenge is a sample of a verified draw, with the record that holds it.
 type Challenge struct {
-	audit.Sample
-	Record audit.Record
+	wire.Sample
+	Record wire.Record
 }
 
 // Options are a vault's settings. The zero value is ready to use.
@@ -57,7 +58,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 
 // Settled tells the vault that the reveals of a seal's epoch, and of all earlier epochs, are settled, so that it
 // may prune what the seal's cut covers.
-func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
+func (v *Vault) Settled(seal *wire.Seal) { v.watermarks.advance(seal) }
 
 // followSeals applies the latest seal that the taps say is settled, each time that there is a later one. It may skip
 // some, since a seal also says which lanes the earlier ones closed.
@@ -66,12 +67,12 @@ func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
 // 0. The frozen epoch comes straight from the ledger, and a frozen epoch is settled. So the vault stays uninformed
 // until it has applied a seal that is at least as late as the frozen epoch in the first answer.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
-	first, ok := await(ctx, client, func(ledger.Status) bool { return true })
+	first, ok := await(ctx, client, func(quorum.Status) bool { return true })
 	if ok && first.Settled == 0 && first.Frozen == 0 {
 		v.uninformed.Store(false) // With no settled epoch, nothing can have been pruned.
 	}
 	for {
-		status, ok := await(ctx, client, func(s ledger.Status) bool { return s.Settled > v.watermarks.epoch.Load() })
+		status, ok := await(ctx, client, func(s quorum.Status) bool { return s.Settled > v.watermarks.epoch.Load() })
 		if !ok {
 			return
 		}
@@ -89,7 +90,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 
 // await waits until the ledger's status satisfies done, and retries after errors. It returns false only if ctx
 // ends.
-func await(ctx context.Context, client *ledger.Client, done func(ledger.Status) bool) (ledger.Status, bool) {
+func await(ctx context.Context, client *ledger.Client, done func(quorum.Status) bool) (quorum.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)
 		if err == nil || !sleep.For(ctx, ledgerRetry) {

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -19,11 +19,11 @@ import (
 // access says who may call what. Gateways can write but not read. Only vaults can read, and the shards that they get
 // are still encrypted.
 var access = rpc.Access{
-	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
-	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
-	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
-	vaultpb.Vault_Drawn_FullMethodName:     {audit.Vault},
-	vaultpb.Vault_Status_FullMethodName:    {audit.Vault, audit.Gateway},
+	vaultpb.Vault_Write_FullMethodName:     {wire.Gateway},
+	vaultpb.Vault_Read_FullMethodName:      {wire.Vault},
+	vaultpb.Vault_Inventory_FullMethodName: {wire.Vault},
+	vaultpb.Vault_Drawn_FullMethodName:     {wire.Vault},
+	vaultpb.Vault_Status_FullMethodName:    {wire.Vault, wire.Gateway},
 }
 
 // readMessage is the size in bytes at which the answer to a Read continues in another message.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -17,7 +17,7 @@ import (
 // shards.
 func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 	t.Parallel()
-	self := nodetest.New(t, nodetest.Counts{audit.Vault: 1}).Self("vault-0")
+	self := nodetest.New(t, nodetest.Counts{wire.Vault: 1}).Self("vault-0")
 	v, err := Open(self, 0)
 	if err != nil {
 		t.Fatal(err)

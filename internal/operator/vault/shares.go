@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A task is this vault's state for one challenge.
@@ -25,7 +25,7 @@ type task struct {
 func newTask(ctx context.Context, c Challenge) *task {
 	t := &task{Challenge: c}
 	t.unsettled, t.settle = context.WithCancel(ctx)
-	if c.By != audit.ByByte {
+	if c.By != wire.ByByte {
 		t.exchange.Store(c.Record.Number)
 		t.firstFrame.Store(c.Record.First)
 	}

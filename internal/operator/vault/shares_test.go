@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A drawnTraffic is samples of overlapping answers, with the exchange that each truly falls in.
@@ -22,8 +22,8 @@ func drawTraffic(t *testing.T, seed uint64, samples, exchanges, conns int) drawn
 	random, d := rand.New(rand.NewPCG(seed, 0)), drawnTraffic{exchanges: map[*task]uint64{}}
 	for i := range samples {
 		n := 1 + random.Uint64N(uint64(exchanges))
-		c := Challenge{audit.Sample{Index: uint32(i), By: audit.Basis(i % 2)}, audit.Record{Conn: uint32(n) % uint32(conns)}}
-		if c.By == audit.ByRequest {
+		c := Challenge{wire.Sample{Index: uint32(i), By: wire.Basis(i % 2)}, wire.Record{Conn: uint32(n) % uint32(conns)}}
+		if c.By == wire.ByRequest {
 			c.Record.Number, c.Record.First, c.Record.Frame = n, n, n+answerFrames-1
 		} else {
 			c.Record.Frame = n + random.Uint64N(answerFrames)

@@ -13,9 +13,9 @@ import (
 
 	"google.golang.org/grpc/connectivity"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -77,9 +77,9 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 		var pieces []link.Piece
 		for range segments {
 			number, _ := l.Ask([]byte(hex.EncodeToString(noise(10_000))))
-			pieces = append(pieces, l.Piece(number, "go on", audit.Open))
+			pieces = append(pieces, l.Piece(number, "go on", wire.Open))
 			other, _ := l.Ask([]byte("hello"))
-			confirm(t, l.Send(l.Piece(other, "hi", audit.Stop)))
+			confirm(t, l.Send(l.Piece(other, "hi", wire.Stop)))
 		}
 		confirm(t, l.Send(pieces...))
 		draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
@@ -185,7 +185,7 @@ func openPastAHungVault(t *testing.T, away func(*vaulttest.Ring) (back func())) 
 	defer running.Wait()
 	defer cancel()
 	asked, self, reader := make(chan struct{}), ring.Self("vault-8"), ring.Self("vault-0")
-	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Read_FullMethodName: {wire.Vault}})
 	vaultpb.RegisterVaultServer(srv, hung{asked: sync.OnceFunc(func() { close(asked) })})
 	running.Go(func() { _ = self.RPC.Serve(ctx, srv) })
 	conn := reader.RPC.Dial("vault-8")

@@ -3,8 +3,8 @@ package vault_test
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -24,7 +24,7 @@ func TestATornWriteIsCountedApartInTheBacklog(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		stream := shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
+		stream := shard.Stream{Conn: link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
 		torn := shard.Shard{Segment: shard.Segment{Stream: stream}, Limit: 1024, Shape: shard.ShapeFor(9), Index: 1, Data: []byte("torn")}
 		err = s.Put(torn.Append(nil))
 		s.Close()

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/vaulttest"
 )
@@ -51,19 +51,19 @@ func chat(t *testing.T, l *vaulttest.Link, seed uint64, frames, prompt int) {
 	var last *retention.Confirmation
 	for range frames {
 		number, _ := l.Ask([]byte(words(r, r.IntN(prompt))))
-		pieces := []link.Piece{l.Piece(number, words(r, 1+r.IntN(40)), audit.Open)}
+		pieces := []link.Piece{l.Piece(number, words(r, 1+r.IntN(40)), wire.Open)}
 		if r.IntN(5) == 0 {
 			refused, _ := l.Ask([]byte(words(r, 50)))
-			pieces = append(pieces, l.Piece(refused, "", audit.Overloaded))
+			pieces = append(pieces, l.Piece(refused, "", wire.Overloaded))
 		}
 		open = slices.DeleteFunc(open, func(n uint64) bool {
 			switch r.IntN(8) {
 			case 0:
-				pieces = append(pieces, l.Piece(n, "", audit.Cancelled))
+				pieces = append(pieces, l.Piece(n, "", wire.Cancelled))
 			case 1, 2:
-				pieces = append(pieces, l.Piece(n, words(r, 1+r.IntN(900)), audit.Stop))
+				pieces = append(pieces, l.Piece(n, words(r, 1+r.IntN(900)), wire.Stop))
 			case 3, 4, 5:
-				pieces = append(pieces, l.Piece(n, words(r, 1+r.IntN(40)), audit.Open))
+				pieces = append(pieces, l.Piece(n, words(r, 1+r.IntN(40)), wire.Open))
 				return false
 			default:
 				return false
@@ -82,7 +82,7 @@ func filler(t *testing.T, l *vaulttest.Link, exchanges int) {
 	t.Helper()
 	for range exchanges {
 		number, _ := l.Ask(noise(50_000))
-		confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
+		confirm(t, l.Send(l.Piece(number, "done", wire.Stop)))
 	}
 }
 
@@ -96,7 +96,7 @@ func spread(t *testing.T, ring *vaulttest.Ring, frames int) (draws []vaulttest.D
 		}
 		l := ring.Link(ring.Client(), lane)
 		large, _ := l.Ask(noise(300_000))
-		l.Send(l.Piece(large, "long", audit.Stop))
+		l.Send(l.Piece(large, "long", wire.Stop))
 		chat(t, l, lane, frames, 4000)
 		draws, frames = append(draws, l.Draws...), 3
 	}

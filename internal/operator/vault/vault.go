@@ -31,9 +31,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/operator/drawn"
@@ -75,7 +75,7 @@ type Vault struct {
 
 // accordRings caches the history of the accord's list of vaults (see [shard.Rings]), for one version of the accord.
 type accordRings struct {
-	accord *audit.Accord
+	accord *wire.Accord
 	rings  *shard.Rings
 }
 
@@ -87,7 +87,7 @@ const shardsFolder = "shards"
 // claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's id.
 // It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords' shards
 // would have the same names, and the vault could prune one accord's shards because the other's were no longer needed.
-func claimFolder(folder disk.Disk, a *audit.Accord) error {
+func claimFolder(folder disk.Disk, a *wire.Accord) error {
 	const prefix = "accord-"
 	mark := prefix + a.ID().String()
 	names, err := folder.List()
@@ -108,7 +108,7 @@ func claimFolder(folder disk.Disk, a *audit.Accord) error {
 // Open opens the node's store, which may be missing, old or damaged. If capacity
 // is not 0, the vault uses no more than about that many bytes.
 func Open(self *node.Self, capacity int64) (*Vault, error) {
-	if self.Secrets.Retention == (audit.Key{}) {
+	if self.Secrets.Retention == (wire.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
 	if err := claimFolder(nodedisk.Of(self), self.Accord()); err != nil {

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // watermarks holds each lane's GC watermark, which is the lowest exchange number that a draw may still need. Each
@@ -16,8 +16,8 @@ import (
 // nothing. The zero value is ready to use, and it is safe for concurrent use.
 type watermarks struct {
 	mu     sync.Mutex
-	lanes  map[audit.LaneID]uint64
-	latest *audit.Seal   // which also knows the lanes that were closed by seals that the vault never saw
+	lanes  map[wire.LaneID]uint64
+	latest *wire.Seal    // which also knows the lanes that were closed by seals that the vault never saw
 	epoch  atomic.Uint64 // the latest epoch whose seal has been applied
 }
 
@@ -28,11 +28,11 @@ type watermarks struct {
 // example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must stay.
 // Whatever the lane recorded after the cut has numbers at or above the watermark too. Those exchanges stay until a
 // later seal covers them or closes the lane.
-func (w *watermarks) advance(seal *audit.Seal) {
+func (w *watermarks) advance(seal *wire.Seal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.lanes == nil {
-		w.lanes = map[audit.LaneID]uint64{}
+		w.lanes = map[wire.LaneID]uint64{}
 	}
 	for _, e := range seal.Cut {
 		oldest := e.Head.Counters.Oldest
@@ -48,7 +48,7 @@ func (w *watermarks) advance(seal *audit.Seal) {
 }
 
 // oldest returns a lane's watermark.
-func (w *watermarks) oldest(lane audit.LaneID) uint64 {
+func (w *watermarks) oldest(lane wire.LaneID) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.latest != nil && w.latest.ClosedEarlier(lane) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -43,7 +43,7 @@ type world struct {
 	savedByTwins int          // segments whose confirmed blocks cannot all be read from the original
 }
 
-var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
+var simLane = wire.LaneID{Tap: "tap-0", Number: 1}
 
 type stripeName struct {
 	stream shard.Stream
@@ -248,7 +248,7 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 // learn tells a vault what the ledger knows, and lets it prune.
 func (w *world) learn(v *simVault) {
 	v.knows = len(w.history) - 1
-	v.watermarks.advance(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Counters: audit.Counters{Oldest: w.settled}}}}})
+	v.watermarks.advance(&wire.Seal{Cut: []wire.Entry{{Head: wire.Head{Lane: simLane, Counters: wire.Counters{Oldest: w.settled}}}}})
 	v.uninformed.Store(false)
 	before, files := v.disk, v.store.Stats().Files
 	_, err := v.store.Prune(v.watermarks.oldest)

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -26,7 +26,7 @@ import (
 )
 
 // shortSegments makes a segment end as soon as its size allows.
-func shortSegments(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Microsecond }
+func shortSegments(terms *wire.Terms) { terms.Policy.Epoch.Duration = time.Microsecond }
 
 func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
 	for _, vaults := range []int{1, 2, 3, 5, 9, 14} {
@@ -54,17 +54,17 @@ func TestLargeRequestsOpenAndDoNotHoldUpOthers(t *testing.T) {
 		}
 		large, ahead := l.Ask(noise(8 << 20))
 		small, _ := l.Ask([]byte("hello"))
-		confirm(t, l.Send(l.Piece(small, "hi", audit.Open)))
+		confirm(t, l.Send(l.Piece(small, "hi", wire.Open)))
 		if done(ahead) {
 			t.Error("a small frame is confirmed only after 8 MiB that it does not need")
 		}
-		confirm(t, l.Send(l.Piece(large, "that was long", audit.Stop), l.Piece(small, " there", audit.Stop)))
+		confirm(t, l.Send(l.Piece(large, "that was long", wire.Stop), l.Piece(small, " there", wire.Stop)))
 		if !done(ahead) {
 			t.Error("a frame was confirmed before its request")
 		}
 		// That frame was queued behind the whole request. This one is sent while the request is still being compressed.
 		large, ahead = l.Ask(noise(8 << 20))
-		confirm(t, l.Send(l.Piece(large, "so was that", audit.Stop)))
+		confirm(t, l.Send(l.Piece(large, "so was that", wire.Stop)))
 		if !done(ahead) {
 			t.Error("a frame that overtook its request was confirmed before it")
 		}
@@ -92,7 +92,7 @@ func (*stuck) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 	ring.Stop(i)
 	self, s := ring.Self(fmt.Sprint("vault-", i)), new(stuck)
-	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {wire.Gateway}, vaultpb.Vault_Read_FullMethodName: {wire.Vault}})
 	vaultpb.RegisterVaultServer(srv, s)
 	go func() { _ = self.RPC.Serve(t.Context(), srv) }()
 	nodetest.Eventually(t, "the stand-in to greet", s.greeted.Load)
@@ -129,7 +129,7 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 		number, _ := l.Ask([]byte("hello"))
 		ring.Stop(0, 1)
 		pause(t, ring, 2) // six could hold it, but could lose none
-		if err := l.Send(l.Piece(number, "hi", audit.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
+		if err := l.Send(l.Piece(number, "hi", wire.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
 			t.Fatalf("the frame's outcome is %v", err)
 		}
 		if err := client.Err(); !errors.Is(err, retention.ErrTooFewVaults) {
@@ -137,7 +137,7 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 		}
 		other := ring.Link(client, 2)
 		refused, _ := other.Ask([]byte("hello"))
-		confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable)))
+		confirm(t, other.Send(other.Piece(refused, "", wire.Unavailable)))
 		refused, retained := other.Ask([]byte("hello again"))
 		if retained.Wait(t.Context()) == nil {
 			t.Error("a request was retained")
@@ -145,11 +145,11 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 
 		ring.Restart(0, 1)
 		nodetest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
-		if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
+		if l.Send(l.Piece(number, "", wire.Cancelled)).Wait(t.Context()) == nil {
 			t.Error("a frame was confirmed after one that failed")
 		}
 		number, _ = other.Ask([]byte("and now?"))
-		confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable), other.Piece(number, "yes", audit.Stop)))
+		confirm(t, other.Send(other.Piece(refused, "", wire.Unavailable), other.Piece(number, "yes", wire.Stop)))
 		mustOpen(t, ring, other.Draws)
 	})
 }
@@ -160,7 +160,7 @@ func TestAWriteOutlastsABriefLossOfAllVaults(t *testing.T) {
 		l := ring.Link(ring.Client(), 1)
 		number, _ := l.Ask([]byte("hello"))
 		ring.Stop(ring.All()...)
-		sent := l.Send(l.Piece(number, "hi", audit.Stop))
+		sent := l.Send(l.Piece(number, "hi", wire.Stop))
 		ring.Restart(ring.All()...)
 		confirm(t, sent)
 		mustOpen(t, ring, l.Draws)
@@ -178,13 +178,13 @@ func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
 		for range 72 { // 86% of each vault
 			number, refused := l.Ask(noise(50_000))
 			if refused != nil {
-				confirm(t, l.Send(l.Piece(number, "", audit.Unavailable)))
+				confirm(t, l.Send(l.Piece(number, "", wire.Unavailable)))
 				break
 			}
-			confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
+			confirm(t, l.Send(l.Piece(number, "done", wire.Stop)))
 		}
 		nodetest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
-		confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
+		confirm(t, l.Send(l.Piece(stream, "just in time", wire.Stop)))
 		cut, draws := l.Cut()
 		mustOpen(t, ring, draws[len(draws)-2:])
 		ring.Settled(cut)
@@ -198,7 +198,7 @@ func TestNoPlaintextReachesADisk(t *testing.T) {
 		l := ring.Link(ring.Client(), 1)
 		secret := noise(24) // compression would leave it as it is
 		number, _ := l.Ask(secret)
-		confirm(t, l.Send(l.Piece(number, "zq7vk2xw9j", audit.Stop)))
+		confirm(t, l.Send(l.Piece(number, "zq7vk2xw9j", wire.Stop)))
 		ring.Stop(ring.All()...)
 		files, _ := filepath.Glob(filepath.Join(ring.Folder(0), "..", "..", "*", "*", "*"))
 		if len(files) == 0 {
@@ -235,7 +235,7 @@ func TestAWriteFailsIfTheVaultsThatItWaitsForAreRetired(t *testing.T) {
 		l := ring.Link(ring.Client(), 1)
 		number, _ := l.Ask([]byte("a question"))
 		ring.Stop(6, 7, 8)
-		write := l.Send(l.Piece(number, "an answer", audit.Stop))
+		write := l.Send(l.Piece(number, "an answer", wire.Stop))
 		ring.Retire(6, 7, 8)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()

@@ -40,8 +40,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -75,7 +75,7 @@ func Explain(catchingUp, resuming error) error {
 // matches no state, and a changed token is not redeemed.
 type Note struct {
 	Version int            `json:"version"`
-	Digest  audit.Hash     `json:"digest"`
+	Digest  wire.Hash      `json:"digest"`
 	Tokens  map[int]uint64 `json:"tokens"` // by each holder's index among the replicas
 }
 
@@ -83,7 +83,7 @@ const version = 1
 
 // Write makes a note durable. That is the commit point of a handover: a replica that dies before it has simply crashed.
 // The digest must be computed from memory. One that was read back from the disk would certify any damage there.
-func Write(d disk.Disk, digest audit.Hash, tokens map[int]uint64) error {
+func Write(d disk.Disk, digest wire.Hash, tokens map[int]uint64) error {
 	data, err := json.Marshal(Note{version, digest, tokens})
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func Write(d disk.Disk, digest audit.Hash, tokens map[int]uint64) error {
 }
 
 // Read returns the note on the disk of one of n replicas, provided that it is for the state that the disk has now.
-func Read(d disk.Disk, n int, digest func() audit.Hash) (Note, error) {
+func Read(d disk.Disk, n int, digest func() wire.Hash) (Note, error) {
 	data, err := disk.ReadFile(d, File)
 	if disk.Classify(err) == disk.Absent {
 		return Note{}, ErrNoNote

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
@@ -54,7 +54,7 @@ func TestARunThatWasReplacedGetsNoToken(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	digest := func() audit.Hash { return audit.Hash{1} }
+	digest := func() wire.Hash { return wire.Hash{1} }
 	f.Add([]byte(`{"version":1,"digest":"` + digest().String() + `","tokens":{"2":7}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d := disktest.New()

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -68,7 +68,7 @@ func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error
 }
 
 // fenceIfForked reports whether f, which may be nil, proves that a lane has two histories. If so, it fences the lane.
-func (inc *incarnation) fenceIfForked(f *audit.Fork) bool {
+func (inc *incarnation) fenceIfForked(f *wire.Fork) bool {
 	if f == nil || f.Verify(inc.accord()) != nil {
 		return false
 	}
@@ -145,12 +145,12 @@ func (inc *incarnation) serveInventory(a *pb.Answer) {
 }
 
 // checkID rejects the name of a lane that cannot exist, so that it never reaches the log store.
-func checkID(id audit.LaneID) error {
+func checkID(id wire.LaneID) error {
 	if len(id.Tap) == 0 || len(id.Tap) > 63 || id.Number == 0 {
 		return errors.New("not a lane's name")
 	}
 	// The log store must be able to read back whatever name it writes, so try a round trip through the encoding.
-	return audit.Unmarshal(audit.Marshal(&audit.Head{Lane: id}), new(audit.Head))
+	return wire.Unmarshal(wire.Marshal(&wire.Head{Lane: id}), new(wire.Head))
 }
 
 // serveCopy returns the records that the caller lacks. It also compares the caller's own heads with this replica's, to find forks.
@@ -168,7 +168,7 @@ func (inc *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
 		p, err := inc.logStore.ReadRange(head, item.From, room)
 		inc.noteDamage(err) // the range is then empty, and the caller turns to another replica
 		a.Ranges = append(a.Ranges, wireRange(p))
-		room -= uint64(len(p.Records) / audit.RecordSize)
+		room -= uint64(len(p.Records) / wire.RecordSize)
 		if room == 0 {
 			break
 		}

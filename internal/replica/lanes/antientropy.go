@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -76,7 +76,7 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 // copyMissing copies the records and blobs that the inventory r lists, and fails if this replica still lacks some.
 // states is what mergeInventory returned for r. pick chooses which of the permanent blobs to copy now.
 func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, pick blobPicker) error {
-	heads := make([]*audit.Head, len(states))
+	heads := make([]*wire.Head, len(states))
 	for i := range states {
 		heads[i] = &states[i].Head
 		if own, _ := inc.logStore.Lane(heads[i].Lane); own.End != nil && heads[i].Size > own.End.Size {
@@ -98,7 +98,7 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 // pullRecords copies from one replica the records that this one lacks under the given heads, for as long as
 // the disk has room for writes of the given priority. It returns whether each head is now held, which
 // means that this replica has all the records under it. A head that it could not copy is reported as LACKING.
-func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*audit.Head, urgency priority) []pb.HeadStatus {
+func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*wire.Head, urgency priority) []pb.HeadStatus {
 	statuses := make([]pb.HeadStatus, len(heads))
 	have := make([]uint64, len(heads))
 	var wanted []int
@@ -117,7 +117,7 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 		q := new(pb.Copy)
 		for _, i := range wanted {
 			own, _ := inc.logStore.Lane(heads[i].Lane)
-			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i], Own: audit.Marshal(&own.Head)})
+			q.Items = append(q.Items, &pb.Copy_Item{Head: wire.Marshal(heads[i]), From: have[i], Own: wire.Marshal(&own.Head)})
 		}
 		r, err := inc.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, transferTimeout)
 		if err != nil || len(r.Ranges) == 0 || len(r.Ranges) > len(wanted) {
@@ -133,7 +133,7 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 			if statuses[i] == pb.HeadStatus_LACKING && have[i] > had {
 				again = append(again, i)
 			}
-			inc.counters.copied.Add(uint64(len(p.Records) / audit.RecordSize))
+			inc.counters.copied.Add(uint64(len(p.Records) / wire.RecordSize))
 		}
 		wanted = append(again, wanted[len(r.Ranges):]...)
 		if inc.logStore.Sync() != nil {
@@ -146,7 +146,7 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 // offer gives the log store a head from another replica, with any records that lead towards it, and acts on damage
 // or a fork that this brings to light. With no records, it compares the head with the records that are here already.
 // It returns whether the head is now held, and how many records the lane has.
-func (inc *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.HeadStatus, have uint64) {
+func (inc *incarnation) offer(head *wire.Head, p logstore.RecordRange) (_ pb.HeadStatus, have uint64) {
 	out, err := inc.logStore.Offer(head, p)
 	inc.noteDamage(err)
 	inc.fenceIfForked(out.Fork)

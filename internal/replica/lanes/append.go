@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file is a replica's part of a request's path. Each tap's stream has a goroutine, which checks batches and applies
@@ -64,7 +64,7 @@ func joinedBatches(stream *rpc.Stream) iter.Seq2[*pb.Batch, int] {
 			switch {
 			case joined == nil:
 				joined, count = batch, 1
-			case batch.From == joined.From+uint64(len(joined.Records)/audit.RecordSize):
+			case batch.From == joined.From+uint64(len(joined.Records)/wire.RecordSize):
 				joined.Head, joined.Records = batch.Head, append(joined.Records, batch.Records...)
 				count++
 			case yield(joined, count):

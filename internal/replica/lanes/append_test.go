@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -78,7 +78,7 @@ func TestBehindAHungDiskBatchesAreTakenInUpToALimitAndNoneIsAcknowledged(t *test
 		}
 		size, err := r.stores[0].Size(firstLane)
 		must(t, err)
-		if size <= each || size*audit.RecordSize > unansweredBytes || len(acks) > 0 {
+		if size <= each || size*wire.RecordSize > unansweredBytes || len(acks) > 0 {
 			t.Fatalf("it took %d records, and sent %d acknowledgements", size, len(acks))
 		}
 		machine.SetHung(false)

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file stores blobs on a majority, fetches them, and copies those that this replica lacks. A blob is named by
@@ -154,7 +154,7 @@ func (inc *incarnation) dropped(epoch uint64) bool {
 }
 
 // getBlob returns a blob from this replica, or else from another.
-func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash wire.Hash) ([]byte, error) {
 	if data, ok := inc.blobs.Get(epoch, hash); ok {
 		return data, nil
 	}
@@ -221,10 +221,10 @@ func (inc *incarnation) copyMissingBlobs(ctx context.Context, peer reply, pick b
 }
 
 // A blobPicker is given the permanent blobs that this replica lacks, and returns those to copy now.
-type blobPicker func([]audit.Hash) []audit.Hash
+type blobPicker func([]wire.Hash) []wire.Hash
 
 // pickAFew is the blobPicker for anti-entropy. It takes a few in each round, so that years of blobs never hold up the lanes.
-func (inc *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
+func (inc *incarnation) pickAFew(hashes []wire.Hash) []wire.Hash {
 	const few = 16
 	if len(hashes) > few {
 		signal(inc.behind) // ask for another round soon
@@ -236,7 +236,7 @@ func (inc *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
 // sources (the replicas that this one catches up from) are fewer than a majority of the whole cluster.
 // The other blobs are safe without this replica's copy, so they can be left for anti-entropy to copy later.
 func (inc *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
-	holders := map[audit.Hash]int{}
+	holders := map[wire.Hash]int{}
 	for _, r := range sources {
 		hashes, err := inc.listBlobs(ctx, r, Permanent)
 		if err != nil {
@@ -246,13 +246,13 @@ func (inc *incarnation) pickUnderReplicated(ctx context.Context, sources []reply
 			holders[hash]++
 		}
 	}
-	return func(hashes []audit.Hash) []audit.Hash {
-		return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return inc.isMajority(holders[hash]) })
+	return func(hashes []wire.Hash) []wire.Hash {
+		return slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return inc.isMajority(holders[hash]) })
 	}, nil
 }
 
 // listBlobs asks the sender of a reply for the hashes of an epoch's blobs. It fails if the sender has restarted since.
-func (inc *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
+func (inc *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64) ([]wire.Hash, error) {
 	again, err := inc.askAgain(ctx, []reply{from}, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: epoch}}})
 	if err != nil {
 		return nil, err
@@ -261,12 +261,12 @@ func (inc *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64)
 }
 
 // missingBlobs returns the hashes of the blobs that this replica should copy. It modifies the slice.
-func (inc *incarnation) missingBlobs(epoch uint64, hashes []audit.Hash) []audit.Hash {
-	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !inc.blobs.Lacks(epoch, hash) })
+func (inc *incarnation) missingBlobs(epoch uint64, hashes []wire.Hash) []wire.Hash {
+	return slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return !inc.blobs.Lacks(epoch, hash) })
 }
 
 // pullBlobs copies the given blobs from one replica. It fails if a round trip brings none of those that are still missing.
-func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
+func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []wire.Hash) error {
 	fits := func(size int) bool { return inc.hasRoom(inc.copyPriority(), size) }
 	// before is how many blobs were missing before the last round trip. It starts too high to match.
 	for before := len(hashes) + 1; ; before = len(hashes) {

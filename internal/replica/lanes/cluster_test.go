@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/test/liar"
 	"github.com/tapseal/tapseal/test/support/disktest"
@@ -56,7 +56,7 @@ type cluster struct {
 	epoch   uint64
 	blobs   []simBlob // those confirmed
 	dropped uint64
-	forks   []*audit.Fork
+	forks   []*wire.Fork
 }
 
 // A replica is one simulated host: its disk, and the process that runs on it now.
@@ -73,7 +73,7 @@ type replica struct {
 
 type simBlob struct {
 	epoch uint64
-	hash  audit.Hash
+	hash  wire.Hash
 }
 
 // A simLane is a writer, with what the ledger says of its lane.
@@ -84,12 +84,12 @@ type simLane struct {
 	node    int // its address in the simulated network, where taps come after the replicas
 	streams []*simStream
 
-	sealed []audit.Head // by each epoch, from the empty head on
-	ended  bool         // a seal has closed it
+	sealed []wire.Head // by each epoch, from the empty head on
+	ended  bool        // a seal has closed it
 	pruned uint64
 }
 
-func (l *simLane) last() audit.Head { return l.sealed[len(l.sealed)-1] }
+func (l *simLane) last() wire.Head { return l.sealed[len(l.sealed)-1] }
 
 // A simStream is a tap's connection to a replica. It delivers in order, and once it has lost a message it delivers
 // nothing more in that direction. In its arrays, index 0 is towards the replica and 1 is towards the tap.
@@ -104,7 +104,7 @@ type simStream struct {
 func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
 	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true, silence: time.Second}
 	c.after = c.check
-	for i := range keys.Accord.Names(audit.Replica) {
+	for i := range keys.Accord.Names(wire.Replica) {
 		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
 		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
 			fatalf("%v", err)
@@ -132,9 +132,9 @@ func (c *cluster) start(r *replica) {
 	c.crash(r)
 	p := &process{world: c.world}
 	s := &environment{
-		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
-		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
-		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
+		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: cable{p, r.index, c.serve},
+		accord: func() *wire.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
+		Hooks: Hooks{Fork: func(f *wire.Fork) { c.forks = append(c.forks, f) }},
 	}
 	if c.sceptical {
 		c.addLedgerHooks(&s.Hooks, r)
@@ -228,12 +228,12 @@ func (c *cluster) serve(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 
 // open starts a writer, as lanewriter.New does.
 func (c *cluster) open(tap int, number uint64) *simLane {
-	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
-	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
+	id := wire.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
+	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []wire.Head{{Lane: id}}}
 	key := c.keys.Secrets[id.Tap].SigningKey()
 	limits := smallWriterLimits
 	limits.Silence = c.silence
-	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, limits)
+	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s wire.Statement) { wire.Sign(c.keys.Accord, s, id.Tap, key) }, limits)
 	c.lanes = append(c.lanes, l)
 	var watch func()
 	watch = func() {
@@ -327,7 +327,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) bool) error {
 	inc, epoch := r.inc, c.epoch
 	lanes := slices.DeleteFunc(slices.Clone(c.lanes), func(l *simLane) bool { return l.ended })
-	ids, edges, committed := make([]audit.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
+	ids, edges, committed := make([]wire.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
 	for i, l := range lanes {
 		ids[i], edges[i].Previous = l.Lane(), l.last()
 	}
@@ -338,9 +338,9 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 	for i, l := range lanes {
 		edges[i].Fence, committed[i] = ends(l, silent[i]), l.Committed()
 	}
-	var heads []audit.Head
+	var heads []wire.Head
 	if c.sceptical {
-		heads, _, err = inc.cutForSeal(context.Background(), epoch+1, edges, func(*audit.HeadReport) bool { return true })
+		heads, _, err = inc.cutForSeal(context.Background(), epoch+1, edges, func(*wire.HeadReport) bool { return true })
 	} else {
 		heads, err = inc.cut(context.Background(), edges)
 	}
@@ -362,13 +362,13 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 		}
 		l.sealed, l.ended = append(l.sealed, head), edges[i].Fence
 		if l.ended {
-			inc.raiseFlags([]audit.Head{head}, closedAt)
+			inc.raiseFlags([]wire.Head{head}, closedAt)
 		}
 	}
 	return nil
 }
 
-func (h *history) rootAt(size uint64) audit.Hash {
+func (h *history) rootAt(size uint64) wire.Hash {
 	var s merkle.CompactRange
 	for i := range h.records[:size] {
 		s.Add(h.records[i].Append(nil))

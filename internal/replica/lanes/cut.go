@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
@@ -19,16 +19,16 @@ import (
 
 // An Edge is a request for one lane's head in an epoch's cut.
 type Edge struct {
-	Previous audit.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
-	Fence    bool       // fence the lane first, so that the seal can close it
-	Forked   bool       // the tap is proved to have signed rival histories, so a seal may take a head below the highest
+	Previous wire.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
+	Fence    bool      // fence the lane first, so that the seal can close it
+	Forked   bool      // the tap is proved to have signed rival histories, so a seal may take a head below the highest
 
-	Lacks *audit.Release // a release that is the reason for the fence, if the ledger does not have it
+	Lacks *wire.Release // a release that is the reason for the fence, if the ledger does not have it
 }
 
 // A candidate is a head at which a lane might be cut, and the index of a replica that says that it holds the head's records.
 type candidate struct {
-	head   audit.Head
+	head   wire.Head
 	source int
 }
 
@@ -39,7 +39,7 @@ type candidate struct {
 // If a tap's key was cloned, replicas may hold different histories. The second round is then repeated with the
 // lane's next highest head, until a majority can hold one. If none is left, the lane stays at its edge's Previous.
 // So one tap cannot stop the sealing of the other lanes.
-func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
+func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]wire.Head, error) {
 	replies, err := inc.surveyMajority(ctx, edges)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (e unheldError) Error() string {
 func (unheldError) Unwrap() error { return ErrNoMajority }
 
 // holdHighest is the second round of cut. If forSeal is set, it goes below a lane's highest head only for an edge that is Forked.
-func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies []reply, forSeal bool) ([]audit.Head, error) {
+func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies []reply, forSeal bool) ([]wire.Head, error) {
 	if slices.ContainsFunc(edges, func(e Edge) bool { return e.Fence }) {
 		failpoint.At("fence")
 	}
@@ -82,7 +82,7 @@ func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies [
 			}
 		}
 	}
-	heads := make([]audit.Head, len(edges))
+	heads := make([]wire.Head, len(edges))
 	for i := range edges {
 		heads[i] = edges[i].Previous
 		slices.SortStableFunc(candidates[i], func(x, y candidate) int { return cmp.Compare(y.head.Size, x.head.Size) })
@@ -93,9 +93,9 @@ func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies [
 		for i, c := range candidates {
 			if len(c) > 0 {
 				q.Items = append(q.Items, &pb.Hold_Item{
-					Head:     audit.Marshal(&c[0].head),
+					Head:     wire.Marshal(&c[0].head),
 					Source:   uint32(c[0].source),
-					Previous: audit.Marshal(&edges[i].Previous),
+					Previous: wire.Marshal(&edges[i].Previous),
 				})
 				lanes = append(lanes, i)
 			}
@@ -140,7 +140,7 @@ func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 // With four or six replicas the two majorities share two. So it takes the second shortest silence, and one liar
 // cannot make a dead tap look alive either. If the liar is one of those two, it could instead tip the balance against a
 // live tap. So when only one replica claims to hear a tap, the replicas that did not answer get a moment to do so.
-func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
+func (inc *incarnation) silences(ctx context.Context, lanes []wire.LaneID) ([]time.Duration, error) {
 	edges := make([]Edge, len(lanes))
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
@@ -214,7 +214,7 @@ func survey(epoch uint64, edges []Edge) *pb.Question {
 	for _, e := range edges {
 		item := &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence}
 		if e.Lacks != nil {
-			item.Release = audit.Marshal(e.Lacks)
+			item.Release = wire.Marshal(e.Lacks)
 		}
 		q.Items = append(q.Items, item)
 	}
@@ -232,7 +232,7 @@ func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Ans
 	refused := inc.groundlessFences(ctx, q.Items)
 	// The report is dated before the lanes are read, so that it covers whatever was committed before its epoch began.
 	report := inc.beginReport(ctx, q.Epoch)
-	surveyed := map[audit.LaneID]logstore.State{}
+	surveyed := map[wire.LaneID]logstore.State{}
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
 		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence && !refused[id]})
@@ -254,7 +254,7 @@ func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Ans
 func (inc *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 	a.HeadStatuses = make([]pb.HeadStatus, len(q.Items))
 	for _, source := range inc.everyone() {
-		var heads, previous []*audit.Head
+		var heads, previous []*wire.Head
 		var items []int
 		for i, item := range q.Items {
 			if int(item.Source) != source {

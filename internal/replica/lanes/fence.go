@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
@@ -16,7 +16,7 @@ import (
 //   - a majority tells it that they have not heard the tap for the policy's Silence;
 //   - it holds records of a later lane of the same tap;
 //   - it has proof that the tap lied; or
-//   - as many replicas as two majorities share tell it that they have fenced the lane (see audit.Accord.Overlap).
+//   - as many replicas as two majorities share tell it that they have fenced the lane (see wire.Accord.Overlap).
 //
 // A fence may reach only some replicas, if the tap comes back at that moment. lanewriter says what the tap does then.
 
@@ -27,16 +27,16 @@ const groundsTimeout = shortTimeout / 2
 func (inc *incarnation) checksGrounds() bool { return inc.SilenceLimit != nil }
 
 // groundlessFences returns the lanes that a survey asks to fence, but that this replica sees no reason to.
-func (inc *incarnation) groundlessFences(ctx context.Context, items []*pb.Survey_Item) map[audit.LaneID]bool {
+func (inc *incarnation) groundlessFences(ctx context.Context, items []*pb.Survey_Item) map[wire.LaneID]bool {
 	if !inc.checksGrounds() {
 		return nil
 	}
-	groundless := map[audit.LaneID]bool{}
+	groundless := map[wire.LaneID]bool{}
 	var edges []Edge
 	for _, item := range items {
 		if id := parseID(item.Lane); item.Fence && !inc.isFenced(id) && !inc.isSuperseded(id) {
 			groundless[id] = true
-			edges = append(edges, Edge{Previous: audit.Head{Lane: id}, Lacks: parseRelease(item.Release)})
+			edges = append(edges, Edge{Previous: wire.Head{Lane: id}, Lacks: parseRelease(item.Release)})
 		}
 	}
 	if len(edges) == 0 {
@@ -75,20 +75,20 @@ func (inc *incarnation) justifyFence(replies []reply, lane int, limit time.Durat
 
 // mayBeSilent reports whether a lane has begun, so that its silence can be measured. A liar could otherwise have a
 // tap's future lanes found silent, and fenced, before the tap opens them.
-func (inc *incarnation) mayBeSilent(id audit.LaneID) bool {
+func (inc *incarnation) mayBeSilent(id wire.LaneID) bool {
 	state, _ := inc.logStore.Lane(id)
 	return !inc.checksGrounds() || state.Head.Size > 0 || inc.Claimed(id)
 }
 
-func (inc *incarnation) isFenced(id audit.LaneID) bool {
+func (inc *incarnation) isFenced(id wire.LaneID) bool {
 	state, _ := inc.logStore.Lane(id)
 	return state.Fenced
 }
 
 // isSuperseded reports whether this replica holds records of a later lane of the same tap.
 // A claim of a later lane would not do: a liar can get a starting tap to sign several, and keep them for later.
-func (inc *incarnation) isSuperseded(id audit.LaneID) bool {
-	return slices.ContainsFunc(inc.logStore.Lanes(), func(other audit.LaneID) bool {
+func (inc *incarnation) isSuperseded(id wire.LaneID) bool {
+	return slices.ContainsFunc(inc.logStore.Lanes(), func(other wire.LaneID) bool {
 		if other.Tap != id.Tap || other.Number <= id.Number {
 			return false
 		}
@@ -103,9 +103,9 @@ func (inc *incarnation) isSuperseded(id audit.LaneID) bool {
 // As many of the sources as two majorities share acknowledged such a fence too, so the word of fewer is not enough. A source
 // that has not caught up counts among them, since it may have lost the fence with its disk.
 func (inc *incarnation) copyFences(sources []reply, lists [][]logstore.State) {
-	fences := make([]map[audit.LaneID]bool, len(sources))
+	fences := make([]map[wire.LaneID]bool, len(sources))
 	for i, states := range lists {
-		fences[i] = map[audit.LaneID]bool{}
+		fences[i] = map[wire.LaneID]bool{}
 		for _, s := range states {
 			fences[i][s.Head.Lane] = s.Fenced
 		}

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -31,7 +31,7 @@ func TestSimulationWithALiarThatFences(t *testing.T) {
 		for end := s.now + 8*time.Second; s.now < end; s.run(s.upTo(300 * time.Millisecond)) {
 			for _, l := range s.lanes {
 				s.tellAll(survey(0, []Edge{{Previous: l.last(), Fence: true}}))
-				s.tellAll(survey(0, []Edge{{Previous: audit.Head{Lane: nextLane(l)}, Fence: true}}))
+				s.tellAll(survey(0, []Edge{{Previous: wire.Head{Lane: nextLane(l)}, Fence: true}}))
 			}
 			if slanders && s.chance(0.15) {
 				numbers := slices.Repeat([]uint64{uint64(s.now)}, len(s.replicas))
@@ -45,8 +45,8 @@ func TestSimulationWithALiarThatFences(t *testing.T) {
 	})
 }
 
-func nextLane(l *simLane) audit.LaneID {
-	return audit.LaneID{Tap: l.Lane().Tap, Number: l.Lane().Number + 1}
+func nextLane(l *simLane) wire.LaneID {
+	return wire.LaneID{Tap: l.Lane().Tap, Number: l.Lane().Number + 1}
 }
 
 // tellAll puts the liar's question to every other replica.
@@ -117,7 +117,7 @@ func TestALaneThatOneReplicaHasFencedLastsUntilAnotherDies(t *testing.T) {
 func TestALedgerThatCallsALaneClosedDoesNotEndIt(t *testing.T) {
 	s := scepticalScript(t)
 	for _, r := range s.cluster.replicas {
-		r.inc.Admit = func(audit.LaneID) error { return ErrFenced }
+		r.inc.Admit = func(wire.LaneID) error { return ErrFenced }
 	}
 	s.wait()
 	s.want(!s.Fenced(), "the tap gave up its lane on the ledger's word")
@@ -161,7 +161,7 @@ func TestAFenceOutlivesTwoOfItsThreeDisks(t *testing.T) {
 	s.crash(s.replica(D))
 	s.wait()
 	must(t, s.on(A, func(inc *incarnation) error {
-		_, err := inc.cut(context.Background(), []Edge{{Previous: audit.Head{Lane: s.Lane()}, Fence: true}})
+		_, err := inc.cut(context.Background(), []Edge{{Previous: wire.Head{Lane: s.Lane()}, Fence: true}})
 		return err
 	}))
 	s.wipe(B)

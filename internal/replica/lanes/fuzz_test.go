@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
@@ -30,7 +30,7 @@ func FuzzMessages(f *testing.F) {
 	}
 	c, l := setUp(f)
 	held, _ := c.replicas[0].inc.logStore.Lane(l.Lane())
-	head, id := audit.Marshal(&held.Head), wireID(l.Lane())
+	head, id := wire.Marshal(&held.Head), wireID(l.Lane())
 	for _, m := range []proto.Message{
 		&pb.Batch{Head: head, From: 299, Records: l.history.records[299].Append(nil)},
 		&pb.Ack{Status: pb.Ack_BEHIND, Size: 2, Incarnations: []uint64{1, 2, 3}},
@@ -64,7 +64,7 @@ func FuzzMessages(f *testing.F) {
 		}
 		c.run(200 * time.Millisecond)
 		state, tree := inc.logStore.Lane(l.Lane())
-		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (audit.Head{Lane: l.Lane()}) {
+		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (wire.Head{Lane: l.Lane()}) {
 			t.Fatal("the lane has changed")
 		}
 	})

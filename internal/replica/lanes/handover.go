@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 )
 
@@ -68,7 +68,7 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 }
 
 // digest returns the digest that a note holds. It combines lanes, the log store's own digest, with the hashes of all blobs and of the facts.
-func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
+func (inc *incarnation) digest(lanes wire.Hash) wire.Hash {
 	data := lanes[:]
 	for _, s := range inc.blobs.Summaries() {
 		data = append(binary.BigEndian.AppendUint64(data, s.Epoch), s.Sum[:]...)
@@ -82,9 +82,9 @@ func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 
 // A predecessor is what an incarnation found on the disk about the one before it.
 type predecessor struct {
-	number  uint64     // its incarnation number
-	digest  audit.Hash // of the state that the disk held
-	damaged bool       // some full tile was damaged, which the digest would not show
+	number  uint64    // its incarnation number
+	digest  wire.Hash // of the state that the disk held
+	damaged bool      // some full tile was damaged, which the digest would not show
 }
 
 // readPredecessor describes the disk as open found it.
@@ -100,7 +100,7 @@ func (inc *incarnation) readPredecessor() predecessor {
 // readNote returns the note of the predecessor's clean stop, if the disk was found as that stop left it.
 // It reads the file on every call, so that a read which fails once does not rule out resuming.
 func (inc *incarnation) readNote() (handover.Note, error) {
-	note, err := handover.Read(inc.disk, inc.replicas, func() audit.Hash { return inc.predecessor.digest })
+	note, err := handover.Read(inc.disk, inc.replicas, func() wire.Hash { return inc.predecessor.digest })
 	if err == nil && inc.predecessor.damaged {
 		err = handover.ErrChanged
 	}

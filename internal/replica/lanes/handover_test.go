@@ -164,7 +164,7 @@ func (s *stopSchedule) stopCleanly(r *replica) {
 	}
 	inc.end(errors.New("stopped"))
 	p, done := &process{world: s.world}, false
-	r.process, inc.net = p, wire{p, r.index, s.serve}
+	r.process, inc.net = p, cable{p, r.index, s.serve}
 	p.spawn(func() {
 		s.log("replica %d has handed over: %v", r.index, inc.handOver(context.Background()))
 		done = true

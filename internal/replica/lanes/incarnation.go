@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
@@ -48,7 +48,7 @@ type environment struct {
 	Hooks
 	me       int // this replica's index among the accord's replicas
 	replicas int // how many there are
-	accord   func() *audit.Accord
+	accord   func() *wire.Accord
 	disk     disk.Disk
 	net      network
 	log      *slog.Logger
@@ -83,11 +83,11 @@ type incarnation struct {
 	predecessor predecessor     // set by open, and then constant
 	tokens      handover.Keeper // the tokens given to other replicas when they stopped (handover.go)
 
-	mu        sync.Mutex                     // guards the fields below
-	uptime    time.Duration                  // for how long it has been ready and not paused
-	lastHeard map[audit.LaneID]time.Duration // the uptime at which each watched lane's tap last sent a batch
-	damaged   map[tile.Damage]bool           // tiles that await a copy from another replica
-	raises    []uint64                       // for each replica, how often raiseNumber was called (numbers.go)
+	mu        sync.Mutex                    // guards the fields below
+	uptime    time.Duration                 // for how long it has been ready and not paused
+	lastHeard map[wire.LaneID]time.Duration // the uptime at which each watched lane's tap last sent a batch
+	damaged   map[tile.Damage]bool          // tiles that await a copy from another replica
+	raises    []uint64                      // for each replica, how often raiseNumber was called (numbers.go)
 }
 
 // open starts an incarnation, which is not yet ready. It recovers what the disk holds, and checks it.
@@ -95,7 +95,7 @@ type incarnation struct {
 func (env *environment) open(random uint64) (*incarnation, error) {
 	inc := &incarnation{
 		environment: env, runID: random,
-		lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
+		lastHeard: map[wire.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}, raises: make([]uint64, env.replicas),
 	}
 	var inLanes, inBlobs []error
 	var err error
@@ -181,7 +181,7 @@ func (inc *incarnation) addUptime(d time.Duration) {
 
 // heardFrom notes that a lane's tap has just sent a batch. It ignores a lane that is not watched, that is,
 // one whose silence no replica has asked for. A tap could otherwise fill memory with made-up lanes.
-func (inc *incarnation) heardFrom(id audit.LaneID) {
+func (inc *incarnation) heardFrom(id wire.LaneID) {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	if _, watched := inc.lastHeard[id]; watched {
@@ -190,7 +190,7 @@ func (inc *incarnation) heardFrom(id audit.LaneID) {
 }
 
 // silence returns for how long a lane's tap has sent nothing. The first call for a lane starts watching it, and returns zero.
-func (inc *incarnation) silence(id audit.LaneID) time.Duration {
+func (inc *incarnation) silence(id wire.LaneID) time.Duration {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	if _, ok := inc.lastHeard[id]; !ok {
@@ -238,7 +238,7 @@ func (inc *incarnation) repairFromMemory() error {
 
 // raiseFlags durably marks the lane of each head as closed or pruned, whichever flags returns for that head.
 // It deletes the records that thereby expire.
-func (inc *incarnation) raiseFlags(heads []audit.Head, flags func(*audit.Head) logstore.Flags) error {
+func (inc *incarnation) raiseFlags(heads []wire.Head, flags func(*wire.Head) logstore.Flags) error {
 	expired := false
 	for _, head := range heads {
 		was, _ := inc.logStore.Lane(head.Lane)
@@ -257,8 +257,8 @@ func (inc *incarnation) sweep() error {
 	lanes := inc.logStore.Lanes()
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
-	maps.DeleteFunc(inc.lastHeard, func(id audit.LaneID, _ time.Duration) bool {
-		_, kept := slices.BinarySearchFunc(lanes, id, audit.LaneID.Compare)
+	maps.DeleteFunc(inc.lastHeard, func(id wire.LaneID, _ time.Duration) bool {
+		_, kept := slices.BinarySearchFunc(lanes, id, wire.LaneID.Compare)
 		return !kept
 	})
 	return err

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
@@ -87,7 +87,7 @@ func (inc *incarnation) copyFacts(ctx context.Context, sources []reply) error {
 	}
 	var names []string
 	for _, r := range sources {
-		names = append(names, inc.accord().Names(audit.Replica)[r.from])
+		names = append(names, inc.accord().Names(wire.Replica)[r.from])
 	}
 	if err := inc.Facts.Copy(ctx, names); err != nil {
 		return err

@@ -10,8 +10,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/test/liar"
@@ -51,7 +52,7 @@ func simulateAnyLies(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf fun
 	defer s.stop()
 	s.run(200 * time.Millisecond)
 	s.liar = s.replicas[0]
-	s.anyLies = liar.New(s.keys.Accord, func(st audit.Statement) { s.keys.Sign(st, "replica-0") }, uint64(seed))
+	s.anyLies = liar.New(s.keys.Accord, func(st wire.Statement) { s.keys.Sign(st, "replica-0") }, uint64(seed))
 	s.after = func() { s.check(); s.checkNothingIsGivenUp(); s.checkNoLaneEnds() }
 	s.run(8 * time.Second)
 	return s.trace
@@ -67,14 +68,14 @@ func TestALiarCannotGetAForgedHeadIntoACut(t *testing.T) {
 	s.idle = true
 	s.run(100 * time.Millisecond)
 	sealer.process.spawn(func() {
-		edges := []Edge{{Previous: audit.Head{Lane: l.Lane()}}}
+		edges := []Edge{{Previous: wire.Head{Lane: l.Lane()}}}
 		replies, err := sealer.inc.surveyMajority(context.Background(), edges)
 		if err != nil {
 			s.fatalf("%v", err)
 		}
 		forged, _ := parseHead(replies[0].Lanes[0].Head)
 		forged.Counters.Delivered++
-		replies[0].Lanes[0].Head = audit.Marshal(forged)
+		replies[0].Lanes[0].Head = wire.Marshal(forged)
 		heads, err := sealer.inc.holdHighest(context.Background(), edges, replies, false)
 		if err != nil || heads[0].Size != l.Committed() || heads[0].Verify(s.keys.Accord) != nil {
 			t.Errorf("the cut is %+v: %v", heads, err)
@@ -101,25 +102,25 @@ func anyLie[M proto.Message](c *cluster, from *replica, to int, m M) M {
 
 // addLedgerHooks gives a replica the hooks that package replica would, from the modelled ledger.
 func (c *cluster) addLedgerHooks(h *Hooks, r *replica) {
-	h.Report = func(_ context.Context, epoch uint64) *audit.HeadReport { return &audit.HeadReport{Epoch: epoch} }
-	h.Sign = func(s audit.Statement) { c.keys.Sign(s, fmt.Sprint("replica-", r.index)) }
-	h.Claimed = func(id audit.LaneID) bool {
+	h.Report = func(_ context.Context, epoch uint64) *wire.HeadReport { return &wire.HeadReport{Epoch: epoch} }
+	h.Sign = func(s wire.Statement) { c.keys.Sign(s, fmt.Sprint("replica-", r.index)) }
+	h.Claimed = func(id wire.LaneID) bool {
 		return slices.ContainsFunc(c.lanes, func(l *simLane) bool { return l.Lane() == id })
 	}
 	h.SilenceLimit = func() time.Duration { return c.silence }
-	h.TapLied = func(context.Context, audit.LaneID, *audit.Release) bool { return false }
+	h.TapLied = func(context.Context, wire.LaneID, *wire.Release) bool { return false }
 	h.Proved = func() *Proved {
-		p := &Proved{Ends: map[audit.LaneID]audit.Head{}, OldestKept: new(audit.Seal), Archived: c.dropped}
+		p := &Proved{Ends: map[wire.LaneID]wire.Head{}, OldestKept: new(wire.Seal), Archived: c.dropped}
 		for _, l := range c.lanes {
-			p.OldestKept.Cut = append(p.OldestKept.Cut, audit.Entry{Head: l.last(), FromSize: l.pruned})
+			p.OldestKept.Cut = append(p.OldestKept.Cut, wire.Entry{Head: l.last(), FromSize: l.pruned})
 			if l.ended {
 				p.Ends[l.Lane()] = l.last()
 			}
 		}
-		slices.SortFunc(p.OldestKept.Cut, func(x, y audit.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
-		p.OldestKept.Reports = make([]audit.HeadReport, 1)
-		p.OldestKept.Derive(nil)
-		p.OldestKept.Cut = slices.DeleteFunc(p.OldestKept.Cut, func(e audit.Entry) bool {
+		slices.SortFunc(p.OldestKept.Cut, func(x, y wire.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
+		p.OldestKept.Reports = make([]wire.HeadReport, 1)
+		evidence.DeriveSeal(p.OldestKept, nil)
+		p.OldestKept.Cut = slices.DeleteFunc(p.OldestKept.Cut, func(e wire.Entry) bool {
 			_, ended := p.Ends[e.Head.Lane]
 			return ended && e.FromSize == e.Head.Size
 		})
@@ -129,18 +130,18 @@ func (c *cluster) addLedgerHooks(h *Hooks, r *replica) {
 
 // falsify changes the liar's answer to a question, in a way that it picks each time.
 func (c *cluster) falsify(q *pb.Question, a *pb.Answer) {
-	report := new(audit.HeadReport)
-	audit.Unmarshal(a.Report, report)
+	report := new(wire.HeadReport)
+	wire.Unmarshal(a.Report, report)
 	report.Lanes = nil
-	for _, wire := range a.Lanes {
-		head, _ := parseHead(wire.Head)
+	for _, raw := range a.Lanes {
+		head, _ := parseHead(raw.Head)
 		l := c.lanes[slices.IndexFunc(c.lanes, func(l *simLane) bool { return l.Lane() == head.Lane })]
 		old := pick(c.world, l.sealed...)
 		switch c.rand.IntN(6) {
 		case 0:
-			wire.End = audit.Marshal(&old)
+			raw.End = wire.Marshal(&old)
 		case 1:
-			wire.Pruned = tile.MaxSize
+			raw.Pruned = tile.MaxSize
 		case 2:
 			a.Retired = append(a.Retired, wireID(head.Lane))
 		case 3:
@@ -148,12 +149,12 @@ func (c *cluster) falsify(q *pb.Question, a *pb.Answer) {
 		default:
 			head = &old
 		}
-		wire.Head = audit.Marshal(head)
-		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: true})
+		raw.Head = wire.Marshal(head)
+		report.Lanes = append(report.Lanes, wire.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: true})
 	}
-	slices.SortFunc(report.Lanes, func(x, y audit.HeldLane) int { return x.Lane.Compare(y.Lane) })
+	slices.SortFunc(report.Lanes, func(x, y wire.HeldLane) int { return x.Lane.Compare(y.Lane) })
 	c.keys.Sign(report, "replica-0")
-	a.Report, a.Dropped = audit.Marshal(report), a.Dropped+c.rand.Uint64N(9)
+	a.Report, a.Dropped = wire.Marshal(report), a.Dropped+c.rand.Uint64N(9)
 	a.Pruned = q.GetProve() != nil || q.GetGetBlobs() != nil
 	for i := range a.HeadStatuses {
 		a.HeadStatuses[i] = pick(c.world, pb.HeadStatus_HELD, pb.HeadStatus_DIVERGED)
@@ -166,7 +167,7 @@ func (c *cluster) falsify(q *pb.Question, a *pb.Answer) {
 }
 
 // skipAhead replaces the records that the liar was asked for by the last tile alone, as if it had pruned the rest.
-func (c *cluster) skipAhead(head *audit.Head, honest *pb.RecordRange) *pb.RecordRange {
+func (c *cluster) skipAhead(head *wire.Head, honest *pb.RecordRange) *pb.RecordRange {
 	_, tree := c.liar.inc.logStore.Lane(head.Lane)
 	if head.Size > tree.Size() || head.Size <= tile.Records {
 		return honest

@@ -3,7 +3,7 @@ package lanes
 import (
 	"math"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
@@ -13,13 +13,13 @@ import (
 
 // Proved is what a replica has verified from published seals and evidence bundles. The zero value proves nothing.
 type Proved struct {
-	Ends       map[audit.LaneID]audit.Head // the heads at which lanes were closed; it may lack those that have wholly expired
-	OldestKept *audit.Seal                 // the records of all earlier epochs have expired; nil if none have
-	Archived   uint64                      // the last epoch whose blobs are no longer needed
+	Ends       map[wire.LaneID]wire.Head // the heads at which lanes were closed; it may lack those that have wholly expired
+	OldestKept *wire.Seal                // the records of all earlier epochs have expired; nil if none have
+	Archived   uint64                    // the last epoch whose blobs are no longer needed
 }
 
 // Expired returns how many of a lane's records have expired, or math.MaxUint64 if the lane is closed and all have.
-func (p *Proved) Expired(id audit.LaneID) uint64 {
+func (p *Proved) Expired(id wire.LaneID) uint64 {
 	if p.OldestKept == nil {
 		return 0
 	}
@@ -33,7 +33,7 @@ func (p *Proved) Expired(id audit.LaneID) uint64 {
 }
 
 // believePruned returns how far to believe a peer which says that a lane's first records have expired.
-func (inc *incarnation) believePruned(id audit.LaneID, pruned uint64) uint64 {
+func (inc *incarnation) believePruned(id wire.LaneID, pruned uint64) uint64 {
 	if inc.Proved == nil {
 		return pruned
 	}
@@ -49,7 +49,7 @@ func (inc *incarnation) believeDropped(epoch uint64) uint64 {
 }
 
 // believeRetired reports whether to believe a peer which says that a lane, and all earlier ones of its tap, have wholly expired.
-func (inc *incarnation) believeRetired(last audit.LaneID) bool {
+func (inc *incarnation) believeRetired(last wire.LaneID) bool {
 	if inc.Proved == nil {
 		return true
 	}
@@ -67,7 +67,7 @@ func (inc *incarnation) believeRetired(last audit.LaneID) bool {
 
 // believeFlags returns as much of a peer's flags for a lane as is proved. A replica that needs its own grounds
 // for a fence (fence.go) takes none from here, except by way of a lane's proved end.
-func (inc *incarnation) believeFlags(id audit.LaneID, flags logstore.Flags) logstore.Flags {
+func (inc *incarnation) believeFlags(id wire.LaneID, flags logstore.Flags) logstore.Flags {
 	if inc.Proved == nil {
 		return flags
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
@@ -18,13 +18,13 @@ import (
 // A query names one record under a head: the k-th record, or the one that holds the k-th exchange, byte or
 // microsecond of credit. All are counted from 0.
 type query struct {
-	head *audit.Head
+	head *wire.Head
 	by   pb.Prove_By
 	k    uint64
 }
 
 // counted returns the running total that a query by exchange, byte or credit refers to.
-func (q query) counted(t audit.Totals) uint64 {
+func (q query) counted(t wire.Totals) uint64 {
 	switch q.by {
 	case pb.Prove_BYTE:
 		return t.Bytes
@@ -48,42 +48,42 @@ func (q query) check() error {
 
 // matches reports whether r, at the given index, is the record that the query names.
 // For example, a record of 30 bytes whose running total is 100 holds the bytes 70 to 99.
-func (q query) matches(index uint64, r *audit.Record) bool {
+func (q query) matches(index uint64, r *wire.Record) bool {
 	if q.by == pb.Prove_INDEX {
 		return index == q.k
 	}
-	after, own := q.counted(r.Totals), q.counted(audit.Totals{}.After(r))
+	after, own := q.counted(r.Totals), q.counted(wire.Totals{}.After(r))
 	return after-own <= q.k && q.k < after
 }
 
 // verify checks a result of lookUp against the query and its signed head, so that damage can never become a wrong answer.
-func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
-	record, err := audit.ParseRecord(p.Records)
+func (q query) verify(p logstore.RecordRange) (wire.Proof, error) {
+	record, err := wire.ParseRecord(p.Records)
 	if err == nil && !q.matches(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
 	}
 	if err == nil {
-		err = audit.CheckPath(audit.LeafHash(p.Records), p.From, q.head.Size, p.Proof, q.head.Root)
+		err = wire.CheckPath(wire.LeafHash(p.Records), p.From, q.head.Size, p.Proof, q.head.Root)
 	}
-	return audit.Proof{Index: p.From, Record: record, Path: p.Proof}, err
+	return wire.Proof{Index: p.From, Record: record, Path: p.Proof}, err
 }
 
 // prove answers a query from this replica's records, or else from another's.
-func (inc *incarnation) prove(ctx context.Context, q query) (audit.Proof, error) {
+func (inc *incarnation) prove(ctx context.Context, q query) (wire.Proof, error) {
 	if err := q.check(); err != nil {
-		return audit.Proof{}, err
+		return wire.Proof{}, err
 	}
 	p, err := inc.lookUp(q)
 	if errors.Is(inc.noteDamage(err), ErrPruned) || errors.Is(err, ErrFenced) {
-		return audit.Proof{}, err
+		return wire.Proof{}, err
 	}
 	if proof, err := q.verify(p); err == nil {
 		return proof, nil
 	}
-	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
+	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: wire.Marshal(q.head), By: q.by, K: q.k}}}
 	for r := range inc.ask(ctx, inc.others(), question, shortTimeout) {
 		if r.Pruned && inc.believePruned(q.head.Lane, q.head.Size) == q.head.Size {
-			return audit.Proof{}, ErrPruned
+			return wire.Proof{}, ErrPruned
 		}
 		for _, p := range r.Ranges {
 			if proof, err := q.verify(parseRange(p)); err == nil {
@@ -91,7 +91,7 @@ func (inc *incarnation) prove(ctx context.Context, q query) (audit.Proof, error)
 			}
 		}
 	}
-	return audit.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
+	return wire.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
 }
 
 // lookUp answers a query from this replica's records. The result is a range of one record, whose Proof is
@@ -110,7 +110,7 @@ func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	}
 	p.From = q.k
 	if q.by != pb.Prove_INDEX {
-		if p.From, err = tree.Search(q.head.Size, func(r *audit.Record) bool { return q.counted(r.Totals) > q.k }); err != nil {
+		if p.From, err = tree.Search(q.head.Size, func(r *wire.Record) bool { return q.counted(r.Totals) > q.k }); err != nil {
 			return p, err
 		}
 	}
@@ -123,7 +123,7 @@ func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	if p.Records, err = tree.Range(p.From, p.From+1); err != nil {
 		return p, err
 	}
-	if record, err := audit.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
+	if record, err := wire.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
 		return p, ErrPruned // the search stopped at the oldest record that is kept, and the one wanted is older
 	}
 	p.Proof, err = tree.Path(p.From, q.head.Size)

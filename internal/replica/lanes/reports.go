@@ -8,20 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
 // This file takes a cut that others can check. It is the cut of cut.go, except that each replica signs its answer to the
-// survey, as an audit.HeadReport. It also has the check by which a cosigner makes sure that it holds a seal's records.
+// survey, as an wire.HeadReport. It also has the check by which a cosigner makes sure that it holds a seal's records.
 
 // stragglerTimeout is how long a cut that closes a lane waits for more reports than a bare majority's, if that would be
-// too few to prove where the lane ended (see audit.Accord.ConclusiveReports).
+// too few to prove where the lane ended (see wire.Accord.ConclusiveReports).
 const stragglerTimeout = 500 * time.Millisecond
 
 // beginReport returns the start of this replica's report for an epoch, or nil if it is not to give one.
-func (inc *incarnation) beginReport(ctx context.Context, epoch uint64) *audit.HeadReport {
+func (inc *incarnation) beginReport(ctx context.Context, epoch uint64) *wire.HeadReport {
 	if epoch == 0 || inc.Report == nil || !inc.ready() {
 		return nil
 	}
@@ -33,7 +33,7 @@ func (inc *incarnation) beginReport(ctx context.Context, epoch uint64) *audit.He
 //
 // It leaves out closed lanes. Their records may have expired, and a report of an empty, fenced lane could then pass for
 // proof that the records never existed.
-func (inc *incarnation) finishReport(report *audit.HeadReport, surveyed map[audit.LaneID]logstore.State) []byte {
+func (inc *incarnation) finishReport(report *wire.HeadReport, surveyed map[wire.LaneID]logstore.State) []byte {
 	for _, id := range inc.logStore.Lanes() {
 		if _, asked := surveyed[id]; asked {
 			continue
@@ -42,20 +42,20 @@ func (inc *incarnation) finishReport(report *audit.HeadReport, surveyed map[audi
 			surveyed[id] = state
 		}
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(surveyed), audit.LaneID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(surveyed), wire.LaneID.Compare) {
 		if state := surveyed[id]; state.End == nil {
-			report.Lanes = append(report.Lanes, audit.HeldLane{Lane: id, Size: state.Head.Size, Fenced: state.Fenced})
+			report.Lanes = append(report.Lanes, wire.HeldLane{Lane: id, Size: state.Head.Size, Fenced: state.Fenced})
 		}
 	}
 	inc.Sign(report)
-	return audit.Marshal(report)
+	return wire.Marshal(report)
 }
 
 // cutForSeal implements Store.CutForSeal. Whenever a reporter's records cannot be fetched, it starts again without that replica.
-func (inc *incarnation) cutForSeal(ctx context.Context, epoch uint64, edges []Edge, usable func(*audit.HeadReport) bool) ([]audit.Head, []audit.HeadReport, error) {
+func (inc *incarnation) cutForSeal(ctx context.Context, epoch uint64, edges []Edge, usable func(*wire.HeadReport) bool) ([]wire.Head, []wire.HeadReport, error) {
 	replaced := map[int]bool{}
 	for {
-		replies, reports, err := inc.gatherReports(ctx, epoch, edges, func(r reply) *audit.HeadReport {
+		replies, reports, err := inc.gatherReports(ctx, epoch, edges, func(r reply) *wire.HeadReport {
 			report := inc.parseReport(r, edges)
 			if report == nil || replaced[r.from] || !usable(report) {
 				return nil
@@ -79,8 +79,8 @@ func (inc *incarnation) cutForSeal(ctx context.Context, epoch uint64, edges []Ed
 
 // gatherReports surveys the replicas, and returns the replies from which accept gives a report, with those reports.
 // They are at least a majority.
-func (inc *incarnation) gatherReports(ctx context.Context, epoch uint64, edges []Edge, accept func(reply) *audit.HeadReport) (replies []reply, reports []audit.HeadReport, _ error) {
-	accepted := map[*pb.Answer]*audit.HeadReport{} // so that each signature is checked only once
+func (inc *incarnation) gatherReports(ctx context.Context, epoch uint64, edges []Edge, accept func(reply) *wire.HeadReport) (replies []reply, reports []wire.HeadReport, _ error) {
+	accepted := map[*pb.Answer]*wire.HeadReport{} // so that each signature is checked only once
 	keep := func(all []reply) int {
 		replies, reports = nil, nil
 		for _, r := range all {
@@ -110,10 +110,10 @@ func (inc *incarnation) gatherReports(ctx context.Context, epoch uint64, edges [
 
 // parseReport returns the report in an answer to a survey, or nil. The report must be signed by the replica that answered,
 // must agree with the rest of the answer, and must have fenced the lanes that it was asked to.
-func (inc *incarnation) parseReport(r reply, edges []Edge) *audit.HeadReport {
-	a, report := inc.accord(), new(audit.HeadReport)
+func (inc *incarnation) parseReport(r reply, edges []Edge) *wire.HeadReport {
+	a, report := inc.accord(), new(wire.HeadReport)
 	states, err := parseStates(r.Lanes)
-	if err != nil || len(states) != len(edges) || audit.Unmarshal(r.Report, report) != nil {
+	if err != nil || len(states) != len(edges) || wire.Unmarshal(r.Report, report) != nil {
 		return nil
 	}
 	for i, e := range edges {
@@ -122,7 +122,7 @@ func (inc *incarnation) parseReport(r reply, edges []Edge) *audit.HeadReport {
 			return nil
 		}
 	}
-	if report.Signer != a.Names(audit.Replica)[r.from] || report.Verify(a) != nil {
+	if report.Signer != a.Names(wire.Replica)[r.from] || report.Verify(a) != nil {
 		return nil
 	}
 	return report
@@ -130,13 +130,13 @@ func (inc *incarnation) parseReport(r reply, edges []Edge) *audit.HeadReport {
 
 // holdAll implements Store.Hold. It looks at this replica's own records first, and then asks each of the others in turn
 // for what is still missing.
-func (inc *incarnation) holdAll(ctx context.Context, heads, previous []audit.Head) error {
-	missing := make([]*audit.Head, len(heads))
+func (inc *incarnation) holdAll(ctx context.Context, heads, previous []wire.Head) error {
+	missing := make([]*wire.Head, len(heads))
 	for i := range heads {
 		missing[i] = &heads[i]
 	}
 	for _, source := range append([]int{inc.me}, inc.others()...) {
-		var still []*audit.Head
+		var still []*wire.Head
 		for i, status := range inc.pullRecords(ctx, source, missing, catchingUp) {
 			if status != pb.HeadStatus_HELD {
 				still = append(still, missing[i])

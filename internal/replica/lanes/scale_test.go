@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/longtest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -36,10 +36,10 @@ func TestALargeStore(t *testing.T) {
 			}
 		})
 	}
-	head := r.cut(0, Edge{Previous: audit.Head{Lane: firstLane}})
+	head := r.cut(0, Edge{Previous: wire.Head{Lane: firstLane}})
 	timed(fmt.Sprint("finding and proving ", samples, " bytes, one by one"), func() {
 		for range samples {
-			_, err := r.stores[0].Find(t.Context(), head, audit.ByByte, rand.Uint64N(head.Counters.Bytes))
+			_, err := r.stores[0].Find(t.Context(), head, wire.ByByte, rand.Uint64N(head.Counters.Bytes))
 			must(t, err)
 		}
 	})

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/test/support/disktest"
@@ -31,7 +31,7 @@ const A, B, C, D, E = 0, 1, 2, 3, 4
 
 func newScript(t *testing.T, replicas int) script {
 	t.Parallel()
-	s := script{cluster: newCluster(nodetest.New(t, nodetest.Counts{audit.Replica: replicas}), 1, t.Fatalf), t: t}
+	s := script{cluster: newCluster(nodetest.New(t, nodetest.Counts{wire.Replica: replicas}), 1, t.Fatalf), t: t}
 	t.Cleanup(s.cluster.stop)
 	s.cluster.logf, s.antiEntropy = t.Logf, false
 	for _, r := range s.cluster.replicas {
@@ -129,7 +129,7 @@ func TestABlobsAckDoesNotOutliveItsDisk(t *testing.T) {
 	s := newScript(t, 5)
 	// A's question to C is held up for longer than it takes B to answer, lose its disk and catch up.
 	r := s.replica(A)
-	r.inc.net = wire{r.process, A, func(from, to int, q *pb.Question, answer func(*pb.Answer)) {
+	r.inc.net = cable{r.process, A, func(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 		s.cluster.in(map[int]time.Duration{C: time.Second}[to], func() { s.serve(from, to, q, answer) })
 	}}
 	s.reach(A, B, C)
@@ -207,7 +207,7 @@ func TestOnePartitionedReplicaDoesNotFindALaneSilent(t *testing.T) {
 	heartbeat()
 	silence := func() (silent time.Duration) {
 		must(t, s.on(C, func(inc *incarnation) error {
-			all, err := inc.silences(context.Background(), []audit.LaneID{s.Lane()})
+			all, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
 			silent = slices.Max(append(all, 0))
 			return err
 		}))
@@ -224,7 +224,7 @@ func TestOnePartitionedReplicaDoesNotFindALaneSilent(t *testing.T) {
 func TestARefusedTapIsNotSilent(t *testing.T) {
 	s := newScript(t, 3)
 	for _, r := range s.cluster.replicas {
-		r.inc.Admit = func(audit.LaneID) error { return errors.New("the seal is overdue") }
+		r.inc.Admit = func(wire.LaneID) error { return errors.New("the seal is overdue") }
 	}
 	s.append(1, A, B, C)
 	s.want(s.Err(s.cluster.now) == lanewriter.ErrNoMajority && s.holds(A) == 0, "the tap should refuse")
@@ -457,7 +457,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	old := s.last()
 	s.append(400, A, B)
 	must(t, s.sealAt(A, false))
-	must(t, s.replica(A).inc.raiseFlags([]audit.Head{old}, prunedTo))
+	must(t, s.replica(A).inc.raiseFlags([]wire.Head{old}, prunedTo))
 	s.wipe(C)
 	s.antiEntropy = true
 	s.wait()
@@ -476,7 +476,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	s.reach(C, A, B)
 
 	must(t, s.sealAt(A, true))
-	must(t, s.replica(A).inc.raiseFlags([]audit.Head{s.last()}, prunedTo))
+	must(t, s.replica(A).inc.raiseFlags([]wire.Head{s.last()}, prunedTo))
 	s.wait()
 	s.wipe(C)
 	s.append(1, A, B, C)
@@ -506,7 +506,7 @@ func TestATapCannotFillMemoryWithMadeUpLanes(t *testing.T) {
 	inc := s.replica(A).inc
 	before := len(inc.lastHeard)
 	for n := range uint64(100) {
-		inc.appendBatch("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
+		inc.appendBatch("tap-0", &pb.Batch{Head: wire.Marshal(&wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 10 + n}})})
 	}
 	s.want(inc.ready() && len(inc.lastHeard) == before, "the replica remembers them")
 }
@@ -518,7 +518,7 @@ func TestOneReplicaCannotKeepADeadTapFromBeingSilent(t *testing.T) {
 			s := newScript(t, replicas)
 			silence := func() (silent time.Duration) {
 				must(t, s.on(B, func(inc *incarnation) error {
-					all, err := inc.silences(context.Background(), []audit.LaneID{s.Lane()})
+					all, err := inc.silences(context.Background(), []wire.LaneID{s.Lane()})
 					silent = slices.Max(append(all, 0))
 					return err
 				}))

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // This file connects the store to the network. service receives other replicas' questions, and taps' batches
@@ -19,8 +19,8 @@ import (
 
 // Access says who may call the service that Register adds.
 var Access = rpc.Access{
-	pb.Lanes_Append_FullMethodName: {audit.Tap},
-	pb.Lanes_Ask_FullMethodName:    {audit.Replica},
+	pb.Lanes_Append_FullMethodName: {wire.Tap},
+	pb.Lanes_Ask_FullMethodName:    {wire.Replica},
 }
 
 // Register adds the service by which taps and other replicas reach the store.
@@ -37,7 +37,7 @@ const maxQuestions = 1024
 
 // Ask answers one question from another replica.
 func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
-	from := slices.Index(s.store.accord().Names(audit.Replica), rpc.Caller(ctx).Name)
+	from := slices.Index(s.store.accord().Names(wire.Replica), rpc.Caller(ctx).Name)
 	if from < 0 || from == s.store.me {
 		return nil, status.Error(codes.PermissionDenied, "only the other replicas may ask")
 	}

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/test/support/disktest"
@@ -49,8 +49,8 @@ func TestSimulationOfOddClustersThatSignReports(t *testing.T) {
 
 func evenKeys(t *testing.T) [2]*nodetest.Cluster {
 	return [2]*nodetest.Cluster{
-		nodetest.New(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}),
-		nodetest.New(t, nodetest.Counts{audit.Replica: 6, audit.Tap: 2}),
+		nodetest.New(t, nodetest.Counts{wire.Replica: 4, wire.Tap: 2}),
+		nodetest.New(t, nodetest.Counts{wire.Replica: 6, wire.Tap: 2}),
 	}
 }
 
@@ -88,8 +88,8 @@ func TestASeedGivesOneSchedule(t *testing.T) {
 
 func simulationKeys(t *testing.T) [2]*nodetest.Cluster {
 	return [2]*nodetest.Cluster{
-		nodetest.New(t, nodetest.Counts{audit.Replica: 3, audit.Tap: 2}),
-		nodetest.New(t, nodetest.Counts{audit.Replica: 5, audit.Tap: 2}),
+		nodetest.New(t, nodetest.Counts{wire.Replica: 3, wire.Tap: 2}),
+		nodetest.New(t, nodetest.Counts{wire.Replica: 5, wire.Tap: 2}),
 	}
 }
 
@@ -186,11 +186,11 @@ func (s *schedule) work(r *replica) {
 	every(5*time.Second, func() {
 		for _, l := range s.lanes {
 			if l.ended {
-				inc.raiseFlags([]audit.Head{l.last()}, closedAt)
+				inc.raiseFlags([]wire.Head{l.last()}, closedAt)
 			}
 			if head := pick(s.world, l.sealed...); !s.idle && s.chance(0.5) {
 				l.pruned = max(l.pruned, head.Size)
-				inc.raiseFlags([]audit.Head{head}, prunedTo)
+				inc.raiseFlags([]wire.Head{head}, prunedTo)
 			}
 		}
 		if through := s.epoch / 2; !s.idle {
@@ -212,7 +212,7 @@ func (s *schedule) read(inc *incarnation, l *simLane) error {
 	}
 	index := s.rand.Uint64N(head.Size)
 	q, want := query{&head, pb.Prove_INDEX, index}, l.history.records[index]
-	if want.Size > 0 && want.Kind == audit.FrameRecord {
+	if want.Size > 0 && want.Kind == wire.FrameRecord {
 		q.by, q.k = pb.Prove_BYTE, want.Totals.Bytes-1
 	} else if want.Size > 0 {
 		q.by, q.k = pb.Prove_EXCHANGE, want.Totals.Exchanges-1

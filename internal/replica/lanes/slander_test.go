@@ -102,7 +102,7 @@ func TestANumberThatWasRegisteredButNeverUsedDoesNotStallALane(t *testing.T) {
 func TestALateAnswerDoesNotUndoARegistration(t *testing.T) {
 	s := newScript(t, 3)
 	r := s.replica(C)
-	r.inc.net = wire{r.process, C, func(from, to int, q *pb.Question, answer func(*pb.Answer)) {
+	r.inc.net = cable{r.process, C, func(from, to int, q *pb.Question, answer func(*pb.Answer)) {
 		s.serve(from, to, q, func(a *pb.Answer) { s.cluster.in(time.Second, func() { answer(a) }) })
 	}}
 	s.cluster.in(100*time.Millisecond, func() { s.wipe(B) })

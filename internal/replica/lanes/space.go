@@ -3,7 +3,7 @@ package lanes
 import (
 	"errors"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // A replica must write in order to free space. An epoch's openings are deleted when the epoch is archived, and its
@@ -84,7 +84,7 @@ func (inc *incarnation) copyPriority() priority {
 }
 
 // ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.
-func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
+func (s *Store) ListBlobs(epoch uint64) []wire.Hash {
 	if inc := s.current.Load(); inc != nil {
 		return inc.blobs.List(epoch)
 	}
@@ -93,7 +93,7 @@ func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
 
 // FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up. The
 // caller must know that nobody will ever need them. This incarnation does not copy them from other replicas again.
-func (s *Store) FreeBlobs(epoch uint64, hashes []audit.Hash) error {
+func (s *Store) FreeBlobs(epoch uint64, hashes []wire.Hash) error {
 	if inc := s.current.Load(); inc != nil {
 		return inc.blobs.Free(epoch, hashes)
 	}

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
@@ -47,14 +47,14 @@ const Permanent = blob.Permanent
 type Hooks struct {
 	// Admit says whether a lane may take a batch. It returns nil if so, ErrFenced if the lane never will again,
 	// and any other error to make the tap retry. A tap that is made to retry does not count as silent.
-	Admit func(audit.LaneID) error
+	Admit func(wire.LaneID) error
 	// Fork is given verified proof that a lane has two histories. It may be called many times for one lane.
 	// This replica has already fenced the lane.
-	Fork func(*audit.Fork)
+	Fork func(*wire.Fork)
 	// Report returns this replica's report for an epoch, with no lanes or signature yet, or nil if that epoch
 	// is not the open one. Unlike the other hooks, it may wait a moment. Sign signs the finished report.
-	Report func(ctx context.Context, epoch uint64) *audit.HeadReport
-	Sign   func(audit.Statement)
+	Report func(ctx context.Context, epoch uint64) *wire.HeadReport
+	Sign   func(wire.Statement)
 	// Proved returns what this replica has verified to be closed or expired. It gives up no records or blobs
 	// beyond that on another replica's word. If the hook is nil, other replicas are believed.
 	Proved func() *Proved
@@ -62,9 +62,9 @@ type Hooks struct {
 	// whatever it is asked to. Claimed reports whether the tap has signed its claim to a lane. SilenceLimit is how long a tap
 	// may go unheard. TapLied reports whether the tap is proved to have forked a lane or to have signed a release that
 	// the lane lacks. It is given the asker's evidence, unverified, or nil. It may wait for other replicas.
-	Claimed      func(audit.LaneID) bool
+	Claimed      func(wire.LaneID) bool
 	SilenceLimit func() time.Duration
-	TapLied      func(ctx context.Context, id audit.LaneID, shown *audit.Release) bool
+	TapLied      func(ctx context.Context, id wire.LaneID, shown *wire.Release) bool
 
 	// Facts is the replica's other store, which catches up and resumes together with this one.
 	Facts Companion
@@ -78,7 +78,7 @@ type Companion interface {
 	// IsWhole reports false if the store was found missing or damaged, and has not been marked since.
 	IsWhole() bool
 	// Digest returns a hash of the store as it was when it was opened or, once it has been closed, as it is.
-	Digest() audit.Hash
+	Digest() wire.Hash
 }
 
 // folder is where in its data folder a replica keeps its lanes and blobs.
@@ -110,7 +110,7 @@ type Store struct {
 
 // NewStore returns a store that does nothing until it is run.
 func NewStore(self *node.Self, hooks Hooks) *Store {
-	names := self.Accord().Names(audit.Replica)
+	names := self.Accord().Names(wire.Replica)
 	s := &Store{self: self, environment: environment{
 		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
 		accord: self.Accord, disk: nodedisk.Of(self, folder), log: self.Log, behind: make(chan struct{}, 1),
@@ -158,7 +158,7 @@ func (s *Store) HasRoom(epoch uint64) error {
 //
 // Cut fails with ErrFenced if one of the lanes is already closed, which means that the caller has missed a seal.
 // It fails with ErrNoMajority if too few replicas see a reason for a fence. The other lanes may then be fenced already.
-func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
+func (s *Store) Cut(ctx context.Context, edges []Edge) ([]wire.Head, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 
 // CutForSeal is like [Store.Cut], but also returns the signed reports that call for those heads, of which there are at
 // least a majority. It leaves out any report that usable refuses, or whose records cannot be fetched.
-func (s *Store) CutForSeal(ctx context.Context, epoch uint64, edges []Edge, usable func(*audit.HeadReport) bool) ([]audit.Head, []audit.HeadReport, error) {
+func (s *Store) CutForSeal(ctx context.Context, epoch uint64, edges []Edge, usable func(*wire.HeadReport) bool) ([]wire.Head, []wire.HeadReport, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return nil, nil, err
@@ -178,7 +178,7 @@ func (s *Store) CutForSeal(ctx context.Context, epoch uint64, edges []Edge, usab
 
 // Hold returns nil once this replica has synced every record under each of the heads, which it copies from the others if
 // need be. It fails if heads[i] does not extend previous[i].
-func (s *Store) Hold(ctx context.Context, heads, previous []audit.Head) error {
+func (s *Store) Hold(ctx context.Context, heads, previous []wire.Head) error {
 	inc, err := s.ready()
 	if err != nil {
 		return err
@@ -189,7 +189,7 @@ func (s *Store) Hold(ctx context.Context, heads, previous []audit.Head) error {
 // Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer,
 // or the second shortest if there are four or six replicas.
 // A replica starts to measure when it is first asked about a lane, and counts only the time in which it is running and ready.
-func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
+func (s *Store) Silence(ctx context.Context, lanes []wire.LaneID) ([]time.Duration, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -198,7 +198,7 @@ func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Durat
 }
 
 // Size returns how many records of a lane this replica holds, under a head that its tap signed.
-func (s *Store) Size(id audit.LaneID) (uint64, error) {
+func (s *Store) Size(id wire.LaneID) (uint64, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return 0, err
@@ -209,10 +209,10 @@ func (s *Store) Size(id audit.LaneID) (uint64, error) {
 
 // FencedHead returns this replica's head of a lane, if it has fenced the lane on grounds that it checked for itself.
 // Other replicas may hold a higher head.
-func (s *Store) FencedHead(id audit.LaneID) (audit.Head, bool) {
+func (s *Store) FencedHead(id wire.LaneID) (wire.Head, bool) {
 	inc, err := s.ready()
 	if err != nil || !inc.checksGrounds() {
-		return audit.Head{}, false
+		return wire.Head{}, false
 	}
 	state, _ := inc.logStore.Lane(id)
 	return state.Head, state.Fenced && state.End == nil
@@ -221,7 +221,7 @@ func (s *Store) FencedHead(id audit.LaneID) (audit.Head, bool) {
 // Close ends each lane at the head where a seal closed it. It does not close the store. Records beyond that head are
 // never served again. Like Prune and DropBlobs, it acts on this replica alone and may be repeated. The other replicas
 // learn of the change when they next compare their state with this one's (antientropy.go).
-func (s *Store) Close(heads ...audit.Head) error {
+func (s *Store) Close(heads ...wire.Head) error {
 	inc, err := s.ready()
 	if err != nil {
 		return err
@@ -231,7 +231,7 @@ func (s *Store) Close(heads ...audit.Head) error {
 
 // Prune lets the records under each of the given sealed heads expire. A lane that is closed and wholly
 // pruned is forgotten, once the same tap's earlier lanes have been.
-func (s *Store) Prune(heads ...audit.Head) error {
+func (s *Store) Prune(heads ...wire.Head) error {
 	inc, err := s.ready()
 	if err != nil {
 		return err
@@ -239,33 +239,33 @@ func (s *Store) Prune(heads ...audit.Head) error {
 	return inc.raiseFlags(heads, prunedTo)
 }
 
-func closedAt(h *audit.Head) logstore.Flags { return logstore.Flags{End: h} }
-func prunedTo(h *audit.Head) logstore.Flags { return logstore.Flags{Pruned: h.Size} }
+func closedAt(h *wire.Head) logstore.Flags { return logstore.Flags{End: h} }
+func prunedTo(h *wire.Head) logstore.Flags { return logstore.Flags{Pruned: h.Size} }
 
 // Record returns the record at an index, with its proof of inclusion under head. If this replica lags or
 // is damaged, it fetches the record from another. It returns ErrPruned if the record has expired.
-func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (audit.Proof, error) {
+func (s *Store) Record(ctx context.Context, head wire.Head, index uint64) (wire.Proof, error) {
 	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
 }
 
 // Find is like Record, but looks for the record in which a sample falls. Depending on by, that is the record of the
 // lane's k-th exchange that had output, of its k-th byte of output, or of its k-th microsecond of credit, counted from 0.
-func (s *Store) Find(ctx context.Context, head audit.Head, by audit.Basis, k uint64) (audit.Proof, error) {
-	queries := [...]pb.Prove_By{audit.ByRequest: pb.Prove_EXCHANGE, audit.ByByte: pb.Prove_BYTE, audit.ByCredit: pb.Prove_CREDIT}
+func (s *Store) Find(ctx context.Context, head wire.Head, by wire.Basis, k uint64) (wire.Proof, error) {
+	queries := [...]pb.Prove_By{wire.ByRequest: pb.Prove_EXCHANGE, wire.ByByte: pb.Prove_BYTE, wire.ByCredit: pb.Prove_CREDIT}
 	return s.prove(ctx, query{&head, queries[by], k})
 }
 
-func (s *Store) prove(ctx context.Context, q query) (audit.Proof, error) {
+func (s *Store) prove(ctx context.Context, q query) (wire.Proof, error) {
 	inc, err := s.ready()
 	if err != nil {
-		return audit.Proof{}, err
+		return wire.Proof{}, err
 	}
 	return inc.prove(ctx, q)
 }
 
 // PutBlobs stores blobs of an epoch on a majority, and returns their SHA-256 hashes.
 // The caller must not change the blobs afterwards, since the slowest replicas may still be receiving them.
-func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]audit.Hash, error) {
+func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]wire.Hash, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -273,7 +273,7 @@ func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]
 	if err := inc.putBlobs(ctx, epoch, blobs); err != nil {
 		return nil, err
 	}
-	hashes := make([]audit.Hash, len(blobs))
+	hashes := make([]wire.Hash, len(blobs))
 	for i, data := range blobs {
 		hashes[i] = sha256.Sum256(data)
 	}
@@ -289,7 +289,7 @@ func (s *Store) Writable(ctx context.Context, epoch uint64) error {
 
 // Blob returns a blob from any replica that has it. It fails with ErrDropped if the epoch's blobs have been
 // deleted, with ErrNoBlob if no replica has the blob, and with ErrNoMajority if one that might have it is silent.
-func (s *Store) Blob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+func (s *Store) Blob(ctx context.Context, epoch uint64, hash wire.Hash) ([]byte, error) {
 	inc, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -299,7 +299,7 @@ func (s *Store) Blob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte
 
 // PermanentBlob is like Blob for the epoch [Permanent], but works while this replica is catching up. A blob is
 // checked against its hash, so no answer can be out of date.
-func (s *Store) PermanentBlob(ctx context.Context, hash audit.Hash) ([]byte, error) {
+func (s *Store) PermanentBlob(ctx context.Context, hash wire.Hash) ([]byte, error) {
 	inc := s.current.Load()
 	if inc == nil {
 		return nil, ErrCatchingUp
@@ -308,7 +308,7 @@ func (s *Store) PermanentBlob(ctx context.Context, hash audit.Hash) ([]byte, err
 }
 
 // BlobSize returns the size of a blob without reading it, or 0 if this replica has no copy of its own.
-func (s *Store) BlobSize(epoch uint64, hash audit.Hash) int {
+func (s *Store) BlobSize(epoch uint64, hash wire.Hash) int {
 	inc, err := s.ready()
 	if err != nil {
 		return 0
@@ -335,7 +335,7 @@ type Report struct {
 
 // Check rehashes all the records and blobs in the data folder of a replica that is not running. It changes
 // nothing. Once the replica runs again, it repairs whatever Check finds by copying from the others.
-func Check(dir string, a *audit.Accord) (Report, error) {
+func Check(dir string, a *wire.Accord) (Report, error) {
 	files := disk.Folder(filepath.Join(dir, folder))
 	bytes, inBlobs, err := blob.Check(files)
 	if err != nil {

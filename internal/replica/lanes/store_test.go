@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -38,10 +38,10 @@ type rig struct {
 func newRig(t *testing.T, replicas int, hooks Hooks) *rig { return newRigOn(t, true, replicas, hooks) }
 
 func newRigOn(t *testing.T, realFolders bool, replicas int, hooks Hooks) *rig {
-	r := &rig{Cluster: nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}), t: t, hooks: hooks}
+	r := &rig{Cluster: nodetest.New(t, nodetest.Counts{wire.Replica: replicas, wire.Tap: 2}), t: t, hooks: hooks}
 	r.RealFolders = realFolders
 	r.stores, r.stops = make([]*Store, replicas), make([]func(), replicas)
-	for i, name := range r.Accord.Names(audit.Replica) {
+	for i, name := range r.Accord.Names(wire.Replica) {
 		must(t, Create(r.Self(name)))
 		r.start(i)
 	}
@@ -80,14 +80,14 @@ func must(t testing.TB, err error) {
 // A history generates the records of a lane, alternating between frames and exchanges. Histories with different salts differ.
 type history struct {
 	salt     uint64
-	records  []audit.Record
-	counters audit.Counters
+	records  []wire.Record
+	counters wire.Counters
 }
 
-func (h *history) more(n int) ([]audit.Record, audit.Counters) {
+func (h *history) more(n int) ([]wire.Record, wire.Counters) {
 	for range n {
 		i := uint64(len(h.records))
-		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Number: i, Size: uint32(i % 7)}
+		r := wire.Record{Kind: wire.FrameRecord + wire.RecordKind(i%2), Number: i, Size: uint32(i % 7)}
 		r.Digest = sha256.Sum256(binary.BigEndian.AppendUint64(nil, i^h.salt<<40))
 		r.Totals = h.counters.Totals.After(&r)
 		h.records, h.counters.Totals = append(h.records, r), r.Totals
@@ -102,9 +102,9 @@ func commit(t *testing.T, w *lanewriter.Writer, h *history, n int) {
 	nodetest.Eventually(t, "the records commit", func() bool { return w.Wait(t.Context(), size) == nil })
 }
 
-func (r *rig) cut(replica int, e Edge) audit.Head {
+func (r *rig) cut(replica int, e Edge) wire.Head {
 	r.t.Helper()
-	var heads []audit.Head
+	var heads []wire.Head
 	nodetest.Eventually(r.t, "a cut succeeds", func() bool {
 		heads, _ = r.stores[replica].Cut(r.t.Context(), []Edge{e})
 		return heads != nil
@@ -112,7 +112,7 @@ func (r *rig) cut(replica int, e Edge) audit.Head {
 	return heads[0]
 }
 
-var firstLane = audit.LaneID{Tap: "tap-0", Number: 1}
+var firstLane = wire.LaneID{Tap: "tap-0", Number: 1}
 
 func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
@@ -121,7 +121,7 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 		for _, n := range []int{1, 2, 300, 40000, 5} {
 			commit(t, w, h, n)
 		}
-		head := r.cut(1, Edge{Previous: audit.Head{Lane: firstLane}})
+		head := r.cut(1, Edge{Previous: wire.Head{Lane: firstLane}})
 		must(t, head.Verify(r.Accord))
 		if head.Size != uint64(len(h.records)) || head.Counters != h.counters {
 			t.Fatalf("the cut is at %d of %d records", head.Size, len(h.records))
@@ -129,16 +129,16 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 		for i := 0; i < len(h.records); i += 997 {
 			want, s := h.records[i], r.stores[i%3]
 			p, err := s.Record(t.Context(), head, uint64(i))
-			if want.Size > 0 && want.Kind == audit.FrameRecord {
-				p, err = s.Find(t.Context(), head, audit.ByByte, want.Totals.Bytes-uint64(want.Size))
+			if want.Size > 0 && want.Kind == wire.FrameRecord {
+				p, err = s.Find(t.Context(), head, wire.ByByte, want.Totals.Bytes-uint64(want.Size))
 			} else if want.Size > 0 {
-				p, err = s.Find(t.Context(), head, audit.ByRequest, want.Totals.Exchanges-1)
+				p, err = s.Find(t.Context(), head, wire.ByRequest, want.Totals.Exchanges-1)
 			}
 			must(t, err)
 			if p.Index != uint64(i) || p.Record != want {
 				t.Fatalf("asked for record %d, and got %d", i, p.Index)
 			}
-			must(t, audit.CheckPath(audit.LeafHash(want.Append(nil)), p.Index, head.Size, p.Path, head.Root))
+			must(t, wire.CheckPath(wire.LeafHash(want.Append(nil)), p.Index, head.Size, p.Path, head.Root))
 		}
 	})
 }
@@ -209,7 +209,7 @@ func TestAFenceStopsTheWriter(t *testing.T) {
 		r, h := newRig(t, 5, Hooks{}), new(history)
 		w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 		commit(t, w, h, 7)
-		head := r.cut(4, Edge{Previous: audit.Head{Lane: firstLane}, Fence: true})
+		head := r.cut(4, Edge{Previous: wire.Head{Lane: firstLane}, Fence: true})
 		w.Append(h.more(1))
 		nodetest.Eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == lanewriter.ErrFenced })
 		if _, committed := w.Sizes(); head.Size != 7 || committed != 7 {
@@ -235,7 +235,7 @@ func TestThousandsOfBlobs(t *testing.T) {
 
 		r.start(2)
 		r.ready()
-		if _, err := r.stores[2].Blob(t.Context(), 7, audit.Hash{1}); !errors.Is(err, ErrNoBlob) && !errors.Is(err, ErrNoMajority) {
+		if _, err := r.stores[2].Blob(t.Context(), 7, wire.Hash{1}); !errors.Is(err, ErrNoBlob) && !errors.Is(err, ErrNoMajority) {
 			t.Fatalf("a blob that was never put gives %v", err)
 		}
 		must(t, r.stores[0].DropBlobs(6))
@@ -268,7 +268,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 			return s.Next(0, 0)
 		}
 		h.more(3)
-		miscount := func(change func([]audit.Record, *audit.Counters)) func(*pb.Batch) {
+		miscount := func(change func([]wire.Record, *wire.Counters)) func(*pb.Batch) {
 			records, counters := new(history).more(3)
 			change(records, &counters)
 			s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
@@ -292,10 +292,10 @@ func TestBadBatchesAreRejected(t *testing.T) {
 			"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
 			"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},
 			"too many records": {"tap-0", func(b *pb.Batch) { b.From = 1 }, codes.InvalidArgument},
-			"false counters":   {"tap-0", miscount(func(_ []audit.Record, t *audit.Counters) { t.Bytes++ }), codes.InvalidArgument},
-			"false totals":     {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
-			"an unknown kind":  {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Kind = 99 }), codes.InvalidArgument},
-			"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:audit.RecordSize] }, codes.OK},
+			"false counters":   {"tap-0", miscount(func(_ []wire.Record, t *wire.Counters) { t.Bytes++ }), codes.InvalidArgument},
+			"false totals":     {"tap-0", miscount(func(r []wire.Record, _ *wire.Counters) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
+			"an unknown kind":  {"tap-0", miscount(func(r []wire.Record, _ *wire.Counters) { r[0].Kind = 99 }), codes.InvalidArgument},
+			"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:wire.RecordSize] }, codes.OK},
 			"a changed record": {"tap-0", func(b *pb.Batch) { b.Records[40] ^= 1 }, codes.OK},
 		} {
 			batch := good()

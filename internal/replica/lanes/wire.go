@@ -1,8 +1,8 @@
 package lanes
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/lanepb"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
@@ -10,30 +10,30 @@ import (
 // The functions named wire... make a message, and those named parse... read one.
 
 // parseHead decodes a head, without verifying its signature.
-func parseHead(data []byte) (*audit.Head, error) {
-	head := new(audit.Head)
-	return head, audit.Unmarshal(data, head)
+func parseHead(data []byte) (*wire.Head, error) {
+	head := new(wire.Head)
+	return head, wire.Unmarshal(data, head)
 }
 
 // parseRelease decodes a release, without verifying its signature. It returns nil if data is not one.
-func parseRelease(data []byte) *audit.Release {
-	release := new(audit.Release)
-	if audit.Unmarshal(data, release) != nil {
+func parseRelease(data []byte) *wire.Release {
+	release := new(wire.Release)
+	if wire.Unmarshal(data, release) != nil {
 		return nil
 	}
 	return release
 }
 
-func wireID(id audit.LaneID) *pb.LaneID { return &pb.LaneID{Tap: id.Tap, Number: id.Number} }
+func wireID(id wire.LaneID) *pb.LaneID { return &pb.LaneID{Tap: id.Tap, Number: id.Number} }
 
-func parseID(id *pb.LaneID) audit.LaneID {
-	return audit.LaneID{Tap: id.GetTap(), Number: id.GetNumber()}
+func parseID(id *pb.LaneID) wire.LaneID {
+	return wire.LaneID{Tap: id.GetTap(), Number: id.GetNumber()}
 }
 
 func wireState(s logstore.State) *pb.Lane {
-	l := &pb.Lane{Head: audit.Marshal(&s.Head), Fenced: s.Fenced, Pruned: s.Pruned}
+	l := &pb.Lane{Head: wire.Marshal(&s.Head), Fenced: s.Fenced, Pruned: s.Pruned}
 	if s.End != nil {
-		l.End = audit.Marshal(s.End)
+		l.End = wire.Marshal(s.End)
 	}
 	return l
 }
@@ -43,7 +43,7 @@ func parseStates(lanes []*pb.Lane) ([]logstore.State, error) {
 	for i, l := range lanes {
 		s := &states[i]
 		s.Fenced, s.Pruned = l.Fenced, l.Pruned
-		err := audit.Unmarshal(l.Head, &s.Head)
+		err := wire.Unmarshal(l.Head, &s.Head)
 		if err == nil && len(l.End) > 0 {
 			s.End, err = parseHead(l.End)
 		}
@@ -63,7 +63,7 @@ func parseRange(p *pb.RecordRange) logstore.RecordRange {
 }
 
 // joinHashes encodes a list of hashes as their concatenation.
-func joinHashes(hashes []audit.Hash) (data []byte) {
+func joinHashes(hashes []wire.Hash) (data []byte) {
 	for _, hash := range hashes {
 		data = append(data, hash[:]...)
 	}
@@ -71,9 +71,9 @@ func joinHashes(hashes []audit.Hash) (data []byte) {
 }
 
 // splitHashes is the inverse of joinHashes. It ignores a partial hash at the end.
-func splitHashes(data []byte) (hashes []audit.Hash) {
-	for ; len(data) >= len(audit.Hash{}); data = data[len(audit.Hash{}):] {
-		hashes = append(hashes, audit.Hash(data))
+func splitHashes(data []byte) (hashes []wire.Hash) {
+	for ; len(data) >= len(wire.Hash{}); data = data[len(wire.Hash{}):] {
+		hashes = append(hashes, wire.Hash(data))
 	}
 	return hashes
 }

@@ -190,14 +190,14 @@ func (p *process) kill() {
 	p.tasks = nil
 }
 
-// A wire is the network as one replica's process sees it. It loses, delays, reorders and duplicates messages.
-type wire struct {
+// A cable is the network as one replica's process sees it. It loses, delays, reorders and duplicates messages.
+type cable struct {
 	*process
 	from  int
 	serve func(from, to int, q *pb.Question, answer func(*pb.Answer)) // a nil answer is an error
 }
 
-func (w wire) ask(_ context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
+func (w cable) ask(_ context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
 	return func(yield func(reply) bool) {
 		t, parked, late := w.current, false, false
 		var inbox []reply

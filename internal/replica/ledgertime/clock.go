@@ -5,16 +5,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/proto/tickpb"
 )
 
 // Access lets only replicas call a clock.
-var Access = rpc.Access{tickpb.Clock_Tell_FullMethodName: {audit.Replica}}
+var Access = rpc.Access{tickpb.Clock_Tell_FullMethodName: {wire.Replica}}
 
 // A Clock is one replica's ledger time. Its methods may be called from any goroutine, even before Run.
 type Clock struct {
@@ -34,7 +34,7 @@ type Clock struct {
 func New(self *node.Self, fit func() error) *Clock {
 	return &Clock{
 		self: self, fit: fit, started: time.Now(), heard: make(chan struct{}, 1),
-		counter: counter{replicas: len(self.Accord().Names(audit.Replica)), told: map[string]uint64{}}, changed: make(chan struct{}),
+		counter: counter{replicas: len(self.Accord().Names(wire.Replica)), told: map[string]uint64{}}, changed: make(chan struct{}),
 	}
 }
 
@@ -87,7 +87,7 @@ func (c *Clock) hear(replica string, count uint64) {
 func (c *Clock) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, name := range c.self.Accord().Names(audit.Replica) {
+	for _, name := range c.self.Accord().Names(wire.Replica) {
 		wg.Go(func() { c.keepTelling(ctx, name) })
 	}
 	f := &file{disk: nodedisk.Of(c.self), accord: c.self.Accord().ID()}

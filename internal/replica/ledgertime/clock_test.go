@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -17,7 +17,7 @@ import (
 
 func TestTimeRunsOnlyWhileAMajorityIsFit(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		cluster := nodetest.New(t, nodetest.Counts{audit.Replica: 4})
+		cluster := nodetest.New(t, nodetest.Counts{wire.Replica: 4})
 		var clocks [4]*Clock
 		var stops [4]func()
 		var unfit [4]atomic.Bool
@@ -83,7 +83,7 @@ func TestAStoredCountSurvivesEveryWriteFailure(t *testing.T) {
 		if count, err := (&file{disk: d}).load(); err != nil || count < stored {
 			return fmt.Errorf("stored %d, and loaded %d: %v", stored, count, err)
 		}
-		if count, _ := (&file{disk: d, accord: audit.Hash{1}}).load(); count != 0 {
+		if count, _ := (&file{disk: d, accord: wire.Hash{1}}).load(); count != 0 {
 			return fmt.Errorf("another accord loaded %d", count)
 		}
 		return nil

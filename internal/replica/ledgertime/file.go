@@ -3,7 +3,7 @@ package ledgertime
 import (
 	"encoding/binary"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -18,7 +18,7 @@ const (
 
 type file struct {
 	disk   disk.Disk
-	accord audit.Hash
+	accord wire.Hash
 
 	loaded bool
 	count  uint64    // the highest that was read

@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -47,9 +47,9 @@ type host struct {
 }
 
 func newCluster(t testing.TB, n int) *cluster {
-	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{audit.Replica: n})}
+	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{wire.Replica: n})}
 	c.nodes.RealFolders = true
-	for _, name := range c.nodes.Accord.Names(audit.Replica) {
+	for _, name := range c.nodes.Accord.Names(wire.Replica) {
 		h := &host{name: name, dir: c.nodes.Self(name).Dir, fakeClock: sim.NetworkOf(t) != nil}
 		c.restore(h, genesis.encode())
 		c.hosts = append(c.hosts, h)

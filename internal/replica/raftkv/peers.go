@@ -11,8 +11,8 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
@@ -73,7 +73,7 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 		return nil, errors.New("not a message between peers")
 	}
 	for _, e := range msg.Entries {
-		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*audit.MaxPageBytes {
+		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*evidence.MaxPageBytes {
 			return nil, errors.New("not a command")
 		}
 	}

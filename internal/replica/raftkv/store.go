@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
@@ -36,7 +36,7 @@ var errNoLeader = fmt.Errorf("%w: no leader", ErrUnavailable)
 
 // Access lets only replicas call a store. Peers know each other by name alone, so an
 // amendment can change a replica's key or host without Raft noticing.
-var Access = rpc.Access{raftkvpb.Peer_State_FullMethodName: {audit.Replica}, raftkvpb.Peer_Step_FullMethodName: {audit.Replica}}
+var Access = rpc.Access{raftkvpb.Peer_State_FullMethodName: {wire.Replica}, raftkvpb.Peer_Step_FullMethodName: {wire.Replica}}
 
 // A Store is one replica's copy of the map. Its methods may be called from any goroutine, once Open has returned.
 // Only Run's goroutine touches Raft and the file.
@@ -49,7 +49,7 @@ type Store struct {
 
 	state   atomic.Pointer[published] // no message leaves before the promises that it makes are durable, and here
 	status  atomic.Pointer[status]
-	digest  atomic.Pointer[audit.Hash]
+	digest  atomic.Pointer[wire.Hash]
 	resumes atomic.Bool // the file was final, and nothing has yet cast doubt on that
 	voting  atomic.Bool // the guard has been passed
 
@@ -80,7 +80,7 @@ type proposal struct {
 // New returns a store that does nothing until it is opened, registered and run.
 func New(self *node.Self) *Store {
 	s := &Store{
-		self: self, disk: nodedisk.Of(self), names: slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))), runID: rand.Uint64(),
+		self: self, disk: nodedisk.Of(self), names: slices.Sorted(slices.Values(self.Accord().Names(wire.Replica))), runID: rand.Uint64(),
 		proposals: make(chan *proposal, 256), inbox: make(chan *raftpb.Message, 256),
 	}
 	s.id = s.idOf(self.Name)
@@ -107,7 +107,7 @@ func (s *Store) Open() error {
 	s.resumes.Store(loaded.final)
 	loaded.final = false
 	s.publish(loaded)
-	s.digest.Store(new(audit.Hash(sha256.Sum256(data))))
+	s.digest.Store(new(wire.Hash(sha256.Sum256(data))))
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (s *Store) Close() error {
 	last := s.state.Load().state
 	last.final = s.voting.Load() || s.resumes.Load()
 	data := last.encode()
-	s.digest.Store(new(audit.Hash(sha256.Sum256(data))))
+	s.digest.Store(new(wire.Hash(sha256.Sum256(data))))
 	return s.write(data)
 }
 
@@ -128,7 +128,7 @@ func (s *Store) write(data []byte) error {
 }
 
 // Digest returns the hash of the file as Open found it, or as Close left it.
-func (s *Store) Digest() audit.Hash { return *s.digest.Load() }
+func (s *Store) Digest() wire.Hash { return *s.digest.Load() }
 
 // Register adds the service that peers call on each other. The service must be
 // running while Run waits at the guard, since the peers may be waiting there too.

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
@@ -109,7 +109,7 @@ func TestALaggingPeerCatchesUpFromASnapshotAndWhatIsSpentTakesNoRoom(t *testing.
 		c.create(leader, "kept", "v")
 		for i := range 2 * keptEntries {
 			spent := func(key string, _ []byte) bool { return key != "kept" }
-			c.must(leader.store.Load().Create(t.Context(), fmt.Sprint(i), make([]byte, audit.MaxSeal+1000), spent))
+			c.must(leader.store.Load().Create(t.Context(), fmt.Sprint(i), make([]byte, wire.MaxSeal+1000), spent))
 		}
 		c.heal()
 		c.expect("kept", "v", followers[0])

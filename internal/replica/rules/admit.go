@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file decides on the facts that other roles send to every replica: a tap's claim to a new lane, a checker's votes,
@@ -21,9 +22,9 @@ const (
 
 	// Only a seal closes a lane, and a seal lists every open lane. Too many would stop all sealing
 	// for good. So the taps have equal shares of reservedLanes, and a tap may go beyond its share only while fewer than
-	// commonLanes are open. The seal comes early before that, at [audit.CrowdedLanes].
+	// commonLanes are open. The seal comes early before that, at [wire.CrowdedLanes].
 	reservedLanes = 400
-	commonLanes   = audit.CrowdedLanes + 128
+	commonLanes   = wire.CrowdedLanes + 128
 
 	// Beyond its share, which is at most largestShare, a tap may open one lane in each laneInterval. That bounds the
 	// gaps and the early seals that it can cause.
@@ -33,40 +34,40 @@ const (
 
 // Admit decides on an encoded fact from the named node, and returns it verified. Whoever saves it must then call
 // [State.CheckRivals]. The error is [ErrNotYet], [ErrFrozen], [ErrConflict], or the reason for rejecting the fact.
-func (s State) Admit(caller string, data []byte) (audit.Fact, error) {
-	if len(data) > audit.MaxPageBytes {
+func (s State) Admit(caller string, data []byte) (wire.Fact, error) {
+	if len(data) > evidence.MaxPageBytes {
 		return nil, errors.New("the fact is too large")
 	}
-	f, err := audit.ParseFact(data)
+	f, err := evidence.ParseFact(data)
 	if err != nil {
 		return nil, err
 	}
 	var signer string
 	switch f := f.(type) {
-	case *audit.LaneClaim:
+	case *wire.LaneClaim:
 		signer, err = f.Signer, s.admitLane(f)
-	case *audit.Vote:
+	case *evidence.Vote:
 		signer, err = f.Signer, s.CheckUnderReview(f.Epoch)
-	case *audit.Attestation:
+	case *wire.Attestation:
 		signer = f.Signer
-	case *audit.Probe:
+	case *evidence.Probe:
 		signer = f.Signer
 		if f.Lane.Number > s.LatestLane(f.Lane.Tap) {
 			err = fmt.Errorf("%w: lane %s was never opened", ErrNotYet, f.Lane)
 		}
-	case *audit.ProbeReport:
+	case *evidence.ProbeReport:
 		signer = f.Signer
 		if f.Epoch > s.LastSealed()+1 {
 			err = fmt.Errorf("%w: epoch %d has not begun", ErrNotYet, f.Epoch)
 		} else if !s.HasSaved(f.Key()) && probeReports.under(signer).under(padded(f.Epoch)).count(s) >= maxProbeReports {
 			err = fmt.Errorf("%s already has %d probe reports for epoch %d", signer, maxProbeReports, f.Epoch)
 		}
-	case *audit.Note:
+	case *evidence.Note:
 		signer = f.Signer
-		if !s.HasSaved(f.Key()) && notes.count(s) >= audit.MaxNotes {
-			err = fmt.Errorf("this replica holds %d notes, which is the limit", audit.MaxNotes)
+		if !s.HasSaved(f.Key()) && notes.count(s) >= evidence.MaxNotes {
+			err = fmt.Errorf("this replica holds %d notes, which is the limit", evidence.MaxNotes)
 		}
-	case *audit.Incident, *audit.Exhibit: // A reader passes on what it is about to show.
+	case *evidence.Incident, *evidence.Exhibit: // A reader passes on what it is about to show.
 		signer = caller
 	default:
 		// Refuse these before verifying them: they can hold any number of signatures, which would be costly to check.
@@ -90,16 +91,16 @@ func (s State) Admit(caller string, data []byte) (audit.Fact, error) {
 // CheckRivals returns [ErrConflict] if the store has another claim to the same lane, another vote by the same checker on the
 // same challenge, or an attestation that replaces f. A tap writes to a lane only once a majority has twice found no rival, so
 // two processes never share one.
-func (s State) CheckRivals(f audit.Fact) error {
+func (s State) CheckRivals(f wire.Fact) error {
 	var rival bool
 	switch f := f.(type) {
-	case *audit.LaneClaim:
+	case *wire.LaneClaim:
 		rival = s.keyFor(f) != f.Key() || rivalClaims.at(f.Lane).exists(s)
-	case *audit.Vote:
+	case *evidence.Vote:
 		for v := range votesLike(f).values(s) {
 			rival = rival || v.Reason != f.Reason
 		}
-	case *audit.Attestation:
+	case *wire.Attestation:
 		held := keyOf(f).get(s)
 		rival = held != nil && held.Replaces(f)
 	}
@@ -110,7 +111,7 @@ func (s State) CheckRivals(f audit.Fact) error {
 }
 
 // admitLane limits how fast a tap claims new lanes.
-func (s State) admitLane(claim *audit.LaneClaim) error {
+func (s State) admitLane(claim *wire.LaneClaim) error {
 	tap := claim.Lane.Tap
 	if claim.Lane.Number <= s.LatestLane(tap) {
 		return nil
@@ -119,8 +120,8 @@ func (s State) admitLane(claim *audit.LaneClaim) error {
 		return fmt.Errorf("an amendment has retired %s", tap)
 	}
 	open := s.OpenLanes()
-	all, own := len(open), len(slices.DeleteFunc(open, func(id audit.LaneID) bool { return id.Tap != tap }))
-	switch share := min(max(2, reservedLanes/len(s.Accord.Names(audit.Tap))), largestShare); {
+	all, own := len(open), len(slices.DeleteFunc(open, func(id wire.LaneID) bool { return id.Tap != tap }))
+	switch share := min(max(2, reservedLanes/len(s.Accord.Names(wire.Tap))), largestShare); {
 	case own < share:
 	case all >= commonLanes:
 		return fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, own)

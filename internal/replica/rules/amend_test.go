@@ -4,7 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -12,10 +13,10 @@ import (
 )
 
 // withdrawal returns an amendment, signed by both parties, that replaces every model. It also returns the accord with it.
-func withdrawal(w *rulestest.World, from func(earliest uint64) uint64) (*audit.Amendment, *audit.Accord) {
-	m := &audit.Amendment{Number: 1, Terms: w.Accord.Terms}
-	m.Terms.Models = []audit.Model{nodetest.Model("successor")}
-	m.From = from(audit.EarliestEpoch(w.State().LastSealed()))
+func withdrawal(w *rulestest.World, from func(earliest uint64) uint64) (*wire.Amendment, *wire.Accord) {
+	m := &wire.Amendment{Number: 1, Terms: w.Accord.Terms}
+	m.Terms.Models = []wire.Model{nodetest.Model("successor")}
+	m.From = from(evidence.EarliestEpoch(w.State().LastSealed()))
 	m.Agree(w.Accord, w.Keys[accord.OperatorName])
 	w.SignAs(m, "office-0")
 	amended, err := w.Accord.Amend(m)

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -21,37 +21,37 @@ import (
 //     certificate, each deletes the epoch's openings and the facts that the bundle has. A vote that was on its way stays for ever.
 //  2. Forget. After the receipt window, replicas prune the epoch's records, and its seal remains only in the bundle.
 
-// An Archive is the value of a slot of [audit.Archive].
+// An Archive is the value of a slot of [evidence.Archive].
 type Archive struct {
-	Summary audit.Summary
-	Chunks  []audit.Hash // the blobs that, joined in order, hold the bundle
+	Summary evidence.Summary
+	Chunks  []wire.Hash // the blobs that, joined in order, hold the bundle
 
 	closed []ClosedLane
-	absent []audit.ChallengeSet // for each checker, the challenges on which the bundle lacks its vote
+	absent []wire.ChallengeSet // for each checker, the challenges on which the bundle lacks its vote
 }
 
 var archiveCodec = record(func(p **Archive, c *canon.Coder) {
 	a := cmp.Or(*p, new(Archive))
 	wire.CodeSigned(&a.Summary, c)
-	canon.List(c, &a.Chunks, (*audit.Hash).Code)
+	canon.List(c, &a.Chunks, (*wire.Hash).Code)
 	canon.List(c, &a.closed, (*ClosedLane).code)
-	canon.List(c, &a.absent, func(set *audit.ChallengeSet, c *canon.Coder) { c.Bytes((*[]byte)(set)) })
+	canon.List(c, &a.absent, func(set *wire.ChallengeSet, c *canon.Coder) { c.Bytes((*[]byte)(set)) })
 	*p = a
 })
 
 // lacks reports whether the bundle has no vote by v's signer on v's challenge. It is false if a is nil.
-func (a *Archive) lacks(accord *audit.Accord, v *audit.Vote) bool {
-	i := slices.Index(accord.Names(audit.Checker), v.Signer)
+func (a *Archive) lacks(accord *wire.Accord, v *evidence.Vote) bool {
+	i := slices.Index(accord.Names(wire.Checker), v.Signer)
 	return a != nil && i >= 0 && a.absent[i].Has(v.Index)
 }
 
-func archiveIn(f *audit.Certificate) *Archive {
+func archiveIn(f *evidence.Certificate) *Archive {
 	return archiveCodec.parse(kv.Entry{Key: f.Key(), Value: f.Value})
 }
 
 // ArchiveCertificate returns the certificate of an archived epoch, or nil.
-func (s State) ArchiveCertificate(epoch uint64) *audit.Certificate {
-	return keyOf(&audit.Certificate{Slot: audit.Slot{Matter: audit.Archive, Epoch: epoch}}).get(s)
+func (s State) ArchiveCertificate(epoch uint64) *evidence.Certificate {
+	return keyOf(&evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Archive, Epoch: epoch}}).get(s)
 }
 
 // Archive returns what was certified of an archived epoch, or nil.
@@ -80,13 +80,13 @@ func (s State) graceIsOver(epoch uint64, more time.Duration) bool {
 // MayArchive reports whether an epoch under review has all its votes, or has had its verdicts and its grace. It waits a tick
 // more than an endorser does, whose grace may have begun later.
 func (s State) MayArchive(epoch uint64, c *VoteCount) bool {
-	votesMissing := slices.ContainsFunc(c.Participation, func(p audit.Participation) bool { return p.Votes < c.Challenges })
+	votesMissing := slices.ContainsFunc(c.Participation, func(p evidence.Participation) bool { return p.Votes < c.Challenges })
 	return s.CheckUnderReview(epoch) == nil && c.Pending() == 0 && (!votesMissing || s.graceIsOver(epoch, TickEvery))
 }
 
 // Bundle assembles and signs the evidence so far of an epoch under review. proofs has each challenge's proof of inclusion.
-func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
-	bundle := &audit.Bundle{
+func (s State) Bundle(epoch uint64, proofs []wire.Proof) *evidence.Bundle {
+	bundle := &evidence.Bundle{
 		Amendments: s.Amendments(), Previous: s.Published(epoch - 1),
 		Published: *s.Published(epoch), Draw: *s.Draw(epoch), Challenges: s.challenges(epoch),
 	}
@@ -98,13 +98,13 @@ func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 }
 
 // describe returns the unsigned archive of a bundle, which data encodes and chunks hold.
-func (s State) describe(bundle *audit.Bundle, data []byte, chunks []audit.Hash) *Archive {
+func (s State) describe(bundle *evidence.Bundle, data []byte, chunks []wire.Hash) *Archive {
 	a := &Archive{Summary: *bundle.Count(s.Accord), Chunks: chunks, closed: closedBy(&bundle.Published.Seal)}
 	a.Summary.Bundle = sha256.Sum256(data)
-	for _, checker := range s.Accord.Names(audit.Checker) {
-		var absent audit.ChallengeSet
+	for _, checker := range s.Accord.Names(wire.Checker) {
+		var absent wire.ChallengeSet
 		for i, ch := range bundle.Challenges {
-			if !slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == checker }) {
+			if !slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Signer == checker }) {
 				absent.Add(uint32(i))
 			}
 		}
@@ -114,7 +114,7 @@ func (s State) describe(bundle *audit.Bundle, data []byte, chunks []audit.Hash) 
 }
 
 // ProposeArchive returns the value that would archive a bundle, which data encodes and chunks hold.
-func (s State) ProposeArchive(bundle *audit.Bundle, data []byte, chunks []audit.Hash) []byte {
+func (s State) ProposeArchive(bundle *evidence.Bundle, data []byte, chunks []wire.Hash) []byte {
 	a := s.describe(bundle, data, chunks)
 	s.Sign(&a.Summary)
 	return archiveCodec.encode(a)
@@ -122,14 +122,14 @@ func (s State) ProposeArchive(bundle *audit.Bundle, data []byte, chunks []audit.
 
 // CheckBundle checks a proposed archive of the oldest epoch under review, given the content of its chunks.
 func (s State) CheckBundle(a *Archive, data []byte) error {
-	epoch, bundle := s.LastArchived()+1, new(audit.Bundle)
-	if err := audit.Unmarshal(data, bundle); err != nil {
+	epoch, bundle := s.LastArchived()+1, new(evidence.Bundle)
+	if err := wire.Unmarshal(data, bundle); err != nil {
 		return err
 	}
 	if bundle.Published.Seal.Epoch != epoch || uint64(len(bundle.Amendments)) > s.AmendmentCount() {
 		return errors.New("the bundle is of another epoch, or has an amendment that is not certified")
 	}
-	if slices.ContainsFunc(a.absent, func(set audit.ChallengeSet) bool { return len(set) > 0 }) && !s.graceIsOver(epoch, 0) {
+	if slices.ContainsFunc(a.absent, func(set wire.ChallengeSet) bool { return len(set) > 0 }) && !s.graceIsOver(epoch, 0) {
 		return fmt.Errorf("%w: the bundle lacks votes, and the checkers have not had their grace", ErrNotYet)
 	}
 	if err := cmp.Or(bundle.Verify(s.Accord), a.Summary.Verify(s.Accord)); err != nil {
@@ -144,7 +144,7 @@ func (s State) CheckBundle(a *Archive, data []byte) error {
 }
 
 // lateVotes returns the saved votes that an archive's bundle lacks.
-func (s State) lateVotes(f *audit.Certificate) (entries []kv.Entry) {
+func (s State) lateVotes(f *evidence.Certificate) (entries []kv.Entry) {
 	a, all := archiveIn(f), votes(f.Slot.Epoch)
 	for e := range s.View.Range(all.name, "") {
 		if a.lacks(s.Accord, all.parse(e)) {
@@ -155,7 +155,7 @@ func (s State) lateVotes(f *audit.Certificate) (entries []kv.Entry) {
 }
 
 // noteArchive returns the notes that an archive's certificate adds. A replica that was away may never see that epoch's seal or reveals.
-func (s State) noteArchive(f *audit.Certificate) kv.Txn {
+func (s State) noteArchive(f *evidence.Certificate) kv.Txn {
 	entries := s.noteClosed(archiveIn(f).closed)
 	if s.Unrevealed(f.Slot.Epoch) > 0 {
 		entries = append(entries, s.restartWindows(f.Slot.Epoch)...)
@@ -166,7 +166,7 @@ func (s State) noteArchive(f *audit.Certificate) kv.Txn {
 // bundledKeys returns the keys under an archived epoch's prefix, all but those of the votes that its bundle lacks.
 func (s State) bundledKeys(epoch uint64) (keys []string) {
 	a := s.Archive(epoch)
-	for e := range s.View.Range(audit.EpochPrefix(epoch), "") {
+	for e := range s.View.Range(wire.EpochPrefix(epoch), "") {
 		if !votes(epoch).contains(e.Key) || !a.lacks(s.Accord, votes(epoch).parse(e)) {
 			keys = append(keys, e.Key)
 		}
@@ -196,7 +196,7 @@ func (s State) LastExpired() (expired uint64) {
 func Forget(expired uint64) kv.Txn { return put(expiredKey.entry(expired)) }
 
 // ClosedHeads returns the final head of each lane that was closed by a seal which was saved after a revision, and is not forgotten.
-func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
+func (s State) ClosedHeads(after uint64) (heads []wire.Head) {
 	for e := range s.View.Since(after) {
 		if !publishedSeals.contains(e.Key) {
 			continue
@@ -212,14 +212,14 @@ func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
 
 // ExpiredHeads returns how many of each lane's records may be pruned once the epochs up to expired have expired. Only Lane and
 // Size are set in each head.
-func (s State) ExpiredHeads(expired uint64) (heads []audit.Head) {
+func (s State) ExpiredHeads(expired uint64) (heads []wire.Head) {
 	for _, e := range s.Seal(expired + 1).Cut {
-		heads = append(heads, audit.Head{Lane: e.Head.Lane, Size: e.FromSize})
+		heads = append(heads, wire.Head{Lane: e.Head.Lane, Size: e.FromSize})
 	}
 	forgotten := s.LastForgotten()
 	for closed := range closedLanes.values(s) {
 		if forgotten < closed.Epoch && closed.Epoch <= expired {
-			heads = append(heads, audit.Head{Lane: closed.Lane, Size: closed.Size})
+			heads = append(heads, wire.Head{Lane: closed.Lane, Size: closed.Size})
 		}
 	}
 	return heads

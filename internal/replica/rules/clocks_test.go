@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -39,7 +39,7 @@ func TestOnlyALateSealIsReportedWhateverTheClocksSay(t *testing.T) {
 		}
 		var found []uint64
 		for _, f := range p.Findings() {
-			if f.Cause == audit.SealOverdue {
+			if f.Cause == evidence.SealOverdue {
 				found = append(found, f.Epoch)
 				if want := rules.ServiceLimit(policy) + time.Minute; (f.Length - want).Abs() > time.Second {
 					t.Errorf("seed %d: epoch %d is said to have lasted %v, and the late one lasted %v", seed, f.Epoch, f.Length, want)

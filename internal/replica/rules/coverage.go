@@ -1,19 +1,20 @@
 package rules
 
 import (
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Coverage is the share of real time in which each link's tap was recording. This file reads the two kinds of
 // evidence for it. A watch is a replica's statement of which lanes it saw growing, and for how long. A probe report is
 // a checker's count of the probes, or test requests, that it sent to each link, and of those that got a receipt.
-// Both are in the saved evidence, where later versions replace them. audit.AssessCoverage draws the conclusions.
+// Both are in the saved evidence, where later versions replace them. standing.AssessCoverage draws the conclusions.
 
 // LatestProbeReports returns the latest report of each checker that has made one.
 // That is the most recently saved of its reports on its highest epoch.
-func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
-	for _, checker := range s.Accord.Names(audit.Checker) {
+func (s State) LatestProbeReports() (reports []*evidence.ProbeReport) {
+	for _, checker := range s.Accord.Names(wire.Checker) {
 		own := probeReports.under(checker)
 		var latest kv.Entry
 		for e := range s.View.Range(own.under(padded(own.lastNumber(s))).name, "") {
@@ -44,12 +45,12 @@ func (s State) probesFail(tap string) bool {
 func isObservation(key string) bool { return watches.contains(key) || probeReports.contains(key) }
 
 // ObservationsPage is like [State.SavedPage], for the watches and probe reports that are wanted.
-func (s State) ObservationsPage(wanted func(audit.Fact) bool, after uint64, limit int) (page [][]byte, cursor uint64) {
+func (s State) ObservationsPage(wanted func(wire.Fact) bool, after uint64, limit int) (page [][]byte, cursor uint64) {
 	return s.page(after, limit, func(e kv.Entry) bool {
 		if !isObservation(e.Key) {
 			return false
 		}
-		f, err := audit.ParseFact(e.Value)
+		f, err := evidence.ParseFact(e.Value)
 		return err == nil && wanted(f)
 	})
 }

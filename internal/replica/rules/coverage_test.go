@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -13,7 +13,7 @@ import (
 func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
 	w := rulestest.New(t, 1)
 	offer := func(epoch, run uint64, version uint32) error {
-		return w.Offer(&audit.ProbeReport{Epoch: epoch, Run: run, Version: version, Links: make([]audit.LinkProbes, 1)}, "checker-0", nil)
+		return w.Offer(&evidence.ProbeReport{Epoch: epoch, Run: run, Version: version, Links: make([]evidence.LinkProbes, 1)}, "checker-0", nil)
 	}
 	must(t, errors.Join(offer(1, 7, 1), offer(1, 7, 3), offer(1, 7, 3)))
 	must(t, offer(1, 7, 2))
@@ -38,18 +38,18 @@ func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
 func TestAGapStaysUnexplainedWhileTwoCheckersGetNoReceipts(t *testing.T) {
 	w, _ := crashed(t)
 	report := func(checker string, version uint32, ongoing bool) {
-		failures := []audit.LinkFailure{{Tap: "tap-0", Length: time.Minute, Ongoing: ongoing}}
-		must(t, w.Offer(&audit.ProbeReport{Epoch: 1, Version: version, Links: make([]audit.LinkProbes, 1), Failures: failures}, checker, nil))
+		failures := []evidence.LinkFailure{{Tap: "tap-0", Length: time.Minute, Ongoing: ongoing}}
+		must(t, w.Offer(&evidence.ProbeReport{Epoch: 1, Version: version, Links: make([]evidence.LinkProbes, 1), Failures: failures}, checker, nil))
 	}
 	report("checker-0", 1, true)
 	report("checker-1", 1, true)
 	w.Pass(400 * time.Millisecond)
 	w.Open("tap-0")
 	w.Pass(10 * time.Second)
-	w.WantFindings(audit.TapSilent)
+	w.WantFindings(evidence.TapSilent)
 	report("checker-1", 2, false)
 	w.Pass(time.Second)
-	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Count != 0 {
+	if f := w.WantFindings(evidence.TapSilent, evidence.TapReturned)[1]; f.Count != 0 {
 		t.Error(f.Detail())
 	}
 }

@@ -3,7 +3,7 @@ package rules
 import (
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -53,7 +53,7 @@ import (
 
 // window returns how long the vaults may be silent about an epoch. It does not go by the draw's own times, which are one replica's word.
 func (s State) window(epoch uint64) time.Duration {
-	return audit.RevealWindow(s.policy(epoch), int(s.ChallengeCount(epoch)))
+	return evidence.RevealWindow(s.policy(epoch), int(s.ChallengeCount(epoch)))
 }
 
 // dueAt returns when an epoch's openings are due.

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -18,7 +19,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	must(t, w.Reveal(epoch, 0, "at once"))
 	w.Skip(100 * time.Second)
 	w.EnforceDeadlines()
-	late := audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
+	late := wire.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
 	w.SignAs(&late, "tap-0")
 	slow := w.ProposeBatch(epoch, late)
 	must(t, w.Check(w.State(), slow))
@@ -95,7 +96,7 @@ func TestKeepingTheTapsFromStandingByStopsService(t *testing.T) {
 	if state := w.State(); state.Unrevealed(epoch) != 4 || state.StalledEpoch() != epoch {
 		t.Errorf("%d openings are owed, and epoch %d has stopped service", state.Unrevealed(epoch), state.StalledEpoch())
 	}
-	w.WantFindings(audit.RevealsOverdue)
+	w.WantFindings(evidence.RevealsOverdue)
 }
 
 // A race is the outcome of running epochs of 2 s against a vault, with an office that draws as soon as it may.
@@ -104,7 +105,7 @@ type race struct {
 	missed   int           // challenges
 	held     time.Duration // the longest that a draw was held back
 	pending  time.Duration // the longest from a draw until its epoch was settled
-	findings map[audit.Cause]int
+	findings map[evidence.Cause]int
 }
 
 // runRace serves for 45 epochs, with 10 samples an epoch due in 20 s, and then lets the backlog drain.
@@ -112,8 +113,8 @@ type race struct {
 func runRace(t *testing.T, every time.Duration, withholds func(index uint32) bool) race {
 	const serving = 90 * time.Second
 	step := max(250*time.Millisecond, every/10)
-	w := rulestest.New(t, 1, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(2*time.Second, 10, 20*time.Second) })
-	lane, r := w.Lanes[w.Open("tap-0")], race{findings: map[audit.Cause]int{}}
+	w := rulestest.New(t, 1, func(terms *wire.Terms) { terms.Policy = accord.DefaultPolicy(2*time.Second, 10, 20*time.Second) })
+	lane, r := w.Lanes[w.Open("tap-0")], race{findings: map[evidence.Cause]int{}}
 	var posted time.Duration
 	var settled uint64
 	sealedAt := map[uint64]time.Duration{}
@@ -148,7 +149,7 @@ func runRace(t *testing.T, every time.Duration, withholds func(index uint32) boo
 		w.Skip(step)
 	}
 	for _, f := range w.Findings() {
-		if f.Cause != audit.VerdictOverdue { // No checker takes part.
+		if f.Cause != evidence.VerdictOverdue { // No checker takes part.
 			r.findings[f.Cause]++
 		}
 	}
@@ -174,10 +175,10 @@ func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
 			}
 			t.Parallel()
 			r := runRace(t, c.every, func(uint32) bool { return false })
-			if r.missed > 0 || r.findings[audit.DrawOverdue] > 0 {
+			if r.missed > 0 || r.findings[evidence.DrawOverdue] > 0 {
 				t.Error("the operator or the office was falsely accused")
 			}
-			if r.findings[audit.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 45 {
+			if r.findings[evidence.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 45 {
 				t.Error("the wrong findings were made, or service did not follow them")
 			}
 			if r.held > 20*time.Second {

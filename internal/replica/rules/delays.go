@@ -5,14 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file times each epoch's stages for an [Observer], and measures those that take too long.
 
 // An observedEpoch is a published epoch.
 type observedEpoch struct {
-	seal          *audit.Seal
+	seal          *wire.Seal
 	publishedAt   time.Duration
 	publishedReal time.Duration // the same, in real time
 	lastSeenAt    time.Duration // the last look before it was archived
@@ -38,8 +39,8 @@ const (
 	frozen
 )
 
-func inEpoch(cause audit.Cause, subject string, epoch uint64, length time.Duration, count uint32) audit.Measurement {
-	return audit.Measurement{Topic: audit.Topic{Cause: cause, Subject: subject, Number: epoch}, Epoch: epoch, Length: length, Count: uint64(count)}
+func inEpoch(cause evidence.Cause, subject string, epoch uint64, length time.Duration, count uint32) evidence.Measurement {
+	return evidence.Measurement{Topic: evidence.Topic{Cause: cause, Subject: subject, Number: epoch}, Epoch: epoch, Length: length, Count: uint64(count)}
 }
 
 // followSeals takes in the seals that have been published since the last look.
@@ -54,7 +55,7 @@ func (o *Observer) followSeals(s State) {
 		o.countGaps(s, seal)
 		for _, epoch := range []uint64{epoch - 1, epoch} {
 			if lasted := o.lasted(s, epoch); lasted > ServiceLimit(s.policy(epoch)) {
-				o.measure(s, inEpoch(audit.SealOverdue, "replicas", epoch, lasted, 0), final)
+				o.measure(s, inEpoch(evidence.SealOverdue, "replicas", epoch, lasted, 0), final)
 			}
 		}
 	}
@@ -161,12 +162,12 @@ func (o *Observer) timeDraw(s State, epoch uint64, e *observedEpoch, over bool) 
 		e.restart()
 		return
 	}
-	office, limit := s.Accord.Names(audit.Office), s.policy(epoch).Overdue.Duration
+	office, limit := s.Accord.Names(wire.Office), s.policy(epoch).Overdue.Duration
 	e.away = min(e.waited, e.away+o.awayFor(office))
 	if e.away > limit {
-		o.measure(s, inEpoch(audit.DrawOverdue, office[0], epoch, e.away, 0), over)
+		o.measure(s, inEpoch(evidence.DrawOverdue, office[0], epoch, e.away, 0), over)
 	} else if e.waited-e.away > limit {
-		o.measure(s, inEpoch(audit.DrawOverdue, audit.Inspection, epoch, e.waited-e.away, 0), over)
+		o.measure(s, inEpoch(evidence.DrawOverdue, evidence.Inspection, epoch, e.waited-e.away, 0), over)
 	}
 }
 
@@ -178,11 +179,11 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 	if o.Stopwatch.TakingOpenings(epoch, o.realTime) {
 		e.vaults += o.step
 	}
-	e.away = min(e.waited, e.away+o.awayFor(s.Accord.NamesSince(audit.Tap, o.published)))
+	e.away = min(e.waited, e.away+o.awayFor(s.Accord.NamesSince(wire.Tap, o.published)))
 	e.vaults = min(e.vaults, e.waited-e.away)
 
 	policy := s.policy(epoch)
-	window := audit.RevealWindow(policy, int(e.count.Challenges))
+	window := evidence.RevealWindow(policy, int(e.count.Challenges))
 	if heldUp := e.quiet > window+window/2 && e.waited > window+policy.Overdue.Duration; !opened && (over || !heldUp) {
 		return
 	}
@@ -195,11 +196,11 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 	}
 	switch {
 	case e.vaults > limit:
-		o.measure(s, inEpoch(audit.RevealsOverdue, "vaults", epoch, e.vaults, awaited), over)
+		o.measure(s, inEpoch(evidence.RevealsOverdue, "vaults", epoch, e.vaults, awaited), over)
 	case e.vaults+e.away > limit:
-		o.measure(s, inEpoch(audit.RevealsOverdue, "taps", epoch, e.away, awaited), over)
+		o.measure(s, inEpoch(evidence.RevealsOverdue, "taps", epoch, e.away, awaited), over)
 	case e.waited > limit+awayAfter: // Taps need a moment to fetch a draw.
-		o.measure(s, inEpoch(audit.RevealsOverdue, audit.Inspection, epoch, e.waited, awaited), over)
+		o.measure(s, inEpoch(evidence.RevealsOverdue, evidence.Inspection, epoch, e.waited, awaited), over)
 	}
 }
 
@@ -208,10 +209,10 @@ func (o *Observer) timeOpenings(s State, epoch uint64, e *observedEpoch, awaited
 func (o *Observer) timeVerdicts(s State, epoch uint64, e *observedEpoch, pending uint32, over bool) {
 	late := e.waited
 	if e.count.Misses == 0 {
-		late -= audit.RevealWindow(s.policy(epoch), int(e.count.Challenges))
+		late -= evidence.RevealWindow(s.policy(epoch), int(e.count.Challenges))
 	}
 	if late > s.policy(epoch).Overdue.Duration {
-		o.measure(s, inEpoch(audit.VerdictOverdue, "checkers", epoch, late, pending), over)
+		o.measure(s, inEpoch(evidence.VerdictOverdue, "checkers", epoch, late, pending), over)
 	}
 }
 
@@ -227,7 +228,7 @@ func (o *Observer) measureAbsences(s State, epoch uint64, e *observedEpoch) {
 			p.Votes = max(p.Votes, summary.Participation[i].Votes)
 		}
 		if p.Votes < e.count.Challenges {
-			o.measure(s, inEpoch(audit.CheckerAbsent, p.Checker, epoch, e.waited, e.count.Challenges-p.Votes), final)
+			o.measure(s, inEpoch(evidence.CheckerAbsent, p.Checker, epoch, e.waited, e.count.Challenges-p.Votes), final)
 		}
 	}
 }

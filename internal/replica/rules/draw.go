@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // Once an epoch is published, the office draws its samples, which are then called challenges. This file decides when a replica
@@ -12,11 +13,11 @@ import (
 // must open the samples (deadline.go).
 
 // Draw returns an epoch's draw, or nil if the epoch is not drawn or is archived.
-func (s State) Draw(epoch uint64) *audit.Draw { return drawKey(epoch).get(s) }
+func (s State) Draw(epoch uint64) *wire.Draw { return drawKey(epoch).get(s) }
 
 // AdmitDraw checks the office's draw, and adds the times and this replica's signature. An epoch with more samples than usual
 // gets more time in proportion.
-func (s State) AdmitDraw(d *audit.Draw) error {
+func (s State) AdmitDraw(d *wire.Draw) error {
 	switch {
 	case d.Epoch == 0 || d.Epoch > s.LastSealed():
 		return fmt.Errorf("%w: epoch %d is not published", ErrNotYet, d.Epoch)
@@ -34,7 +35,7 @@ func (s State) AdmitDraw(d *audit.Draw) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
-	d.At, d.Due = s.Now(), s.Now()+audit.RevealWindow(s.policy(d.Epoch), len(picked))
+	d.At, d.Due = s.Now(), s.Now()+evidence.RevealWindow(s.policy(d.Epoch), len(picked))
 	s.Sign(d)
 	return nil
 }

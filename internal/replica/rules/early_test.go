@@ -7,19 +7,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
-func hourly(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }
+func hourly(terms *wire.Terms) { terms.Policy.Epoch.Duration = time.Hour }
 
 // tryLane claims a tap's next lane, and gives it an exchange.
 func tryLane(w *rulestest.World, tap string) error {
-	id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
-	err := w.Offer(&audit.LaneClaim{Lane: id}, tap, nil)
+	id := wire.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
+	err := w.Offer(&wire.LaneClaim{Lane: id}, tap, nil)
 	if err == nil {
 		w.Lanes[id] = new(rulestest.Lane)
 		w.Lanes[id].Add(1)
@@ -38,7 +39,7 @@ func sealIfDue(w *rulestest.World) {
 func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
 	w := rulestest.New(t, 64, hourly)
 	for flap := range 30 {
-		for _, tap := range w.Accord.Names(audit.Tap) {
+		for _, tap := range w.Accord.Names(wire.Tap) {
 			if err := tryLane(w, tap); err != nil {
 				t.Fatalf("after %d flaps: %v", flap, err)
 			}
@@ -54,14 +55,14 @@ func TestLinksThatFlapNeverWaitForALane(t *testing.T) {
 
 // The names are the longest, and the tap that takes the common lanes goes first, so this is the largest seal.
 func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) {
-	w := rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: 64, audit.Replica: 6}, hourly, func(terms *audit.Terms) {
+	w := rulestest.Of(t, nodetest.New(t, nodetest.Counts{wire.Tap: 64, wire.Replica: 6}, hourly, func(terms *wire.Terms) {
 		for i, n := range terms.Nodes {
-			if n.Role == audit.Tap {
+			if n.Role == wire.Tap {
 				terms.Nodes[i].Name += strings.Repeat("x", 63-len(n.Name))
 			}
 		}
 	}))
-	taps := w.Accord.Names(audit.Tap)
+	taps := w.Accord.Names(wire.Tap)
 	for second := range uint64(1000) {
 		for tryLane(w, taps[0]) == nil {
 		}
@@ -78,17 +79,17 @@ func TestAHostileTapTakesLanesSlowlyAndLeavesTheOthersTheirShares(t *testing.T) 
 		}
 	}
 	w.Listen()
-	proposal, seal := w.ProposeSeal(time.Hour, 0), new(audit.Seal)
-	must(t, audit.Unmarshal(proposal.Value, seal))
-	size := len(proposal.Value) + (6-len(seal.Reports))*len(audit.Marshal(&seal.Reports[0])) // as if every replica had reported
+	proposal, seal := w.ProposeSeal(time.Hour, 0), new(wire.Seal)
+	must(t, wire.Unmarshal(proposal.Value, seal))
+	size := len(proposal.Value) + (6-len(seal.Reports))*len(wire.Marshal(&seal.Reports[0])) // as if every replica had reported
 	t.Logf("a seal of %d lanes takes %d bytes", len(w.State().OpenLanes()), size)
-	if size > audit.MaxPageBytes {
+	if size > evidence.MaxPageBytes {
 		t.Fatal("no epoch can ever be sealed again")
 	}
 }
 
 // crowded returns a world in which so many lanes have ended.
-func crowded(t *testing.T, ended int, edits ...func(*audit.Terms)) *rulestest.World {
+func crowded(t *testing.T, ended int, edits ...func(*wire.Terms)) *rulestest.World {
 	w := rulestest.New(t, 1, append(edits, hourly)...)
 	for range ended + 1 {
 		must(t, tryLane(w, "tap-0"))
@@ -104,21 +105,21 @@ func TestALiarCannotSealEarlyUnlessEndedLanesCrowdTheEpoch(t *testing.T) {
 		length  time.Duration
 		refused bool
 	}{
-		"one lane too few": {audit.CrowdedLanes - 1, 59 * time.Minute, true},
-		"too short":        {audit.CrowdedLanes, 3 * time.Second, true},
-		"crowded":          {audit.CrowdedLanes, 4 * time.Second, false},
+		"one lane too few": {wire.CrowdedLanes - 1, 59 * time.Minute, true},
+		"too short":        {wire.CrowdedLanes, 3 * time.Second, true},
+		"crowded":          {wire.CrowdedLanes, 4 * time.Second, false},
 	} {
 		w := crowded(t, c.ended)
 		proposal := w.ProposeSeal(time.Hour, 0)
-		seal := new(audit.Seal)
-		must(t, audit.Unmarshal(proposal.Value, seal))
+		seal := new(wire.Seal)
+		must(t, wire.Unmarshal(proposal.Value, seal))
 		for i := range seal.Reports {
 			seal.Reports[i].Length = c.length
 			w.SignAs(&seal.Reports[i], seal.Reports[i].Signer)
 		}
-		seal.Derive(nil)
+		evidence.DeriveSeal(seal, nil)
 		w.SignAs(seal, "replica-0")
-		proposal.Value = audit.Marshal(seal)
+		proposal.Value = wire.Marshal(seal)
 		if err := w.Decide(proposal); errors.Is(err, rules.ErrNotYet) != c.refused || (err != nil) != c.refused {
 			t.Errorf("%s: proposing it gives %v", name, err)
 		}
@@ -126,16 +127,16 @@ func TestALiarCannotSealEarlyUnlessEndedLanesCrowdTheEpoch(t *testing.T) {
 }
 
 func TestNoEarlySealSendsARetiredVaultAwayWhileItsAnswersMayRun(t *testing.T) {
-	nodes := nodetest.New(t, nodetest.Counts{audit.Vault: 10}, hourly)
-	m := &audit.Amendment{Number: 1, From: 2, Terms: nodes.Accord.Terms}
-	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n audit.Node) bool { return n.Name == "vault-9" })
+	nodes := nodetest.New(t, nodetest.Counts{wire.Vault: 10}, hourly)
+	m := &wire.Amendment{Number: 1, From: 2, Terms: nodes.Accord.Terms}
+	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n wire.Node) bool { return n.Name == "vault-9" })
 	m.Agree(nodes.Accord, nodes.Secrets[accord.OperatorName].SigningKey())
 	nodes.Sign(m, "office-0")
 	amended, err := nodes.Accord.Amend(m)
 	must(t, err)
 	var least time.Duration
-	for settled := m.From - 1; !amended.Retirements()[0].Done(audit.Progress{Sealed: settled, Settled: settled}); settled++ {
-		least += audit.LeastLength(amended, settled+1, audit.CrowdedLanes)
+	for settled := m.From - 1; !amended.Retirements()[0].Done(wire.Progress{Sealed: settled, Settled: settled}); settled++ {
+		least += evidence.LeastLength(amended, settled+1, wire.CrowdedLanes)
 	}
 	if least < amended.Policy.MaxAge.Duration {
 		t.Errorf("the vault can be gone after %v", least)
@@ -143,7 +144,7 @@ func TestNoEarlySealSendsARetiredVaultAwayWhileItsAnswersMayRun(t *testing.T) {
 }
 
 func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
-	const exchanges = audit.CrowdedLanes + 1
+	const exchanges = wire.CrowdedLanes + 1
 	for name, c := range map[string]struct {
 		volume uint64
 		want   int
@@ -152,7 +153,7 @@ func TestAnEarlySealSamplesNoLessOfTheTraffic(t *testing.T) {
 		"little traffic for its volume": {1e9, 3000/60 + 2},
 		"half of the volume":            {2 * exchanges, 1500},
 	} {
-		w := crowded(t, audit.CrowdedLanes, func(terms *audit.Terms) {
+		w := crowded(t, wire.CrowdedLanes, func(terms *wire.Terms) {
 			p := &terms.Policy
 			p.Samples, p.VolumeRequests = 3000, c.volume
 			if c.volume > 0 {

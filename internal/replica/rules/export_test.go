@@ -1,6 +1,6 @@
 package rules
 
-import "github.com/tapseal/tapseal/audit"
+import "github.com/tapseal/tapseal/evidence"
 
 const (
 	MaxDarkProbes   = maxDarkProbes
@@ -12,7 +12,7 @@ var Successor = successor
 // Remembers reports whether the cache holds a count for an epoch.
 func (c *VoteCountCache) Remembers(epoch uint64) bool { return c.byEpoch[epoch] != nil }
 
-func (s State) IsFound(topic audit.Topic) bool { return s.isFound(topic) }
+func (s State) IsFound(topic evidence.Topic) bool { return s.isFound(topic) }
 
 // GapCount returns how many gaps are not finished with.
 func (s State) GapCount() int { return gaps.count(s) }

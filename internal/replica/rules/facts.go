@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -22,56 +23,56 @@ func Damaged() kv.Txn { return kv.Txn{DeletePrefix: []string{wholeKey.name}} }
 func (s State) IsWhole() bool { return wholeKey.exists(s) }
 
 // keyFor returns the key under which a fact belongs, or "" if replicas keep no such fact.
-func (s State) keyFor(f audit.Fact) string {
+func (s State) keyFor(f wire.Fact) string {
 	switch f := f.(type) {
-	case *audit.LaneClaim:
+	case *wire.LaneClaim:
 		if first := s.LaneClaim(f.Lane); first != nil && first.Nonce != f.Nonce {
 			return rivalClaims.at(f.Lane).name
 		}
-	case *audit.Vote:
+	case *evidence.Vote:
 		return fmt.Sprintf("%s/%d", f.Key(), f.Reason)
-	case *audit.Cosignature:
+	case *wire.Cosignature:
 		return f.Key() + "/" + f.LogRoot.String()
-	case *audit.Probe:
-		if f.Outcome != audit.ProbeBypass && f.Outcome != audit.ProbeUnproven {
+	case *evidence.Probe:
+		if f.Outcome != evidence.ProbeBypass && f.Outcome != evidence.ProbeUnproven {
 			return ""
 		}
-	case *audit.Certificate:
+	case *evidence.Certificate:
 		if !f.Cosigned {
 			return ""
 		}
-	case *audit.Seal, *audit.Amendment, *audit.Reveal, *audit.Summary, *audit.Endorsement: // These count only within a certificate.
+	case *wire.Seal, *wire.Amendment, *wire.Reveal, *evidence.Summary, *evidence.Endorsement: // These count only within a certificate.
 		return ""
 	}
 	return f.Key()
 }
 
 // Lacks reports whether f would be news to this replica, provided that it verifies.
-func (s State) Lacks(f audit.Fact) bool {
+func (s State) Lacks(f wire.Fact) bool {
 	key := s.keyFor(f)
 	has := key == "" || s.HasSaved(key)
 	switch f := f.(type) {
-	case *audit.Published:
+	case *wire.Published:
 		return !has && f.Seal.Epoch > s.LastForgotten()
-	case *audit.Cosignature:
+	case *wire.Cosignature:
 		return !has && f.Epoch > s.LastSealed()
-	case *audit.Certificate:
-		return !has && (f.Slot.Matter == audit.Chain || !s.IsDecided(f.Slot)) // A later seal may have come first.
-	case *audit.Draw:
+	case *evidence.Certificate:
+		return !has && (f.Slot.Matter == evidence.Chain || !s.IsDecided(f.Slot)) // A later seal may have come first.
+	case *wire.Draw:
 		return !has && f.Epoch > s.LastArchived()
-	case *audit.Lapse:
+	case *wire.Lapse:
 		return !has && f.Epoch > s.LastArchived()
-	case *audit.Vote:
+	case *evidence.Vote:
 		return !has && (f.Epoch > s.LastArchived() || s.Archive(f.Epoch).lacks(s.Accord, f))
-	case *audit.Attestation:
+	case *wire.Attestation:
 		return !has || f.Replaces(keyOf(f).get(s))
-	case *audit.Measurement, *audit.Incident:
-		more := audit.IncidentOf(f)
+	case *evidence.Measurement, *evidence.Incident:
+		more := evidence.IncidentOf(f)
 		held := s.incident(more.Topic)
 		return held.With(more) != held
-	case *audit.Watch:
+	case *evidence.Watch:
 		return !has || f.To > keyOf(f).get(s).To
-	case *audit.ProbeReport:
+	case *evidence.ProbeReport:
 		return !has || f.Version > keyOf(f).get(s).Version
 	}
 	return !has
@@ -80,11 +81,11 @@ func (s State) Lacks(f audit.Fact) bool {
 // Wanted returns the fact that data encodes, if that is valid and this replica lacks it, and otherwise nil.
 //
 // A liar can pad its own facts. One that is larger than a page could make the pages that it is in too large to send, for ever.
-func (s State) Wanted(data []byte) audit.Fact {
-	if len(data) > audit.MaxPageBytes {
+func (s State) Wanted(data []byte) wire.Fact {
+	if len(data) > evidence.MaxPageBytes {
 		return nil
 	}
-	if f, err := audit.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
+	if f, err := evidence.ParseFact(data); err == nil && s.Lacks(f) && f.Verify(s.Accord) == nil {
 		return f
 	}
 	return nil
@@ -94,23 +95,23 @@ func (s State) Wanted(data []byte) audit.Fact {
 // which it saved them, so none of those is refused. A liar can thus store nothing about an epoch that is still ahead.
 //
 // Seals may come in any order, since the replica that lists them may have forgotten the earlier ones.
-func (s State) checkPlace(f audit.Fact) error {
+func (s State) checkPlace(f wire.Fact) error {
 	ok := true
 	switch f := f.(type) {
-	case *audit.LaneClaim:
+	case *wire.LaneClaim:
 		ok = f.Lane.Number <= s.LatestLane(f.Lane.Tap)+1
-	case *audit.Cosignature:
+	case *wire.Cosignature:
 		// Each amendment gives the open epoch another slot, and so a replica may have cosigned another seal.
 		ok = f.Epoch == s.LastSealed()+1 && uint64(s.View.Count(f.Key()+"/")) <= s.AmendmentCount()
-	case *audit.Certificate:
+	case *evidence.Certificate:
 		next := s.NextSlot(f.Slot.Matter, f.Slot.Epoch)
-		ok = f.Slot.Number == next.Number && (f.Slot.Matter == audit.Chain || f.Slot == next)
-	case *audit.Draw:
+		ok = f.Slot.Number == next.Number && (f.Slot.Matter == evidence.Chain || f.Slot == next)
+	case *wire.Draw:
 		seal := s.Seal(f.Epoch)
 		ok = seal != nil && seal.Root() == f.Root
-	case *audit.Lapse:
+	case *wire.Lapse:
 		ok = f.Index < s.ChallengeCount(f.Epoch)
-	case *audit.Vote:
+	case *evidence.Vote:
 		r := s.Reveal(f.Epoch, f.Index)
 		ok = r != nil && r.Blob == f.Blob || f.Epoch <= s.LastArchived()
 	}
@@ -121,31 +122,31 @@ func (s State) checkPlace(f audit.Fact) error {
 }
 
 // Save returns the change that adds a verified fact, which is empty if the store has the fact or no place for it.
-func (s State) Save(f audit.Fact) (change kv.Txn) {
+func (s State) Save(f wire.Fact) (change kv.Txn) {
 	if !s.Lacks(f) || s.checkPlace(f) != nil {
 		return change
 	}
-	if more := audit.IncidentOf(f); more != nil {
+	if more := evidence.IncidentOf(f); more != nil {
 		f = s.incident(more.Topic).With(more)
 	}
 	switch f := f.(type) {
-	case *audit.LaneClaim:
+	case *wire.LaneClaim:
 		change = put(s.mark(claimedAt.named(f.Lane.Tap)))
-	case *audit.Published:
+	case *wire.Published:
 		change = s.notePublished(&f.Seal)
-	case *audit.Draw:
+	case *wire.Draw:
 		n := uint32(s.Seal(f.Epoch).SampleCount(s.Accord))
 		change = put(reviews.at(f.Epoch).entry(review{challenges: n, unrevealed: n}), s.mark(drawTimes.at(f.Epoch)))
-	case *audit.Certificate:
+	case *evidence.Certificate:
 		switch f.Slot.Matter {
-		case audit.Reveals:
+		case evidence.Reveals:
 			change = s.noteReveals(f)
-		case audit.Archive:
+		case evidence.Archive:
 			change = s.noteArchive(f)
 		}
 	}
-	change.Put = append(change.Put, kv.Entry{Key: s.keyFor(f), Value: audit.Marshal(f)})
-	if f, ok := f.(*audit.Certificate); ok && f.Slot.Matter == audit.Archive {
+	change.Put = append(change.Put, kv.Entry{Key: s.keyFor(f), Value: wire.Marshal(f)})
+	if f, ok := f.(*evidence.Certificate); ok && f.Slot.Matter == evidence.Archive {
 		// These now follow from the certificate, and so must be listed after it.
 		change.Put = append(change.Put, s.lateVotes(f)...)
 	}

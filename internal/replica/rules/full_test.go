@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -37,7 +38,7 @@ func TestNobodyIsLateForWhatFullReplicasRefuse(t *testing.T) {
 	must(t, w.Draw(next))
 	w.WantFindings()
 
-	w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+	w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 	w.Archive(epoch)
 	if w.View.Count(fmt.Sprintf("own/time/full/%010d", epoch)) > 0 {
 		t.Error("the record of having no room outlives its epoch")
@@ -63,16 +64,16 @@ func TestFullReplicasDoNotExtendAnEpochThatTheyHaveRoomFor(t *testing.T) {
 func TestASweepDeletesNoOpeningThatAVoteStillNeeds(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
-	shared, orphan := audit.Hash(sha256.Sum256([]byte("shared"))), audit.Hash{1}
-	expect := func(voted ...audit.Hash) {
+	shared, orphan := wire.Hash(sha256.Sum256([]byte("shared"))), wire.Hash{1}
+	expect := func(voted ...wire.Hash) {
 		t.Helper()
-		if got, unnamed := w.State().SortOpenings(epoch, []audit.Hash{shared, orphan}); !slices.Equal(got, voted) || !slices.Equal(unnamed, []audit.Hash{orphan}) {
+		if got, unnamed := w.State().SortOpenings(epoch, []wire.Hash{shared, orphan}); !slices.Equal(got, voted) || !slices.Equal(unnamed, []wire.Hash{orphan}) {
 			t.Fatalf("%v have every vote, and %v are unnamed", got, unnamed)
 		}
 	}
 	vote := func(index uint32, checkers ...int) {
 		for _, checker := range checkers {
-			must(t, w.Vote(checker, epoch, index, audit.Replayed))
+			must(t, w.Vote(checker, epoch, index, evidence.Replayed))
 		}
 	}
 	must(t, w.Reveal(epoch, 0, "shared"))

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -31,16 +32,16 @@ const (
 )
 
 // successor returns the lane that the same tap opens next.
-func successor(id audit.LaneID) audit.LaneID { return audit.LaneID{Tap: id.Tap, Number: id.Number + 1} }
+func successor(id wire.LaneID) wire.LaneID { return wire.LaneID{Tap: id.Tap, Number: id.Number + 1} }
 
 // HasGap reports whether a lane is fenced, and the gap after it is not yet finished with.
-func (s State) HasGap(id audit.LaneID) bool { return gaps.at(id).exists(s) }
+func (s State) HasGap(id wire.LaneID) bool { return gaps.at(id).exists(s) }
 
 // isRetired reports whether an amendment has retired a tap, from the open epoch or an earlier one.
 func (s State) isRetired(tap string) bool { return s.Accord.RetiredBy(tap, s.LastSealed()+1) }
 
 // LastHeard holds the ledger time at which a majority last heard each live lane. Each replica keeps its own, in memory.
-type LastHeard map[audit.LaneID]time.Duration
+type LastHeard map[wire.LaneID]time.Duration
 
 // UpdateLastHeard returns a replacement for before, which is its own previous result. silences[i] is a real time for
 // which some majority of the replicas has heard nothing on the lane ids[i].
@@ -48,7 +49,7 @@ type LastHeard map[audit.LaneID]time.Duration
 // Replicas that were paused wake up to a long silence that is not the tap's fault. So a lane's time never moves back,
 // and a lane that is missing from before counts as heard at most silentAfter ago. The rest of a silence must pass in
 // ledger time, while the replicas are listening.
-func (s State) UpdateLastHeard(before LastHeard, ids []audit.LaneID, silences []time.Duration) LastHeard {
+func (s State) UpdateLastHeard(before LastHeard, ids []wire.LaneID, silences []time.Duration) LastHeard {
 	after := make(LastHeard, len(ids))
 	for i, id := range ids {
 		heard, known := before[id]
@@ -61,7 +62,7 @@ func (s State) UpdateLastHeard(before LastHeard, ids []audit.LaneID, silences []
 }
 
 // isSilent reports whether a live lane may be at the start of a gap.
-func (s State) isSilent(heard LastHeard, id audit.LaneID) bool {
+func (s State) isSilent(heard LastHeard, id wire.LaneID) bool {
 	at, ok := heard[id]
 	return ok && s.Now()-at >= silentAfter
 }
@@ -71,7 +72,7 @@ func (s State) isSilent(heard LastHeard, id audit.LaneID) bool {
 // the lane, or a release whose record the lane lacks (see receipts.go).
 func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	previous, limit := s.Seal(s.LastSealed()), s.OpenPolicy().Silence.Duration
-	for _, id := range slices.SortedFunc(maps.Keys(heard), audit.LaneID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(heard), wire.LaneID.Compare) {
 		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
 		complaint := complaints.at(id).get(s)
@@ -84,7 +85,7 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 
 // OpenGap notes the gap after a fenced lane, which tells this replica's next seal to close the lane. heard is the ledger time at
 // which the gap began.
-func (s State) OpenGap(id audit.LaneID, heard time.Duration) kv.Txn {
+func (s State) OpenGap(id wire.LaneID, heard time.Duration) kv.Txn {
 	if !s.IsOpen(id) || s.HasGap(id) {
 		return kv.Txn{}
 	}
@@ -92,11 +93,11 @@ func (s State) OpenGap(id audit.LaneID, heard time.Duration) kv.Txn {
 }
 
 // isFinished reports whether a seal has closed a gap's lane, the tap is back or retired, and no better finding can come.
-func (s State) isFinished(id audit.LaneID) bool {
-	silent := s.isFound(laneTopic(audit.TapSilent, id))
-	final := s.isConcealed(id) || s.isFound(laneTopic(audit.TapReturned, id)) || silent && s.sawBypass(id)
+func (s State) isFinished(id wire.LaneID) bool {
+	silent := s.isFound(laneTopic(evidence.TapSilent, id))
+	final := s.isConcealed(id) || s.isFound(laneTopic(evidence.TapReturned, id)) || silent && s.sawBypass(id)
 	if s.LaneClaim(successor(id)) == nil {
-		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(audit.TapRetired, id)))
+		final = s.isRetired(id.Tap) && (final || !silent || s.isFound(laneTopic(evidence.TapRetired, id)))
 	}
 	return final && closedLanes.at(id).exists(s)
 }
@@ -121,8 +122,8 @@ type Link struct {
 
 // Links returns the state of every tap that should be recording, now or later.
 func (s State) Links(heard LastHeard) (links []Link) {
-	for _, tap := range s.Accord.NamesSince(audit.Tap, s.LastSealed()+1) {
-		id := audit.LaneID{Tap: tap, Number: s.LatestLane(tap)}
+	for _, tap := range s.Accord.NamesSince(wire.Tap, s.LastSealed()+1) {
+		id := wire.LaneID{Tap: tap, Number: s.LatestLane(tap)}
 		link := Link{Tap: tap, Lane: id.Number}
 		if s.HasGap(id) {
 			link.Gap, link.Silence = true, s.Now()-s.marked(gaps.at(id))

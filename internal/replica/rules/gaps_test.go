@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 // crashed returns a world whose one tap has just died.
-func crashed(t *testing.T, edits ...func(*audit.Terms)) (*rulestest.World, audit.LaneID) {
+func crashed(t *testing.T, edits ...func(*wire.Terms)) (*rulestest.World, wire.LaneID) {
 	w := rulestest.New(t, 1, edits...)
 	id := w.Open("tap-0")
 	w.Lanes[id].Add(2)
@@ -24,10 +25,10 @@ func crashed(t *testing.T, edits ...func(*audit.Terms)) (*rulestest.World, audit
 // A tap that refuses a probe has served nothing, and the probe says only "dark".
 func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 	w, id := crashed(t)
-	w.Probe(0, id, audit.ProbeDark) // the replicas still hear the tap
+	w.Probe(0, id, evidence.ProbeDark) // the replicas still hear the tap
 	w.Pass(2 * time.Second)
 	for checker := range 3 {
-		w.Probe(checker, id, audit.ProbeDark)
+		w.Probe(checker, id, evidence.ProbeDark)
 	}
 	w.WantFindings()
 	if l := w.State().Links(w.LastHeard)[0]; !l.Gap || l.Silence != 2*time.Second {
@@ -35,17 +36,17 @@ func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 	}
 	w.Pass(18 * time.Second)
 	for range 2 * rules.MaxDarkProbes {
-		w.Probe(0, id, audit.ProbeDark)
+		w.Probe(0, id, evidence.ProbeDark)
 	}
-	w.Probe(1, id, audit.ProbeDark)
+	w.Probe(1, id, evidence.ProbeDark)
 	if kept := w.View.Count("dark/"); kept > 0 {
 		t.Fatalf("%d dark probes are saved", kept)
 	}
-	w.WantFindings(audit.TapSilent)
+	w.WantFindings(evidence.TapSilent)
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
 	// The count is the median checker's, so that one checker's flood does not show in it (P9).
-	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != 2 {
+	if f := w.WantFindings(evidence.TapSilent, evidence.TapReturned)[1]; f.Length != 20*time.Second || f.Count != 2 {
 		t.Fatal(f.Detail())
 	}
 	epoch := w.Publish()
@@ -63,7 +64,7 @@ func TestAQuickRestartIsAnOutageAndNeverUnexplained(t *testing.T) {
 	w.Pass(400 * time.Millisecond)
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
-	if f := w.WantFindings(audit.TapReturned)[0]; f.Length != 400*time.Millisecond {
+	if f := w.WantFindings(evidence.TapReturned)[0]; f.Length != 400*time.Millisecond {
 		t.Fatal(f.Detail())
 	}
 }
@@ -71,7 +72,7 @@ func TestAQuickRestartIsAnOutageAndNeverUnexplained(t *testing.T) {
 func TestAShortPauseIsNoGap(t *testing.T) {
 	w, id := crashed(t)
 	w.Pass(4 * time.Second)
-	w.Probe(0, id, audit.ProbeDark)
+	w.Probe(0, id, evidence.ProbeDark)
 	w.Lanes[id].Dead = false
 	w.Pass(10 * time.Second)
 	w.WantFindings()
@@ -80,10 +81,10 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 	}
 	w.Kill(id)
 	w.Pass(2 * time.Second)
-	w.Probe(1, id, audit.ProbeDark)
+	w.Probe(1, id, evidence.ProbeDark)
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
-	if f := w.WantFindings(audit.TapReturned)[0]; f.Count > 0 {
+	if f := w.WantFindings(evidence.TapReturned)[0]; f.Count > 0 {
 		t.Fatal("a probe from the pause counts in a later gap")
 	}
 }
@@ -91,9 +92,9 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
 	w, id := crashed(t)
 	w.Skip(rules.TickEvery) // One tick is all that passes, however long they slept.
-	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
+	w.Watch([]wire.LaneID{id}, []time.Duration{time.Hour})
 	w.LastHeard = nil // The same holds if they restarted.
-	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
+	w.Watch([]wire.LaneID{id}, []time.Duration{time.Hour})
 	if w.State().GapCount() > 0 {
 		t.Fatal("our own outage was taken for the tap's")
 	}
@@ -102,20 +103,20 @@ func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
 func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
 	w, id := crashed(t)
 	w.Pass(2 * time.Second)
-	w.Probe(1, id, audit.ProbeBypass)
+	w.Probe(1, id, evidence.ProbeBypass)
 	next := w.Open("tap-0")
-	w.Probe(1, next, audit.ProbeBypass)
+	w.Probe(1, next, evidence.ProbeBypass)
 	w.Pass(10 * time.Second)
-	w.WantFindings(audit.TapSilent)
+	w.WantFindings(evidence.TapSilent)
 
-	w.Probe(2, next, audit.ProbeBypass)
+	w.Probe(2, next, evidence.ProbeBypass)
 	w.Pass(time.Second)
-	f := w.WantFindings(audit.TapSilent, audit.Bypassed)[1]
+	f := w.WantFindings(evidence.TapSilent, evidence.Bypassed)[1]
 
 	w.Kill(next)
-	w.Probe(1, w.Open("tap-0"), audit.ProbeBypass) // no probe counts twice
+	w.Probe(1, w.Open("tap-0"), evidence.ProbeBypass) // no probe counts twice
 	w.Pass(10 * time.Second)
-	w.WantFindings(audit.TapSilent, audit.Bypassed)
+	w.WantFindings(evidence.TapSilent, evidence.Bypassed)
 
 	f.Exhibit.Probes[1] = f.Exhibit.Probes[0]
 	w.SignAs(f.Exhibit, "replica-0")
@@ -126,12 +127,12 @@ func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
 
 func TestProbesThatAnybodyCouldHaveAlteredNeitherAccuseNorAcquit(t *testing.T) {
 	w, id := crashed(t)
-	for checker := range audit.Checkers {
-		w.Probe(checker, id, audit.ProbeUnproven)
+	for checker := range wire.Checkers {
+		w.Probe(checker, id, evidence.ProbeUnproven)
 	}
-	w.Probe(0, w.Open("tap-0"), audit.ProbeBypass) // This checker lies.
+	w.Probe(0, w.Open("tap-0"), evidence.ProbeBypass) // This checker lies.
 	w.Pass(10 * time.Second)
-	for _, f := range w.WantFindings(audit.BypassUnproven, audit.TapSilent) {
+	for _, f := range w.WantFindings(evidence.BypassUnproven, evidence.TapSilent) {
 		if f.Kind() != "unexplained-gap" {
 			t.Errorf("%s is of the kind %s", f.Key(), f.Kind())
 		}
@@ -140,19 +141,19 @@ func TestProbesThatAnybodyCouldHaveAlteredNeitherAccuseNorAcquit(t *testing.T) {
 
 func TestRestartingTheTapDoesNotKeepTwoWitnessesApart(t *testing.T) {
 	w, id := crashed(t)
-	w.Probe(0, id, audit.ProbeBypass)
-	w.Probe(1, w.Open("tap-0"), audit.ProbeBypass)
+	w.Probe(0, id, evidence.ProbeBypass)
+	w.Probe(1, w.Open("tap-0"), evidence.ProbeBypass)
 	w.Pass(10 * time.Second)
-	w.WantFindings(audit.Bypassed, audit.TapSilent)
+	w.WantFindings(evidence.Bypassed, evidence.TapSilent)
 }
 
 func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.T) {
 	w, id := crashed(t)
 	for i := range 100 {
 		w.Pass(time.Duration(i%8) * time.Second)
-		w.Probe(i%2, id, audit.ProbeDark)
+		w.Probe(i%2, id, evidence.ProbeDark)
 		if i%10 == 0 {
-			w.Probe(2, id, audit.ProbeBypass)
+			w.Probe(2, id, evidence.ProbeBypass)
 		}
 		id = w.Open("tap-0")
 		w.Lanes[id].Add(i % 2)
@@ -174,39 +175,39 @@ func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.
 
 func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 	w, id := crashed(t)
-	w.Lanes[id].Counters.Unanswered = [audit.Parties]uint64{audit.ByOperator: 70 << 20}
+	w.Lanes[id].Counters.Unanswered = [wire.Parties]uint64{wire.ByOperator: 70 << 20}
 	w.Pass(20 * time.Second)
 	w.Publish()
-	w.WantFindings(audit.TapSilent, audit.InputOverBudget)
+	w.WantFindings(evidence.TapSilent, evidence.InputOverBudget)
 	for range 2 { // the gap goes over 30 seconds in the first of these, and stays over
 		w.Pass(20 * time.Second)
 		w.Publish()
-		w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget)
+		w.WantFindings(evidence.TapSilent, evidence.InputOverBudget, evidence.GapsOverBudget)
 	}
 	for range 5 {
 		w.Lanes[w.Open("tap-0")].Add(1)
 	}
 	w.Pass(time.Second)
 	w.Publish()
-	w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget, audit.RestartsOverBudget)
+	w.WantFindings(evidence.TapSilent, evidence.InputOverBudget, evidence.GapsOverBudget, evidence.RestartsOverBudget)
 }
 
 // The budgets are 60 MiB, 30 s without a gateway, 60,000 refusals and 6,000 aborted answers. Clients can cause all but the operator's own (P7).
 func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
-	others := [audit.Parties]uint64{audit.ByClient: 1 << 40, audit.ByTap: 1 << 40, audit.ByInput: 1 << 40}
-	operator := func(n uint64) [audit.Parties]uint64 { return [audit.Parties]uint64{audit.ByOperator: n} }
+	others := [wire.Parties]uint64{wire.ByClient: 1 << 40, wire.ByTap: 1 << 40, wire.ByInput: 1 << 40}
+	operator := func(n uint64) [wire.Parties]uint64 { return [wire.Parties]uint64{wire.ByOperator: n} }
 	for _, c := range []struct {
-		counters audit.Counters
-		want     []audit.Cause
+		counters wire.Counters
+		want     []evidence.Cause
 	}{
-		{audit.Counters{Unanswered: others, Refused: others, CutShort: others}, nil},
-		{audit.Counters{Unanswered: operator(60 << 20), Refused: operator(60_000), CutShort: operator(6000), AbortedBytes: 60 << 20}, nil},
-		{audit.Counters{Refused: operator(60_001)}, []audit.Cause{audit.InputOverBudget}},
-		{audit.Counters{OverAge: 1 << 40, TurnedAway: others}, nil},
-		{audit.Counters{TurnedAway: operator(1 << 40), Unserved: 30 * time.Second}, nil}, // a flood during a short outage
-		{audit.Counters{TurnedAway: operator(124), Unserved: 31 * time.Second}, []audit.Cause{audit.InputOverBudget}},
-		{audit.Counters{CutShort: operator(6001)}, []audit.Cause{audit.AbortsOverBudget}},
-		{audit.Counters{AbortedBytes: 61 << 20}, []audit.Cause{audit.AbortsOverBudget}},
+		{wire.Counters{Unanswered: others, Refused: others, CutShort: others}, nil},
+		{wire.Counters{Unanswered: operator(60 << 20), Refused: operator(60_000), CutShort: operator(6000), AbortedBytes: 60 << 20}, nil},
+		{wire.Counters{Refused: operator(60_001)}, []evidence.Cause{evidence.InputOverBudget}},
+		{wire.Counters{OverAge: 1 << 40, TurnedAway: others}, nil},
+		{wire.Counters{TurnedAway: operator(1 << 40), Unserved: 30 * time.Second}, nil}, // a flood during a short outage
+		{wire.Counters{TurnedAway: operator(124), Unserved: 31 * time.Second}, []evidence.Cause{evidence.InputOverBudget}},
+		{wire.Counters{CutShort: operator(6001)}, []evidence.Cause{evidence.AbortsOverBudget}},
+		{wire.Counters{AbortedBytes: 61 << 20}, []evidence.Cause{evidence.AbortsOverBudget}},
 	} {
 		w, id := crashed(t)
 		has := &w.Lanes[id].Counters
@@ -214,19 +215,19 @@ func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
 		has.OverAge, has.TurnedAway, has.Unserved = c.counters.OverAge, c.counters.TurnedAway, c.counters.Unserved
 		w.Pass(20 * time.Second)
 		w.Publish()
-		w.WantFindings(append([]audit.Cause{audit.TapSilent}, c.want...)...)
+		w.WantFindings(append([]evidence.Cause{evidence.TapSilent}, c.want...)...)
 	}
 }
 
 // Clients can cause any number of waits, stalls and errors, so only the operator's own bits count against the budget (P7).
 func TestOnlyTheOperatorsOwnBitsCountAgainstTheSchedulesBudget(t *testing.T) {
-	for own, want := range map[uint64][]audit.Cause{1000: nil, 1001: {audit.SignallingOverBudget}} {
-		w, id := crashed(t, func(terms *audit.Terms) {
+	for own, want := range map[uint64][]evidence.Cause{1000: nil, 1001: {evidence.SignallingOverBudget}} {
+		w, id := crashed(t, func(terms *wire.Terms) {
 			terms.Policy.Schedule = accord.DefaultSchedule(100*time.Millisecond, 50, 10*time.Second)
 		})
-		w.Lanes[id].Counters.Choices = audit.Choices{Begins: 1 << 40, Waits: 1 << 40, OnTime: 1 << 40, Stalls: 1 << 40, Errors: 1 << 40, SteeringBits: 1 << 40, OwnBits: own}
+		w.Lanes[id].Counters.Choices = wire.Choices{Begins: 1 << 40, Waits: 1 << 40, OnTime: 1 << 40, Stalls: 1 << 40, Errors: 1 << 40, SteeringBits: 1 << 40, OwnBits: own}
 		w.Pass(20 * time.Second)
 		w.Publish()
-		w.WantFindings(append([]audit.Cause{audit.TapSilent}, want...)...)
+		w.WantFindings(append([]evidence.Cause{evidence.TapSilent}, want...)...)
 	}
 }

@@ -8,24 +8,25 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
 
 func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
-	w := rulestest.New(t, 4, func(terms *audit.Terms) {
+	w := rulestest.New(t, 4, func(terms *wire.Terms) {
 		for i, n := range terms.Nodes {
-			if n.Role == audit.Tap {
+			if n.Role == wire.Tap {
 				terms.Nodes[i].Name += strings.Repeat("x", 63-len(n.Name))
 			}
 		}
 	})
-	taps := w.Accord.Names(audit.Tap)
+	taps := w.Accord.Names(wire.Tap)
 	for _, tap := range taps {
 		for number := uint64(1); number <= 600; number++ {
-			id := audit.LaneID{Tap: tap, Number: number}
-			if w.Offer(&audit.LaneClaim{Lane: id}, tap, nil) != nil {
+			id := wire.LaneID{Tap: tap, Number: number}
+			if w.Offer(&wire.LaneClaim{Lane: id}, tap, nil) != nil {
 				break
 			}
 			w.Lanes[id] = new(rulestest.Lane)
@@ -36,7 +37,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 		}
 	}
 	w.Pass(rules.TickEvery)
-	if size := len(w.ProposeSeal(time.Minute, 0).Value); size > audit.MaxPageBytes {
+	if size := len(w.ProposeSeal(time.Minute, 0).Value); size > evidence.MaxPageBytes {
 		t.Fatalf("the seal takes %d bytes, so no epoch can ever be sealed again", size)
 	}
 	w.Publish()
@@ -55,8 +56,8 @@ func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
 
 func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 	w := rulestest.New(t, 1)
-	refuse := func(f audit.Fact) (allocated uint64, err error) {
-		data := audit.Marshal(f)
+	refuse := func(f wire.Fact) (allocated uint64, err error) {
+		data := wire.Marshal(f)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err = w.State().Admit("tap-0", data)
@@ -64,11 +65,11 @@ func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc, err
 	}
 	// Every cosignature of a summary would be verified, and one that is public can be repeated.
-	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "no such fact") {
+	if _, err := refuse(&evidence.Summary{Cosignatures: make([]wire.Cosignature, 1)}); !strings.Contains(err.Error(), "no such fact") {
 		t.Errorf("a replica's kind of fact was looked into: %v", err)
 	}
 	// An empty name is one byte, and sixteen once it is decoded.
-	names := &audit.Amendment{Terms: audit.Terms{Nodes: []audit.Node{{Gateways: make([]string, 4<<20)}}}}
+	names := &wire.Amendment{Terms: wire.Terms{Nodes: []wire.Node{{Gateways: make([]string, 4<<20)}}}}
 	if allocated, err := refuse(names); err == nil || allocated > 32<<20 {
 		t.Errorf("4 MiB of names took %d bytes: %v", allocated, err)
 	}
@@ -79,33 +80,33 @@ func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 // finding that it can cause is that of its own dissent.
 func FuzzSignedOffers(f *testing.F) {
 	base := rulestest.New(f, 2)
-	lane, epoch := audit.LaneID{Tap: "tap-0", Number: 1}, base.DrawnEpoch()
+	lane, epoch := wire.LaneID{Tap: "tap-0", Number: 1}, base.DrawnEpoch()
 	must(f, base.Reveal(epoch, 0, "opening"))
-	must(f, base.Vote(1, epoch, 0, audit.Replayed))
-	must(f, base.Vote(2, epoch, 0, audit.Replayed))
-	blob := audit.Hash(sha256.Sum256([]byte("opening")))
-	for caller, fact := range map[string]audit.Fact{
-		"tap-0":     &audit.LaneClaim{Lane: rules.Successor(lane)},
-		"tap-1":     &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
-		"checker-0": &audit.Vote{Epoch: epoch, Blob: blob, Reason: audit.TextDiffers},
-		"checker-1": &audit.Probe{Lane: lane, Outcome: audit.ProbeBypass},
-		"office-0":  &audit.Amendment{Number: 1, From: 3, Terms: base.Accord.Terms},
+	must(f, base.Vote(1, epoch, 0, evidence.Replayed))
+	must(f, base.Vote(2, epoch, 0, evidence.Replayed))
+	blob := wire.Hash(sha256.Sum256([]byte("opening")))
+	for caller, fact := range map[string]wire.Fact{
+		"tap-0":     &wire.LaneClaim{Lane: rules.Successor(lane)},
+		"tap-1":     &wire.Reveal{Epoch: epoch, Index: 1, Blob: blob},
+		"checker-0": &evidence.Vote{Epoch: epoch, Blob: blob, Reason: evidence.TextDiffers},
+		"checker-1": &evidence.Probe{Lane: lane, Outcome: evidence.ProbeBypass},
+		"office-0":  &wire.Amendment{Number: 1, From: 3, Terms: base.Accord.Terms},
 	} {
 		base.SignAs(fact, caller)
-		f.Add(audit.Marshal(fact))
+		f.Add(wire.Marshal(fact))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fact, err := audit.ParseFact(data)
+		fact, err := evidence.ParseFact(data)
 		if err != nil {
 			return
 		}
 		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
-		w.T, w.Lanes = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
+		w.T, w.Lanes = t, map[wire.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
 		w.StartObservers()
-		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
+		if n, ok := w.Accord.Node(caller); !ok || n.Role == wire.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
 			return
 		}
-		if o, ok := fact.(*audit.LaneClaim); ok && o.Lane != lane {
+		if o, ok := fact.(*wire.LaneClaim); ok && o.Lane != lane {
 			w.Lanes[o.Lane] = new(rulestest.Lane)
 		}
 		w.Pass(rules.TickEvery)
@@ -117,7 +118,7 @@ func FuzzSignedOffers(f *testing.F) {
 			t.Fatalf("%s alone changed the terms or a verdict: %+v", caller, v)
 		}
 		for _, f := range w.Findings() {
-			if f.Subject != caller || f.Cause != audit.Dissented {
+			if f.Subject != caller || f.Cause != evidence.Dissented {
 				t.Fatalf("%s alone made the finding %s", caller, f.Key())
 			}
 		}

@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file lists all that a replica keeps in its store of facts. Each declaration fixes a key's name, the type of its
@@ -18,57 +19,57 @@ import (
 // These hold facts, which are verified before they go in, and which replicas copy from each other. incidents.go has some more.
 var (
 	// lane/TAP/LANE holds the first claim to a lane, and rival/TAP/LANE a different one, if there is any.
-	laneClaims  = byLane("lane/", statement[audit.LaneClaim]())
-	rivalClaims = byLane("rival/", statement[audit.LaneClaim]())
+	laneClaims  = byLane("lane/", statement[wire.LaneClaim]())
+	rivalClaims = byLane("rival/", statement[wire.LaneClaim]())
 
 	// attestation/PROFILE/CHECKER holds the latest version of whether the checker can replay a model's profile.
-	attestations = prefix[*audit.Attestation]{"attestation/", statement[audit.Attestation]()}
+	attestations = prefix[*wire.Attestation]{"attestation/", statement[wire.Attestation]()}
 
 	// chain/EPOCH/NUMBER holds the certificate of each amendment.
-	amendments = prefix[*audit.Certificate]{"chain/", statement[audit.Certificate]()}
+	amendments = prefix[*evidence.Certificate]{"chain/", statement[evidence.Certificate]()}
 
 	// seal/EPOCH/REPLICA/ROOT holds a cosignature, until the epoch is published.
-	cosignatures = byEpoch("seal/", statement[audit.Cosignature]())
+	cosignatures = byEpoch("seal/", statement[wire.Cosignature]())
 
 	// published/EPOCH holds a seal with a majority's cosignatures, until the epoch's records have expired.
-	publishedSeals = byEpoch("published/", statement[audit.Published]())
+	publishedSeals = byEpoch("published/", statement[wire.Published]())
 
 	// reveals/EPOCH/NUMBER holds the certificate of each batch of reveals, until the epoch is archived.
-	batches = byEpoch("reveals/", statement[audit.Certificate]())
+	batches = byEpoch("reveals/", statement[evidence.Certificate]())
 
 	// epoch/EPOCH/ is the prefix of the epoch's draw, lapses and votes, until it is archived.
 	drawnEpochs = byEpoch("epoch/", raw)
 
 	// archive/EPOCH/0 holds the certificate of an epoch's final bundle.
-	archives = byEpoch("archive/", statement[audit.Certificate]())
+	archives = byEpoch("archive/", statement[evidence.Certificate]())
 
 	// watch/REPLICA/FROM holds the longest version of what a replica saw of the links from the ledger time FROM on.
-	watches = prefix[*audit.Watch]{"watch/", statement[audit.Watch]()}
+	watches = prefix[*evidence.Watch]{"watch/", statement[evidence.Watch]()}
 
 	// probes/CHECKER/EPOCH/RUN holds the latest version of a checker's counts of its probes. RUN tells apart the checker's
 	// processes, which matters if it restarts.
-	probeReports = prefix[*audit.ProbeReport]{"probes/", statement[audit.ProbeReport]()}
+	probeReports = prefix[*evidence.ProbeReport]{"probes/", statement[evidence.ProbeReport]()}
 
 	// note/HASH holds an inspector's note, which no rule looks at.
-	notes = prefix[*audit.Note]{"note/", statement[audit.Note]()}
+	notes = prefix[*evidence.Note]{"note/", statement[evidence.Note]()}
 )
 
 // probes returns the keys OUTCOME/TAP/LANE/CHECKER, which each hold one probe that got output without a valid receipt.
-func probes(outcome audit.ProbeOutcome) laneTable[*audit.Probe] {
-	return byLane(outcome.String()+"/", statement[audit.Probe]())
+func probes(outcome evidence.ProbeOutcome) laneTable[*evidence.Probe] {
+	return byLane(outcome.String()+"/", statement[evidence.Probe]())
 }
 
 // drawKey returns epoch/EPOCH/draw.
-func drawKey(epoch uint64) key[*audit.Draw] { return keyOf(&audit.Draw{Epoch: epoch}) }
+func drawKey(epoch uint64) key[*wire.Draw] { return keyOf(&wire.Draw{Epoch: epoch}) }
 
 // lapses returns the keys epoch/EPOCH/lapse/INDEX/REPLICA of one challenge, from which its miss is put together.
-func lapses(epoch uint64, index uint32) prefix[*audit.Lapse] {
-	return prefix[*audit.Lapse]{fmt.Sprintf("%slapse/%08d/", audit.EpochPrefix(epoch), index), statement[audit.Lapse]()}
+func lapses(epoch uint64, index uint32) prefix[*wire.Lapse] {
+	return prefix[*wire.Lapse]{fmt.Sprintf("%slapse/%08d/", wire.EpochPrefix(epoch), index), statement[wire.Lapse]()}
 }
 
 // votes returns the keys epoch/EPOCH/vote/INDEX/CHECKER/REASON. Only a checker that lies has two reasons for one challenge.
-func votes(epoch uint64) prefix[*audit.Vote] {
-	return prefix[*audit.Vote]{audit.EpochPrefix(epoch) + "vote/", statement[audit.Vote]()}
+func votes(epoch uint64) prefix[*evidence.Vote] {
+	return prefix[*evidence.Vote]{wire.EpochPrefix(epoch) + "vote/", statement[evidence.Vote]()}
 }
 
 // own begins the keys of a replica's own notes, which it never passes on. Most are an index of its facts.
@@ -82,13 +83,13 @@ var (
 	lostKey = key[string]{own + "lost", text}
 
 	// cosigned/SLOT says what this replica has cosigned, until the slot is decided.
-	cosigned = prefix[*audit.Endorsement]{own + "cosigned/", statement[audit.Endorsement]()}
+	cosigned = prefix[*evidence.Endorsement]{own + "cosigned/", statement[evidence.Endorsement]()}
 
 	// closed/TAP/LANE says where a seal closed the lane.
 	closedLanes = byLane(own+"closed/", record((*ClosedLane).code))
 
 	// complaint/TAP/LANE holds a tap's signed release whose record the lane lacks, until that is proved or disproved.
-	complaints = byLane(own+"complaint/", statement[audit.Release]())
+	complaints = byLane(own+"complaint/", statement[wire.Release]())
 
 	// length/EPOCH holds the length in the epoch's seal, and expired the last epoch whose records have expired.
 	lengths    = byEpoch(own+"length/", timestamp)
@@ -96,7 +97,7 @@ var (
 
 	// review/EPOCH says how far a drawn epoch's reveals have come, and reveal/EPOCH/INDEX holds each.
 	reviews        = byEpoch(own+"review/", record((*review).code))
-	indexedReveals = byEpoch(own+"reveal/", statement[audit.Reveal]())
+	indexedReveals = byEpoch(own+"reveal/", statement[wire.Reveal]())
 )
 
 // These notes each hold a moment in ledger time: see [State.mark].

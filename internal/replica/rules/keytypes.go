@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -44,13 +44,13 @@ func record[V any](code func(*V, *canon.Coder)) codec[V] {
 // statement returns the codec of a signed statement. S is always *T, and is inferred.
 func statement[T any, S interface {
 	*T
-	audit.Statement
+	wire.Statement
 }]() codec[S] {
 	return codec[S]{
-		encode: func(v S) []byte { return audit.Marshal(v) },
+		encode: func(v S) []byte { return wire.Marshal(v) },
 		decode: func(data []byte) (S, error) {
 			v := S(new(T))
-			return v, audit.Unmarshal(data, v)
+			return v, wire.Unmarshal(data, v)
 		},
 	}
 }
@@ -79,7 +79,7 @@ type key[V any] struct {
 // keyOf returns the key of a fact. Only the fields that the key is made of need be set.
 func keyOf[T any, F interface {
 	*T
-	audit.Fact
+	wire.Fact
 }](fact F) key[F] {
 	return key[F]{fact.Key(), statement[T, F]()}
 }
@@ -188,20 +188,20 @@ type laneTable[V any] struct{ prefix[V] }
 
 func byLane[V any](name string, c codec[V]) laneTable[V] { return laneTable[V]{prefix[V]{name, c}} }
 
-func (t laneTable[V]) at(id audit.LaneID) key[V] {
+func (t laneTable[V]) at(id wire.LaneID) key[V] {
 	return key[V]{t.name + id.Tap + "/" + padded(id.Number), t.codec}
 }
 
 // below returns the keys of the form NAME/TAP/LANE/..., for a table that has several for each lane.
-func (t laneTable[V]) below(id audit.LaneID) prefix[V] {
+func (t laneTable[V]) below(id wire.LaneID) prefix[V] {
 	return prefix[V]{t.at(id).name + "/", t.codec}
 }
 
 // lanes returns the lanes that have keys in the table, in the order of those keys.
-func (t laneTable[V]) lanes(s State) (ids []audit.LaneID) {
+func (t laneTable[V]) lanes(s State) (ids []wire.LaneID) {
 	for e := range s.View.Range(t.name, "") {
 		tap, _, _ := strings.Cut(e.Key[len(t.name):], "/")
-		id := audit.LaneID{Tap: tap, Number: t.under(tap).numberIn(e.Key)}
+		id := wire.LaneID{Tap: tap, Number: t.under(tap).numberIn(e.Key)}
 		if len(ids) == 0 || ids[len(ids)-1] != id {
 			ids = append(ids, id)
 		}

@@ -4,18 +4,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // A missed deadline accuses the operator, so it must count only time in which the vaults could have delivered. Each
-// replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [audit.Lapse] for each
-// challenge that stays unopened for a whole deadline ([audit.RevealWindow]). A miss needs the lapses of a majority
+// replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [wire.Lapse] for each
+// challenge that stays unopened for a whole deadline ([evidence.RevealWindow]). A miss needs the lapses of a majority
 // (deadline.go, rule 5).
 //
 // The vaults can hand in openings only through taps, so their silence counts only while a tap stands by. Each tap calls
-// each replica every audit.StandbyEvery with a signed [audit.Standby]. The time between two calls of one tap is added
+// each replica every wire.StandbyEvery with a signed [wire.Standby]. The time between two calls of one tap is added
 // to an epoch's silence if:
 //
 //   - both statements offer the epoch's draw;
@@ -26,7 +27,7 @@ import (
 //
 // Vaults that reach no tap may be honest ones behind a broken network, also if they have had the draw. A cheat can pose as
 // such, but what it must open was fixed before the draw, and the taps stop serving ([Stopwatch.Unfetched]). So the second
-// condition is waived only once the draw has gone unfetched for audit.LongestUnfetched in all.
+// condition is waived only once the draw has gone unfetched for evidence.LongestUnfetched in all.
 //
 // A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
 // starts afresh, the count goes back by the time that the vaults need to hand that opening in again. A tap takes no
@@ -41,7 +42,7 @@ import (
 
 // longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
 // still count as prompt. This limit keeps most of such a pause from being held against the vaults.
-const longestStep = 2 * audit.StandbyEvery
+const longestStep = 2 * wire.StandbyEvery
 
 // handInAgain is how long a vault may take to repeat an opening that a tap took and lost. It waits for up to 4 s, and
 // must then reconnect.
@@ -57,7 +58,7 @@ type Stopwatch struct {
 	taps     map[string]standbyCall
 }
 
-// An unfetched says how much of [audit.LongestUnfetched] has passed for an epoch's draw.
+// An unfetched says how much of [evidence.LongestUnfetched] has passed for an epoch's draw.
 type unfetched struct {
 	epoch  uint64
 	length time.Duration // in whole minutes, so that it seldom has to be saved
@@ -98,8 +99,8 @@ type silence struct {
 // A standbyCall is a tap's latest call.
 type standbyCall struct {
 	at      time.Duration
-	standby audit.Standby
-	nonce   audit.Hash // of the reply
+	standby wire.Standby
+	nonce   wire.Hash // of the reply
 }
 
 // Follow takes in the draws and openings that are new in s. It ignores a state that is older than the last.
@@ -129,7 +130,7 @@ func (w *Stopwatch) Follow(s State) {
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
 // random. The caller sends it to the tap, together with the result, which is whether the call was prompt.
-func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool) {
+func (w *Stopwatch) StandBy(now time.Duration, tap string, st wire.Standby, nonce wire.Hash) (prompt bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.taps == nil {
@@ -137,8 +138,8 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	}
 	last, called := w.taps[tap]
 	w.taps[tap] = standbyCall{now, st, nonce}
-	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
-	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
+	prompt = called && now-last.at <= wire.StandbyWithin && (st.Nonce == last.nonce || st == wire.Standby{})
+	afresh := st.Nonce == wire.Hash{} // The tap has restarted, or has lost touch with a majority.
 
 	for epoch, silence := range w.epochs {
 		silence.waiting = w.openingWaits(epoch, now)
@@ -167,9 +168,9 @@ func (s *silence) count(from, to time.Duration, unfetched bool) {
 	}
 	switch {
 	case s.waiting:
-	case !unfetched || s.unfetched >= audit.LongestUnfetched:
+	case !unfetched || s.unfetched >= evidence.LongestUnfetched:
 		add(&s.length, &s.countedUntil)
-	case to-s.fetchedAt > audit.StandbyWithin: // Otherwise the vaults are using another tap.
+	case to-s.fetchedAt > wire.StandbyWithin: // Otherwise the vaults are using another tap.
 		add(&s.unfetched, &s.unfetchedUntil)
 	}
 }
@@ -180,7 +181,7 @@ func (w *Stopwatch) Unfetched(now time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s := w.epochs[w.settled+1]
-	return s != nil && s.everOffered && now-s.fetchedAt > audit.StandbyWithin
+	return s != nil && s.everOffered && now-s.fetchedAt > wire.StandbyWithin
 }
 
 // TakingOpenings reports whether the next move in an epoch is the vaults': some tap has lately offered its draw, and none
@@ -199,7 +200,7 @@ func (w *Stopwatch) TakingOpenings(epoch uint64, now time.Duration) bool {
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.
 func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	for _, call := range w.taps {
-		if waiting := call.standby.Waiting; 0 < waiting && waiting <= epoch && now-call.at <= audit.StandbyWithin {
+		if waiting := call.standby.Waiting; 0 < waiting && waiting <= epoch && now-call.at <= wire.StandbyWithin {
 			return true
 		}
 	}
@@ -224,9 +225,9 @@ func (w *Stopwatch) Lapsed(s State) (epochs []uint64) {
 }
 
 // SignLapses signs, as the named replica, the lapses that it has yet to sign of an epoch from [Stopwatch.Lapsed].
-func (s State) SignLapses(epoch uint64, replica string) (signed []audit.Fact) {
+func (s State) SignLapses(epoch uint64, replica string) (signed []wire.Fact) {
 	for index := range s.unrevealed(epoch) {
-		if lapse := (&audit.Lapse{Epoch: epoch, Index: index, Signed: audit.Signed{Signer: replica}}); s.Lacks(lapse) {
+		if lapse := (&wire.Lapse{Epoch: epoch, Index: index, Signed: wire.Signed{Signer: replica}}); s.Lacks(lapse) {
 			s.Sign(lapse)
 			signed = append(signed, lapse)
 		}
@@ -235,9 +236,9 @@ func (s State) SignLapses(epoch uint64, replica string) (signed []audit.Fact) {
 }
 
 // Misses returns a batch of misses, for challenges that have no reveal and have a majority's lapses.
-func (s State) Misses(epoch uint64) (batch audit.Batch) {
+func (s State) Misses(epoch uint64) (batch evidence.Batch) {
 	for index := range s.unrevealed(epoch) {
-		miss := audit.Reveal{Epoch: epoch, Index: index}
+		miss := wire.Reveal{Epoch: epoch, Index: index}
 		for l := range lapses(epoch, index).values(s) {
 			miss.Lapses = append(miss.Lapses, l.Signed)
 		}

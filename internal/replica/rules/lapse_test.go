@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
@@ -19,11 +20,11 @@ type timed struct {
 	*rulestest.World
 	watch  *rules.Stopwatch
 	now    time.Duration
-	nonces map[string]audit.Hash
+	nonces map[string]wire.Hash
 }
 
 func newTimed(t *testing.T) *timed {
-	w := &timed{World: rulestest.New(t, 2), watch: new(rules.Stopwatch), nonces: map[string]audit.Hash{}}
+	w := &timed{World: rulestest.New(t, 2), watch: new(rules.Stopwatch), nonces: map[string]wire.Hash{}}
 	w.DrawnEpoch()
 	w.Skip(time.Hour)
 	return w
@@ -37,14 +38,14 @@ func (w *timed) follow() {
 	w.watch.Follow(w.State())
 }
 
-var offering, unfetched = audit.Standby{Offered: 1}, audit.Standby{Offered: 1, Unfetched: true}
+var offering, unfetched = wire.Standby{Offered: 1}, wire.Standby{Offered: 1, Unfetched: true}
 
 // call is one call by a tap, which repeats the nonce that it was given unless the statement has one.
-func (w *timed) call(tap string, st audit.Standby) {
-	if st.Offered > 0 && st.Nonce == (audit.Hash{}) {
+func (w *timed) call(tap string, st wire.Standby) {
+	if st.Offered > 0 && st.Nonce == (wire.Hash{}) {
 		st.Nonce = w.nonces[tap]
 	}
-	w.nonces[tap] = audit.Hash(accord.NewSecret())
+	w.nonces[tap] = wire.Hash(accord.NewSecret())
 	w.follow()
 	w.watch.StandBy(w.now, tap, st, w.nonces[tap])
 }
@@ -58,10 +59,10 @@ func (w *timed) pass(d, step time.Duration, round func()) {
 }
 
 func (w *timed) standBy(d time.Duration) {
-	w.pass(d, audit.StandbyEvery, func() { w.call("tap-0", offering) })
+	w.pass(d, wire.StandbyEvery, func() { w.call("tap-0", offering) })
 }
 
-func (w *timed) signLapses() (lapses []audit.Fact) {
+func (w *timed) signLapses() (lapses []wire.Fact) {
 	w.follow()
 	for _, epoch := range w.watch.Lapsed(w.State()) {
 		lapses = append(lapses, w.As("replica-1").SignLapses(epoch, "replica-1")...)
@@ -79,11 +80,11 @@ func (w *timed) saveLapses() {
 
 func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
 	w := newTimed(t)
-	w.standBy(window - audit.StandbyEvery)
+	w.standBy(window - wire.StandbyEvery)
 	if w.lapses() > 0 {
 		t.Fatal("it signed early")
 	}
-	w.standBy(audit.StandbyEvery)
+	w.standBy(wire.StandbyEvery)
 	if w.lapses() != 4 {
 		t.Fatalf("it signed %d lapses of 4", w.lapses())
 	}
@@ -99,40 +100,40 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 	for name, happen := range map[string]func(*timed){
 		"no tap calls": func(w *timed) { w.now += window },
 		"the replica or the tap is paused again and again": func(w *timed) {
-			w.pass(10*window, audit.StandbyWithin+1, func() { w.call("tap-0", offering) })
+			w.pass(10*window, wire.StandbyWithin+1, func() { w.call("tap-0", offering) })
 		},
 		"the replica restarts": func(w *timed) { w.watch = new(rules.Stopwatch); w.standBy(2 * rest) },
 		"the tap offers nothing": func(w *timed) {
-			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{}) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{}) })
 		},
 		"the tap offers only a later draw": func(w *timed) {
-			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Settled: 1, Offered: 2}) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Settled: 1, Offered: 2}) })
 		},
 		"the vaults are cut off from every tap, having fetched the draw": func(w *timed) {
-			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", unfetched); w.call("tap-1", unfetched) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", unfetched); w.call("tap-1", unfetched) })
 		},
 		"a statement is replayed": func(w *timed) {
-			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Nonce: audit.Hash{1}, Offered: 1}) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Nonce: wire.Hash{1}, Offered: 1}) })
 		},
 		"another tap holds an opening": func(w *timed) {
-			w.pass(window, audit.StandbyEvery, func() {
-				w.call("tap-1", audit.Standby{Offered: 1, Waiting: 1})
+			w.pass(window, wire.StandbyEvery, func() {
+				w.call("tap-1", wire.Standby{Offered: 1, Waiting: 1})
 				w.call("tap-0", offering)
 			})
 		},
 		"a second tap stands by at the same time": func(w *timed) {
-			w.pass(rest*3/4, audit.StandbyEvery/2, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
+			w.pass(rest*3/4, wire.StandbyEvery/2, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
 		},
 		"a tap dies again and again, each time with an opening that it has just taken": func(w *timed) {
 			for range 10 {
-				w.call("tap-0", audit.Standby{})
+				w.call("tap-0", wire.Standby{})
 				w.standBy(4 * time.Second)
 			}
 		},
 		"one tap stands by while another keeps dying": func(w *timed) {
 			for range 10 {
-				w.call("tap-1", audit.Standby{})
-				w.pass(4*time.Second, audit.StandbyEvery, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
+				w.call("tap-1", wire.Standby{})
+				w.pass(4*time.Second, wire.StandbyEvery, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
 			}
 		},
 		"the time before an opening": func(w *timed) {
@@ -159,7 +160,7 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 // A cheat cannot put off its miss by using only some taps. Nor do the taps that honest vaults leave alone stop serving.
 func TestADrawThatIsFetchedFromOneTapIsFetched(t *testing.T) {
 	w := newTimed(t)
-	w.pass(window, audit.StandbyEvery, func() {
+	w.pass(window, wire.StandbyEvery, func() {
 		w.call("tap-1", unfetched)
 		w.call("tap-0", offering)
 		if w.watch.Unfetched(w.now) {
@@ -174,17 +175,17 @@ func TestADrawThatIsFetchedFromOneTapIsFetched(t *testing.T) {
 // The taps are told at once, so that they stop serving. The challenges end all the same (P3), however often a tap restarts.
 func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 	w := newTimed(t)
-	stayAway := func(d time.Duration) { w.pass(d, 2*audit.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
-	stayAway(audit.StandbyWithin)
+	stayAway := func(d time.Duration) { w.pass(d, 2*wire.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
+	stayAway(wire.StandbyWithin)
 	if w.watch.Unfetched(w.now) {
 		t.Error("the vaults were given no time to fetch the draw")
 	}
 	for range 24 {
-		stayAway(audit.LongestUnfetched / 24)
+		stayAway(evidence.LongestUnfetched / 24)
 		if !w.watch.Unfetched(w.now) || w.lapses() > 0 {
 			t.Fatalf("after %v, the taps are told %v, and the replica signs %d lapses", w.now, w.watch.Unfetched(w.now), w.lapses())
 		}
-		w.call("tap-0", audit.Standby{})
+		w.call("tap-0", wire.Standby{})
 	}
 	stayAway(window + time.Minute)
 	if w.lapses() == 0 {
@@ -195,9 +196,9 @@ func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 // Otherwise replicas that restart daily would never end the challenges (P3).
 func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 	w := newTimed(t)
-	stayAway := func(d time.Duration) { w.pass(d, 2*audit.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
+	stayAway := func(d time.Duration) { w.pass(d, 2*wire.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
 	restart := func() { w.watch = new(rules.Stopwatch) }
-	stayAway(audit.LongestUnfetched - 10*time.Minute)
+	stayAway(evidence.LongestUnfetched - 10*time.Minute)
 	restart()
 	restart() // before it has read its store
 	stayAway(9 * time.Minute)
@@ -214,7 +215,7 @@ func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 func TestATapsRestartPutsOffALapseByOnlyAFewSeconds(t *testing.T) {
 	w := newTimed(t)
 	w.standBy(window - time.Second)
-	w.pass(time.Minute, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{}) })
+	w.pass(time.Minute, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{}) })
 	w.standBy(6 * time.Second)
 	if w.lapses() == 0 {
 		t.Error("the replica did not sign")
@@ -224,7 +225,7 @@ func TestATapsRestartPutsOffALapseByOnlyAFewSeconds(t *testing.T) {
 // Replicas that are short of room take only the oldest epoch's openings, so that epoch must be able to end.
 func TestAnOpeningOfALaterEpochHoldsUpNoEarlierDeadline(t *testing.T) {
 	w := newTimed(t)
-	w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Offered: 2, Waiting: 2}) })
+	w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Offered: 2, Waiting: 2}) })
 	if w.lapses() == 0 {
 		t.Error("the replica did not sign")
 	}
@@ -238,10 +239,10 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 
 	// It signs every lapse, and passes each on again under another replica's name.
 	for index := range uint32(4) {
-		lapse := &audit.Lapse{Epoch: 1, Index: index}
+		lapse := &wire.Lapse{Epoch: 1, Index: index}
 		w.Save(lapse, "replica-0")
 		lapse.Signer = "replica-2"
-		if w.State().Wanted(audit.Marshal(lapse)) != nil {
+		if w.State().Wanted(wire.Marshal(lapse)) != nil {
 			t.Fatal("a forged lapse is saved")
 		}
 	}
@@ -259,12 +260,12 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 
 	miss := w.State().Reveal(1, 1)
 	must(t, miss.Verify(w.Accord))
-	for name, forge := range map[string]func(*audit.Reveal){
-		"one lapse":                    func(r *audit.Reveal) { r.Lapses = r.Lapses[:1] },
-		"the same lapse twice":         func(r *audit.Reveal) { r.Lapses[1] = r.Lapses[0] },
-		"another challenge's lapses":   func(r *audit.Reveal) { r.Index = 0 },
-		"an opening that it made up":   func(r *audit.Reveal) { r.Blob = audit.Hash{1} },
-		"a lapse under another's name": func(r *audit.Reveal) { r.Lapses[1].Signature = r.Lapses[0].Signature },
+	for name, forge := range map[string]func(*wire.Reveal){
+		"one lapse":                    func(r *wire.Reveal) { r.Lapses = r.Lapses[:1] },
+		"the same lapse twice":         func(r *wire.Reveal) { r.Lapses[1] = r.Lapses[0] },
+		"another challenge's lapses":   func(r *wire.Reveal) { r.Index = 0 },
+		"an opening that it made up":   func(r *wire.Reveal) { r.Blob = wire.Hash{1} },
+		"a lapse under another's name": func(r *wire.Reveal) { r.Lapses[1].Signature = r.Lapses[0].Signature },
 	} {
 		forged := *miss
 		forged.Lapses = slices.Clone(miss.Lapses)
@@ -279,9 +280,9 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 // The vaults prune what a majority of the replicas call settled.
 func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
 	w := newTimed(t)
-	reveals := func(signer string, index func(uint32) uint32) (batch audit.Batch) {
+	reveals := func(signer string, index func(uint32) uint32) (batch evidence.Batch) {
 		for i := range uint32(4) {
-			batch = append(batch, audit.Reveal{Epoch: 1, Index: index(i), Blob: audit.Hash{1}})
+			batch = append(batch, wire.Reveal{Epoch: 1, Index: index(i), Blob: wire.Hash{1}})
 			w.SignAs(&batch[i], signer)
 		}
 		return batch
@@ -302,8 +303,8 @@ func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
 	alone.Cosigned = true
 	renamed := *endorsed
 	renamed.Cosigned = true
-	for _, f := range []audit.Fact{&reveals("tap-0", each)[0], alone, endorsed, &renamed} {
-		if w.State().Wanted(audit.Marshal(f)) != nil {
+	for _, f := range []wire.Fact{&reveals("tap-0", each)[0], alone, endorsed, &renamed} {
+		if w.State().Wanted(wire.Marshal(f)) != nil {
 			t.Errorf("%s is saved without a majority's cosignatures", f.Key())
 		}
 	}
@@ -317,16 +318,16 @@ func TestTheNextMoveIsTheVaultsOnlyWhileATapOffersTheDrawAndHoldsNoOpening(t *te
 	var watch rules.Stopwatch
 	for i, c := range []struct {
 		tap     string
-		standby audit.Standby
+		standby wire.Standby
 		want    bool
 	}{
-		{"tap-0", audit.Standby{}, false},
+		{"tap-0", wire.Standby{}, false},
 		{"tap-0", offering, true},
-		{"tap-1", audit.Standby{Offered: 1, Waiting: 1}, false},
-		{"tap-1", audit.Standby{}, true},
+		{"tap-1", wire.Standby{Offered: 1, Waiting: 1}, false},
+		{"tap-1", wire.Standby{}, true},
 	} {
-		now := time.Duration(i) * audit.StandbyEvery
-		watch.StandBy(now, c.tap, c.standby, audit.Hash{1})
+		now := time.Duration(i) * wire.StandbyEvery
+		watch.StandBy(now, c.tap, c.standby, wire.Hash{1})
 		if watch.TakingOpenings(1, now) != c.want || watch.TakingOpenings(2, now) {
 			t.Errorf("after call %d, the vaults are charged wrongly", i)
 		}

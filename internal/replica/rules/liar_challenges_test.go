@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -29,16 +30,16 @@ const (
 	trialEpochs    = 2
 	trialSamples   = 3
 	trialDeadline  = 2 * time.Second
-	trialStepCount = 80 // of audit.StandbyEvery each
+	trialStepCount = 80 // of wire.StandbyEvery each
 )
 
 // TestSimulationOfChallengesWithALiar requires that an epoch has one set of samples, that the vault stops offering only
 // what was revealed, that any verdict which verifies is the true one, and that nobody honest is accused.
 func TestSimulationOfChallengesWithALiar(t *testing.T) {
 	worlds := trialWorlds(t)
-	var reached [audit.RevealMissed + 1]atomic.Int64
+	var reached [evidence.RevealMissed + 1]atomic.Int64
 	t.Cleanup(func() {
-		match, mismatch, missed := reached[audit.Match].Load(), reached[audit.Mismatch].Load(), reached[audit.RevealMissed].Load()
+		match, mismatch, missed := reached[evidence.Match].Load(), reached[evidence.Mismatch].Load(), reached[evidence.RevealMissed].Load()
 		t.Logf("%d matches, %d mismatches and %d misses could be shown", match, mismatch, missed)
 		if *oneSeed < 0 && min(match, mismatch, missed) == 0 {
 			t.Error("the schedules never got far enough to show anything")
@@ -59,7 +60,7 @@ func TestSimulationOfChallengesWithALiar(t *testing.T) {
 
 func trialWorlds(t *testing.T) (worlds []*rulestest.World) {
 	for _, replicas := range []int{4, 6} {
-		worlds = append(worlds, rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}, func(terms *audit.Terms) {
+		worlds = append(worlds, rulestest.Of(t, nodetest.New(t, nodetest.Counts{wire.Replica: replicas, wire.Tap: 2}, func(terms *wire.Terms) {
 			terms.Policy = accord.DefaultPolicy(simEpoch, trialSamples, trialDeadline)
 		})))
 	}
@@ -73,28 +74,28 @@ type trial struct {
 	rand *rand.Rand
 	now  time.Duration
 
-	seals      map[uint64]*audit.Seal
+	seals      map[uint64]*wire.Seal
 	honest     []*trialReplica
 	taps       []*trialTap
-	toTaps     []progress                        // what the liar may tell a tap
-	raft       map[audit.Slot]rulestest.Proposal // the first proposal that a majority endorsed
-	certified  map[audit.Slot]audit.Hash
+	toTaps     []progress                           // what the liar may tell a tap
+	raft       map[evidence.Slot]rulestest.Proposal // the first proposal that a majority endorsed
+	certified  map[evidence.Slot]wire.Hash
 	challenges []*trialChallenge // by epoch, and then by index
 }
 
 // A trialChallenge is the truth about one challenge, with everything valid that was ever signed about it.
 type trialChallenge struct {
-	audit.Sample
-	truth     audit.Reason
+	wire.Sample
+	truth     evidence.Reason
 	delivered bool // the vault has been told that it is revealed, and never offers it again
 	decided   bool
 	withheld  bool // the vault has not handed in its opening yet
 	late      bool // the vault withholds that for more than a deadline, so a miss is no lie
 
-	opening *audit.Reveal // as a tap signed it
-	reveal  *audit.Reveal // as certified
-	lapses  map[string]audit.Signed
-	votes   map[string]audit.Vote
+	opening *wire.Reveal // as a tap signed it
+	reveal  *wire.Reveal // as certified
+	lapses  map[string]wire.Signed
+	votes   map[string]evidence.Vote
 }
 
 // A progress is what a replica tells a tap.
@@ -116,19 +117,19 @@ type trialReplica struct {
 type trialTap struct {
 	name    string
 	replies map[string]progress
-	nonces  map[string]audit.Hash
+	nonces  map[string]wire.Hash
 	settled uint64
 }
 
 func newTrialTap(name string) *trialTap {
-	return &trialTap{name: name, replies: map[string]progress{}, nonces: map[string]audit.Hash{}}
+	return &trialTap{name: name, replies: map[string]progress{}, nonces: map[string]wire.Hash{}}
 }
 
 func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 	w.Reset(t)
-	s := &trial{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 9)), seals: map[uint64]*audit.Seal{}}
-	s.raft, s.certified = map[audit.Slot]rulestest.Proposal{}, map[audit.Slot]audit.Hash{}
-	replicas, lane := s.Accord.Names(audit.Replica), s.Lanes[s.Open("tap-0")]
+	s := &trial{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 9)), seals: map[uint64]*wire.Seal{}}
+	s.raft, s.certified = map[evidence.Slot]rulestest.Proposal{}, map[evidence.Slot]wire.Hash{}
+	replicas, lane := s.Accord.Names(wire.Replica), s.Lanes[s.Open("tap-0")]
 	for epoch := uint64(1); epoch <= trialEpochs; epoch++ {
 		lane.Add(20)
 		s.Skip(simEpoch)
@@ -138,8 +139,8 @@ func newTrial(t *testing.T, w rulestest.World, seed int) *trial {
 		samples, err := s.State().Draw(epoch).Samples(s.Accord, s.seals[epoch])
 		must(t, err)
 		for _, sample := range samples {
-			truth := oneOf(s, audit.Replayed, audit.Replayed, audit.Replayed, audit.TextDiffers, audit.DeadlinePassed)
-			s.challenges = append(s.challenges, &trialChallenge{Sample: sample, truth: truth, lapses: map[string]audit.Signed{}, votes: map[string]audit.Vote{}})
+			truth := oneOf(s, evidence.Replayed, evidence.Replayed, evidence.Replayed, evidence.TextDiffers, evidence.DeadlinePassed)
+			s.challenges = append(s.challenges, &trialChallenge{Sample: sample, truth: truth, lapses: map[string]wire.Signed{}, votes: map[string]evidence.Vote{}})
 		}
 	}
 	for _, name := range replicas[1:] {
@@ -159,7 +160,7 @@ func (s *trial) fatalf(format string, args ...any) {
 }
 
 func (s *trial) step() {
-	s.now, s.Time = s.now+audit.StandbyEvery, s.Time+audit.StandbyEvery
+	s.now, s.Time = s.now+wire.StandbyEvery, s.Time+wire.StandbyEvery
 	for _, r := range s.honest {
 		s.runReplica(r)
 	}
@@ -177,9 +178,9 @@ func (s *trial) step() {
 func (s *trial) stateAt(r *trialReplica) rules.State {
 	state := s.As(r.name)
 	state.View = r.view
-	state.Sign = func(st audit.Statement) {
+	state.Sign = func(st wire.Statement) {
 		s.SignAs(st, r.name)
-		if st, ok := st.(*audit.Lapse); ok {
+		if st, ok := st.(*wire.Lapse); ok {
 			s.challenges[(st.Epoch-1)*trialSamples+uint64(st.Index)].lapses[r.name] = st.Signed
 		}
 	}
@@ -228,17 +229,17 @@ func (s *trial) propose(p rulestest.Proposal, split bool) {
 	if _, ok := s.raft[p.Slot]; !ok && len(endorsers) == s.Accord.Majority() {
 		s.raft[p.Slot] = p
 	}
-	chosen, f := s.Endorsed(p, endorsers...), &audit.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
+	chosen, f := s.Endorsed(p, endorsers...), &evidence.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
 	own := f.Endorsement()
 	s.SignAs(own, liarName)
-	signatures := []audit.Signed{own.Signed}
+	signatures := []wire.Signed{own.Signed}
 	for _, r := range asked {
 		if split && s.chance(0.2) || len(signatures) == s.Accord.Majority() {
 			continue
 		}
 		if cosignature, change, err := s.stateAt(r).Cosign(p.Slot, chosen); err == nil {
 			r.apply(change)
-			signatures = append(signatures, cosignature.(*audit.Endorsement).Signed)
+			signatures = append(signatures, cosignature.(*evidence.Endorsement).Signed)
 		}
 	}
 	if rules.Certify(f, signatures).Verify(s.Accord) != nil {
@@ -248,7 +249,7 @@ func (s *trial) propose(p rulestest.Proposal, split bool) {
 		s.fatalf("%s has two certificates", p.Slot)
 	}
 	s.certified[p.Slot] = own.Value
-	batch, err := audit.ParseBatch(p.Value)
+	batch, err := evidence.ParseBatch(p.Value)
 	must(s.T, err)
 	for _, reveal := range batch {
 		c := s.challenges[(reveal.Epoch-1)*trialSamples+uint64(reveal.Index)]
@@ -296,14 +297,14 @@ func (s *trial) runReplica(r *trialReplica) {
 
 // runTap takes and posts the vault's openings, calls each replica, and tells the vault what a majority has said.
 func (s *trial) runTap(tap *trialTap) {
-	standby := audit.Standby{Settled: tap.settled, Offered: trialEpochs}
+	standby := wire.Standby{Settled: tap.settled, Offered: trialEpochs}
 	for _, c := range slices.Backward(s.challenges) {
-		if c.delivered || c.withheld || c.truth == audit.DeadlinePassed {
+		if c.delivered || c.withheld || c.truth == evidence.DeadlinePassed {
 			continue
 		}
 		standby.Waiting = c.Epoch
 		if c.opening == nil {
-			c.opening = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}} // one opening can serve several challenges
+			c.opening = &wire.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: wire.Hash{1}} // one opening can serve several challenges
 			s.SignAs(c.opening, tap.name)
 		}
 		if c.reveal == nil {
@@ -312,7 +313,7 @@ func (s *trial) runTap(tap *trialTap) {
 	}
 	for _, r := range s.honest {
 		if !r.cutOff {
-			standby.Nonce, tap.nonces[r.name] = tap.nonces[r.name], audit.Hash{byte(s.rand.Uint32()), 1}
+			standby.Nonce, tap.nonces[r.name] = tap.nonces[r.name], wire.Hash{byte(s.rand.Uint32()), 1}
 			r.watch.StandBy(s.now, tap.name, standby, tap.nonces[r.name])
 			tap.replies[r.name] = progress{s.stateAt(r).LastSettled(), s.stateAt(r).Revealed()}
 		}
@@ -326,7 +327,7 @@ func (s *trial) runTap(tap *trialTap) {
 		tap.settled++
 	}
 	for _, c := range s.challenges {
-		if c.Epoch <= tap.settled || majority(func(r progress) bool { return audit.ChallengeSet(r.revealed[c.Epoch]).Has(c.Index) }) {
+		if c.Epoch <= tap.settled || majority(func(r progress) bool { return wire.ChallengeSet(r.revealed[c.Epoch]).Has(c.Index) }) {
 			c.delivered = true
 			if c.reveal == nil {
 				s.fatalf("the vault may prune challenge %d of epoch %d, which has no reveal", c.Index, c.Epoch)
@@ -337,27 +338,27 @@ func (s *trial) runTap(tap *trialTap) {
 
 // scribble offers a replica one lie about a challenge.
 func (s *trial) scribble(r *trialReplica, c *trialChallenge) {
-	reveal := audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: oneOf(s, audit.Hash{}, audit.Hash{2})}
+	reveal := wire.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: oneOf(s, wire.Hash{}, wire.Hash{2})}
 	s.SignAs(&reveal, liarName)
 	switch s.rand.IntN(4) {
 	case 0: // a draw whose deadline passed long ago
 		draw := s.State().Draw(c.Epoch)
 		draw.At, draw.Due = 0, 0
 		s.SignAs(draw, liarName)
-		s.offer(r, audit.Marshal(draw))
+		s.offer(r, wire.Marshal(draw))
 	case 1:
 		s.propose(s.ProposeBatch(c.Epoch, reveal), false)
 	case 2:
 		f := s.Endorsed(s.ProposeBatch(c.Epoch, reveal), liarName)
 		f.Cosigned = true
 		for _, r := range s.honest {
-			s.offer(r, audit.Marshal(f))
+			s.offer(r, wire.Marshal(f))
 		}
 	case 3:
-		for _, checker := range s.Accord.Names(audit.Checker) {
-			vote := audit.Vote{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}, Reason: oneOf(s, audit.Replayed, audit.TextDiffers)}
+		for _, checker := range s.Accord.Names(wire.Checker) {
+			vote := evidence.Vote{Epoch: c.Epoch, Index: c.Index, Blob: wire.Hash{1}, Reason: oneOf(s, evidence.Replayed, evidence.TextDiffers)}
 			vote.Signer = checker
-			s.offer(r, audit.Marshal(&vote))
+			s.offer(r, wire.Marshal(&vote))
 		}
 	}
 }
@@ -380,13 +381,13 @@ func (s *trial) forgeADraw(c *trialChallenge) {
 // forgeAMiss makes a miss from the lapses that the liar has heard. If they are too few, it may add its own again, or those of
 // another challenge. It then proposes the miss.
 func (s *trial) forgeAMiss(c *trialChallenge) {
-	own := &audit.Lapse{Epoch: c.Epoch, Index: c.Index}
+	own := &wire.Lapse{Epoch: c.Epoch, Index: c.Index}
 	s.SignAs(own, liarName)
 	lapses := maps.Clone(c.lapses)
 	if len(lapses)+1 < s.Accord.Majority() && s.chance(0.3) {
 		maps.Copy(lapses, oneOf(s, s.challenges...).lapses)
 	}
-	miss := &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Lapses: []audit.Signed{own.Signed}}
+	miss := &wire.Reveal{Epoch: c.Epoch, Index: c.Index, Lapses: []wire.Signed{own.Signed}}
 	for repeat := s.chance(0.3); repeat && len(miss.Lapses)+len(lapses) < s.Accord.Majority(); {
 		miss.Lapses = append(miss.Lapses, own.Signed)
 	}
@@ -395,7 +396,7 @@ func (s *trial) forgeAMiss(c *trialChallenge) {
 	}
 	miss.Lapses = miss.Lapses[:min(len(miss.Lapses), s.Accord.Majority())]
 	s.SignAs(miss, liarName)
-	if miss.Verify(s.Accord) == nil && !c.late && c.truth != audit.DeadlinePassed {
+	if miss.Verify(s.Accord) == nil && !c.late && c.truth != evidence.DeadlinePassed {
 		s.fatalf("the operator is accused of missing challenge %d of epoch %d, which it opened", c.Index, c.Epoch)
 	}
 	s.propose(s.ProposeBatch(c.Epoch, *miss), c.late)
@@ -406,10 +407,10 @@ func (s *trial) vote(c *trialChallenge) {
 	if c.reveal == nil || len(c.votes) > 0 {
 		return
 	}
-	for _, checker := range s.Accord.Names(audit.Checker) {
-		v := audit.Vote{Epoch: c.Epoch, Index: c.Index, Blob: c.reveal.Blob, Reason: c.truth}
-		if c.truth == audit.Replayed {
-			v.Tags = new(audit.Trace).Tags(s.Accord, c.Epoch, c.Index, checker)
+	for _, checker := range s.Accord.Names(wire.Checker) {
+		v := evidence.Vote{Epoch: c.Epoch, Index: c.Index, Blob: c.reveal.Blob, Reason: c.truth}
+		if c.truth == evidence.Replayed {
+			v.Tags = new(evidence.Trace).Tags(s.Accord, c.Epoch, c.Index, checker)
 		}
 		s.SignAs(&v, checker)
 		c.votes[checker] = v
@@ -420,16 +421,16 @@ func (s *trial) vote(c *trialChallenge) {
 // forgeAVerdict shows a reader a challenge with its own votes or another's, which the liar may have altered.
 func (s *trial) forgeAVerdict(c *trialChallenge) {
 	s.vote(c)
-	shown := audit.Challenge{Proof: s.Proofs[c.Epoch][c.Index], Reveal: c.reveal}
+	shown := evidence.Challenge{Proof: s.Proofs[c.Epoch][c.Index], Reveal: c.reveal}
 	from, altered := oneOf(s, c, oneOf(s, s.challenges...)), s.chance(0.2)
 	for _, checker := range slices.Sorted(maps.Keys(from.votes)) {
 		v := from.votes[checker]
 		if altered {
-			v.Epoch, v.Index, v.Reason = c.Epoch, c.Index, audit.BadOpening
+			v.Epoch, v.Index, v.Reason = c.Epoch, c.Index, evidence.BadOpening
 		}
 		shown.Votes = append(shown.Votes, v)
 	}
-	if shown.Verdict() == audit.Undecided || shown.Verify(s.Accord, s.seals[c.Epoch], c.Sample) != nil {
+	if shown.Verdict() == evidence.Undecided || shown.Verify(s.Accord, s.seals[c.Epoch], c.Sample) != nil {
 		return
 	}
 	if shown.Verdict() != c.truth {
@@ -440,7 +441,7 @@ func (s *trial) forgeAVerdict(c *trialChallenge) {
 
 // frameAChecker requires that the votes in a replica's store give no finding that verifies.
 func (s *trial) frameAChecker(state rules.State, epoch uint64) {
-	for _, f := range state.Bundle(epoch, make([]audit.Proof, state.ChallengeCount(epoch))).Findings(s.Accord) {
+	for _, f := range state.Bundle(epoch, make([]wire.Proof, state.ChallengeCount(epoch))).Findings(s.Accord) {
 		s.fatalf("%s is accused: %s", f.Subject, f.Detail())
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -47,12 +48,12 @@ type liar struct {
 	*schedule
 	self   *simReplica
 	honest []*simReplica
-	lies   []func(seal *audit.Seal) // the ways in which it forges seals in this schedule
+	lies   []func(seal *wire.Seal) // the ways in which it forges seals in this schedule
 
-	reports   []audit.HeadReport                   // by honest replicas
-	seals     map[audit.Hash]*audit.Published      // by the root of the epoch log, with every cosignature so far
-	published map[uint64]*audit.Published          // for each epoch, the first seal that a majority could have cosigned
-	covered   map[audit.Hash]map[*simWriter]uint64 // by a seal's root, what had been released when it was first signed
+	reports   []wire.HeadReport                   // by honest replicas
+	seals     map[wire.Hash]*wire.Published       // by the root of the epoch log, with every cosignature so far
+	published map[uint64]*wire.Published          // for each epoch, the first seal that a majority could have cosigned
+	covered   map[wire.Hash]map[*simWriter]uint64 // by a seal's root, what had been released when it was first signed
 
 	forged, own int
 }
@@ -62,10 +63,10 @@ func (s *schedule) lies(r *simReplica) bool { return s.liar != nil && r == s.lia
 func newLiar(s *schedule) *liar {
 	l := &liar{
 		schedule: s, self: s.replicas[0], honest: s.replicas[1:],
-		seals: map[audit.Hash]*audit.Published{}, published: map[uint64]*audit.Published{}, covered: map[audit.Hash]map[*simWriter]uint64{},
+		seals: map[wire.Hash]*wire.Published{}, published: map[uint64]*wire.Published{}, covered: map[wire.Hash]map[*simWriter]uint64{},
 	}
 	s.liar = l
-	l.lies = []func(*audit.Seal){l.lowerALane, l.dropALane, l.closeALane, l.reviveALane, l.shorten}
+	l.lies = []func(*wire.Seal){l.lowerALane, l.dropALane, l.closeALane, l.reviveALane, l.shorten}
 	pause := pick(s, 200*time.Millisecond, time.Second)
 	var act func()
 	act = func() {
@@ -78,17 +79,17 @@ func newLiar(s *schedule) *liar {
 }
 
 // overhear records a statement that some replica has just signed.
-func (l *liar) overhear(st audit.Statement) {
+func (l *liar) overhear(st wire.Statement) {
 	switch st := st.(type) {
-	case *audit.HeadReport:
+	case *wire.HeadReport:
 		if st.Signer != l.self.name {
 			l.reports = append(l.reports, *st)
 		}
-	case *audit.Seal:
+	case *wire.Seal:
 		if l.seals[st.LogRoot()] == nil {
 			own := st.Cosignature()
 			l.SignAs(own, l.self.name)
-			l.seals[st.LogRoot()] = &audit.Published{Seal: *st, Cosignatures: []audit.Cosignature{*own}}
+			l.seals[st.LogRoot()] = &wire.Published{Seal: *st, Cosignatures: []wire.Cosignature{*own}}
 			l.covered[st.Root()] = map[*simWriter]uint64{}
 			for _, w := range l.writers {
 				l.covered[st.Root()][w] = w.released
@@ -97,9 +98,9 @@ func (l *liar) overhear(st audit.Statement) {
 		if p := l.seals[st.LogRoot()]; len(p.Cosignatures) == 1 {
 			p.Seal = *st // the same root may come with better reasons
 		}
-	case *audit.Cosignature:
+	case *wire.Cosignature:
 		p := l.seals[st.LogRoot]
-		if !slices.ContainsFunc(p.Cosignatures, func(co audit.Cosignature) bool { return co.Signer == st.Signer }) {
+		if !slices.ContainsFunc(p.Cosignatures, func(co wire.Cosignature) bool { return co.Signer == st.Signer }) {
 			p.Cosignatures = append(p.Cosignatures, *st)
 			l.cosignedByOneMore(p)
 		}
@@ -109,7 +110,7 @@ func (l *liar) overhear(st audit.Statement) {
 func (l *liar) even() bool { return len(l.replicas)%2 == 0 }
 
 // cosignedByOneMore checks a seal at the moment when it could first be published.
-func (l *liar) cosignedByOneMore(p *audit.Published) {
+func (l *liar) cosignedByOneMore(p *wire.Published) {
 	seal := &p.Seal
 	if len(p.Cosignatures) != l.Accord.Majority() {
 		return
@@ -140,7 +141,7 @@ func (l *liar) cosignedByOneMore(p *audit.Published) {
 }
 
 // closing returns the first seal that closes a lane and could be published, or nil.
-func (l *liar) closing(id audit.LaneID) *audit.Published {
+func (l *liar) closing(id wire.LaneID) *wire.Published {
 	for _, epoch := range slices.Sorted(maps.Keys(l.published)) {
 		if e := l.published[epoch].Seal.Entry(id); e != nil && e.Closed {
 			return l.published[epoch]
@@ -155,30 +156,30 @@ func (l *liar) check() {
 		if w.released == 0 {
 			continue
 		}
-		release := audit.Release{Lane: w.id, Index: w.released - 1}
-		own := audit.HeadReport{Epoch: 1, Lanes: []audit.HeldLane{{Lane: w.id, Fenced: true}}}
+		release := wire.Release{Lane: w.id, Index: w.released - 1}
+		own := wire.HeadReport{Epoch: 1, Lanes: []wire.HeldLane{{Lane: w.id, Fenced: true}}}
 		l.SignAs(&own, l.self.name)
-		fences := []audit.HeadReport{own}
+		fences := []wire.HeadReport{own}
 		for _, r := range l.reports {
-			known := slices.ContainsFunc(fences, func(f audit.HeadReport) bool { return f.Signer == r.Signer })
+			known := slices.ContainsFunc(fences, func(f wire.HeadReport) bool { return f.Signer == r.Signer })
 			if held := r.Held(w.id); held.Size <= release.Index && held.Fenced && !known {
 				fences = append(fences, r)
 			}
 		}
-		l.accuse(&audit.NonInclusionProof{Release: release, Fences: fences})
+		l.accuse(&evidence.NonInclusionProof{Release: release, Fences: fences})
 		if p := l.closing(w.id); p != nil && p.Seal.Entry(w.id).Head.Size < w.released {
 			if l.even() {
 				l.fatalf("%s released %d records, and is closed at %d", w.id, w.released, p.Seal.Entry(w.id).Head.Size)
 			}
-			l.accuse(&audit.NonInclusionProof{Release: release, Closing: p})
+			l.accuse(&evidence.NonInclusionProof{Release: release, Closing: p})
 		}
 	}
 }
 
-func (l *liar) accuse(proof *audit.NonInclusionProof) {
+func (l *liar) accuse(proof *evidence.NonInclusionProof) {
 	id := proof.Release.Lane
 	l.SignAs(&proof.Release, id.Tap)
-	f := &audit.Exhibit{Topic: audit.Topic{Cause: audit.ReceiptMissing, Subject: id.Tap, Number: id.Number}, NonInclusion: proof}
+	f := &evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.ReceiptMissing, Subject: id.Tap, Number: id.Number}, NonInclusion: proof}
 	l.SignAs(f, l.self.name)
 	if f.Verify(l.Accord) == nil {
 		l.fatalf("the operator is accused: %s", f.Topic)
@@ -186,7 +187,7 @@ func (l *liar) accuse(proof *audit.NonInclusionProof) {
 }
 
 // falsify changes the liar's own report, before it is signed.
-func (l *liar) falsify(r *audit.HeadReport) {
+func (l *liar) falsify(r *wire.HeadReport) {
 	r.Length = pick(l.schedule, 0, r.Length, r.Length, 24*time.Hour)
 	r.Lanes = nil
 	for _, w := range slices.SortedFunc(slices.Values(l.writers), func(x, y *simWriter) int { return x.id.Compare(y.id) }) {
@@ -194,7 +195,7 @@ func (l *liar) falsify(r *audit.HeadReport) {
 		if l.chance(0.05) {
 			size = uint64(len(l.Lanes[w.id].Records)) + pick[uint64](l.schedule, 0, 2) // which nobody else may have
 		}
-		r.Lanes = append(r.Lanes, audit.HeldLane{Lane: w.id, Size: size, Fenced: true})
+		r.Lanes = append(r.Lanes, wire.HeldLane{Lane: w.id, Size: size, Fenced: true})
 	}
 }
 
@@ -211,7 +212,7 @@ func (l *liar) forgeASeal() {
 	state := l.As(l.self.name)
 	epoch := max(1, state.LastSealed()+pick[uint64](l.schedule, 0, 1, 1))
 	previous := state.Seal(epoch - 1)
-	seal := &audit.Seal{Epoch: 1, Previous: l.Accord.ID()}
+	seal := &wire.Seal{Epoch: 1, Previous: l.Accord.ID()}
 	if previous != nil {
 		seal = previous.Next()
 	}
@@ -226,25 +227,25 @@ func (l *liar) forgeASeal() {
 			size, fenced = max(size, r.Held(w.id).Size), fenced && r.Held(w.id).Fenced
 		}
 		head := l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))
-		seal.Cut = append(seal.Cut, audit.Entry{Head: head, FromSize: from.Size, From: from.Counters.Totals, Closed: fenced})
+		seal.Cut = append(seal.Cut, wire.Entry{Head: head, FromSize: from.Size, From: from.Counters.Totals, Closed: fenced})
 	}
 	seal.Version = l.Accord.Version()
-	seal.Derive(previous)
+	evidence.DeriveSeal(seal, previous)
 	if len(seal.Cut) > 0 && l.chance(0.6) {
 		pick(l.schedule, l.lies...)(seal)
 	}
-	slices.SortFunc(seal.Cut, func(x, y audit.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
+	slices.SortFunc(seal.Cut, func(x, y wire.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
 	length := seal.Length
-	seal.Derive(previous)
+	evidence.DeriveSeal(seal, previous)
 	seal.Length = length
 	l.local(l.self).Sign(seal)
 	l.forged++
 
-	f := &audit.Certificate{Slot: audit.Slot{Matter: audit.Chain, Epoch: epoch}, Value: audit.Marshal(seal)}
-	var endorsements []audit.Signed
+	f := &evidence.Certificate{Slot: evidence.Slot{Matter: evidence.Chain, Epoch: epoch}, Value: wire.Marshal(seal)}
+	var endorsements []wire.Signed
 	for _, r := range append([]*simReplica{l.self}, l.awake()...) {
 		if e := l.endorse(r, f); e != nil && len(endorsements) < l.Accord.Majority() {
-			endorsements = append(endorsements, e.(*audit.Endorsement).Signed)
+			endorsements = append(endorsements, e.(*evidence.Endorsement).Signed)
 		}
 	}
 	f.SetSignatures(endorsements)
@@ -265,26 +266,26 @@ func (l *liar) forgeASeal() {
 
 // chooseReports asks the honest replicas for fresh reports, perhaps with a lane fenced. It returns the liar's own report,
 // with a choice of all that it has ever heard. The choice is usually a majority's for the seal's epoch.
-func (l *liar) chooseReports(seal *audit.Seal) []audit.HeadReport {
+func (l *liar) chooseReports(seal *wire.Seal) []wire.HeadReport {
 	var edges []rules.Edge
 	if len(l.writers) > 0 && l.chance(0.3) {
-		edges = []rules.Edge{{Previous: audit.Head{Lane: l.writers[max(0, len(l.writers)-1-l.rand.IntN(2))].id}, Fence: true}}
+		edges = []rules.Edge{{Previous: wire.Head{Lane: l.writers[max(0, len(l.writers)-1-l.rand.IntN(2))].id}, Fence: true}}
 	}
 	for _, r := range l.awake() {
 		if l.chance(0.6) {
 			l.report(r, l.local(r), seal.Epoch, edges)
 		}
 	}
-	own := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: simEpoch}
+	own := wire.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: simEpoch}
 	l.falsify(&own)
 	l.SignAs(&own, l.self.name)
-	chosen, want, anyEpoch := []audit.HeadReport{own}, l.Accord.Majority(), l.chance(0.15)
+	chosen, want, anyEpoch := []wire.HeadReport{own}, l.Accord.Majority(), l.chance(0.15)
 	if l.chance(0.15) {
 		want--
 	}
 	for _, i := range l.rand.Perm(len(l.reports)) {
 		r := l.reports[i]
-		known := slices.ContainsFunc(chosen, func(c audit.HeadReport) bool { return c.Signer == r.Signer })
+		known := slices.ContainsFunc(chosen, func(c wire.HeadReport) bool { return c.Signer == r.Signer })
 		if len(chosen) < want && !known && (anyEpoch || r.Previous == seal.Previous) {
 			chosen = append(chosen, r)
 		}
@@ -295,32 +296,32 @@ func (l *liar) chooseReports(seal *audit.Seal) []audit.HeadReport {
 	return chosen
 }
 
-func (l *liar) anEntry(seal *audit.Seal) *audit.Entry { return &seal.Cut[l.rand.IntN(len(seal.Cut))] }
+func (l *liar) anEntry(seal *wire.Seal) *wire.Entry { return &seal.Cut[l.rand.IntN(len(seal.Cut))] }
 
-func (l *liar) lowerALane(seal *audit.Seal) {
+func (l *liar) lowerALane(seal *wire.Seal) {
 	e := l.anEntry(seal)
 	e.Head = l.HeadAt(e.Head.Lane, e.FromSize)
 }
 
-func (l *liar) dropALane(seal *audit.Seal) {
+func (l *liar) dropALane(seal *wire.Seal) {
 	id := l.anEntry(seal).Head.Lane
-	seal.Cut = slices.DeleteFunc(seal.Cut, func(e audit.Entry) bool { return e.Head.Lane == id })
+	seal.Cut = slices.DeleteFunc(seal.Cut, func(e wire.Entry) bool { return e.Head.Lane == id })
 }
 
-func (l *liar) closeALane(seal *audit.Seal) { l.anEntry(seal).Closed = true }
+func (l *liar) closeALane(seal *wire.Seal) { l.anEntry(seal).Closed = true }
 
 // reviveALane puts a closed lane into the seal again, from its start. The vaults have pruned its exchanges, so they would miss the reveals.
-func (l *liar) reviveALane(seal *audit.Seal) {
+func (l *liar) reviveALane(seal *wire.Seal) {
 	for _, w := range l.writers {
-		if !slices.ContainsFunc(seal.Cut, func(e audit.Entry) bool { return e.Head.Lane == w.id }) {
+		if !slices.ContainsFunc(seal.Cut, func(e wire.Entry) bool { return e.Head.Lane == w.id }) {
 			size := uint64(0)
 			for _, r := range seal.Reports {
 				size = max(size, r.Held(w.id).Size)
 			}
-			seal.Cut = append(seal.Cut, audit.Entry{Head: l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))})
+			seal.Cut = append(seal.Cut, wire.Entry{Head: l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))})
 			return
 		}
 	}
 }
 
-func (l *liar) shorten(seal *audit.Seal) { seal.Length /= 2 }
+func (l *liar) shorten(seal *wire.Seal) { seal.Length /= 2 }

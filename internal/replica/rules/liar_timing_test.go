@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // This file runs the trials of liar_challenges_test.go with an operator that takes its time.
@@ -34,7 +35,7 @@ func TestSimulationOfASlowOperatorWithALiar(t *testing.T) {
 	runSchedules(t, max(*schedules/64, 6), func(t *testing.T, seed int, _ logger) {
 		s := newTrial(t, *worlds[seed%len(worlds)], seed)
 		for _, c := range s.challenges {
-			c.truth, c.withheld = audit.Replayed, true
+			c.truth, c.withheld = evidence.Replayed, true
 		}
 		s.toTaps = []progress{{settled: trialEpochs, revealed: map[uint64][]byte{1: {0xff}, 2: {0xff}}}} // so that no tap stops the clock for long
 		var busyAt time.Duration                                                                         // when an opening was last on its way
@@ -61,13 +62,13 @@ func TestSimulationOfALateOperatorWithALiar(t *testing.T) {
 	runSchedules(t, max(*schedules/64, 6), func(t *testing.T, seed int, _ logger) {
 		s := newTrial(t, *worlds[seed%len(worlds)], seed)
 		for _, c := range s.challenges {
-			c.truth, c.withheld, c.late = audit.Replayed, true, true
+			c.truth, c.withheld, c.late = evidence.Replayed, true, true
 		}
 		for range trialStepCount {
 			s.step()
 			for _, c := range s.challenges {
 				if c.opening == nil && len(c.lapses)+1 >= s.Accord.Majority() && s.chance(0.2) {
-					c.opening, c.withheld = &audit.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: audit.Hash{1}}, false
+					c.opening, c.withheld = &wire.Reveal{Epoch: c.Epoch, Index: c.Index, Blob: wire.Hash{1}}, false
 					s.SignAs(c.opening, "tap-0")
 				}
 				if c.opening != nil && s.chance(0.3) {

@@ -3,7 +3,7 @@ package rules
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -16,7 +16,7 @@ import (
 //
 // A liar can gather a seal's cosignatures, and show the result only to the office. But each honest cosigner saved its
 // cosignature first, so that is no difference.
-func (s State) Contradiction(accepted *audit.Seal) string {
+func (s State) Contradiction(accepted *wire.Seal) string {
 	epoch, root := accepted.Epoch, accepted.Root()
 	if epoch > s.LastSealed() {
 		for co := range cosignatures.below(epoch).values(s) {

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/standing"
 )
 
 // This file and delays.go have what one replica sees for itself, and signs as measurements (see incidents.go).
@@ -48,11 +50,11 @@ type Observer struct {
 	published  uint64        // the last epoch whose seal and cosignatures have been verified
 	dated      uint64        // the revision of the saved evidence up to which exhibits have been looked at
 	callers    map[string]*caller
-	lanes      map[audit.LaneID]*observedLane
+	lanes      map[wire.LaneID]*observedLane
 	epochs     map[uint64]*observedEpoch
 	counts     VoteCountCache
 
-	taken []*audit.Measurement // during this look
+	taken []*evidence.Measurement // during this look
 }
 
 // A caller is a tap or the office.
@@ -74,7 +76,7 @@ type observedLane struct {
 	counted          time.Duration // how much of both the last seal has counted against the budget
 	spent            bool          // that was all of the gap
 
-	dark map[string][]audit.Hash // for each checker, the nonces of its probes that got no output in the gap
+	dark map[string][]wire.Hash // for each checker, the nonces of its probes that got no output in the gap
 }
 
 // away returns how much of the gap is the tap's own time.
@@ -120,9 +122,9 @@ func (o *Observer) awayFor(names []string) time.Duration {
 	return o.step
 }
 
-func (o *Observer) lane(s State, id audit.LaneID) *observedLane {
+func (o *Observer) lane(s State, id wire.LaneID) *observedLane {
 	if o.lanes == nil {
-		o.lanes = map[audit.LaneID]*observedLane{}
+		o.lanes = map[wire.LaneID]*observedLane{}
 	}
 	if o.lanes[id] == nil {
 		o.lanes[id] = &observedLane{heardAt: o.now, heardWall: s.Wall}
@@ -131,7 +133,7 @@ func (o *Observer) lane(s State, id audit.LaneID) *observedLane {
 }
 
 // Hear takes the silences of the open lanes, which are as for [State.UpdateLastHeard].
-func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
+func (o *Observer) Hear(s State, ids []wire.LaneID, silences []time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.listenedAt = o.now
@@ -157,7 +159,7 @@ func (o *Observer) Hear(s State, ids []audit.LaneID, silences []time.Duration) {
 
 // Follow looks at the store. It is called about once a tick, with the real time since the process
 // started. It returns the signed measurements that the saved evidence lacks, which the caller must add to it.
-func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement {
+func (o *Observer) Follow(s State, realTime time.Duration) []*evidence.Measurement {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.epochs == nil {
@@ -169,7 +171,7 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement 
 	o.credit = min(o.credit, clockCredit) + realTime - o.realTime
 	o.step = max(0, min(s.Now()-o.ledgerTime, o.credit))
 	o.now, o.credit, o.ledgerTime, o.realTime, o.taken = o.now+o.step, o.credit-o.step, s.Now(), realTime, nil
-	for _, name := range slices.Concat(s.Accord.NamesSince(audit.Tap, o.published), s.Accord.Names(audit.Office)) {
+	for _, name := range slices.Concat(s.Accord.NamesSince(wire.Tap, o.published), s.Accord.Names(wire.Office)) {
 		c := o.caller(name)
 		c.absence = max(0, min(c.absence+o.step, realTime-c.calledReal))
 	}
@@ -189,10 +191,10 @@ func (o *Observer) Follow(s State, realTime time.Duration) []*audit.Measurement 
 	o.followEpochs(s)
 	o.dateExhibits(s)
 	if loss := s.Accord.Loss(); loss != nil {
-		o.measure(s, audit.Measurement{Topic: audit.Topic{Cause: audit.HistoryLost, Subject: "replicas", Number: 1}, Epoch: 1, Count: loss.Epoch}, final)
+		o.measure(s, evidence.Measurement{Topic: evidence.Topic{Cause: evidence.HistoryLost, Subject: "replicas", Number: 1}, Epoch: 1, Count: loss.Epoch}, final)
 	}
 
-	maps.DeleteFunc(o.lanes, func(id audit.LaneID, l *observedLane) bool {
+	maps.DeleteFunc(o.lanes, func(id wire.LaneID, l *observedLane) bool {
 		gone := o.published > 0 && s.Accord.RetiredBy(id.Tap, o.published-1)
 		return !s.HasGap(id) && (gone || l.spent && o.now-l.endedAt > observedFor)
 	})
@@ -204,7 +206,7 @@ const ongoing, final = false, true
 
 // measure signs m, unless this replica has said as much already. m's epoch and date default to the present. While a wait is
 // ongoing, it is signed again only each time that it has doubled.
-func (o *Observer) measure(s State, m audit.Measurement, over bool) {
+func (o *Observer) measure(s State, m evidence.Measurement, over bool) {
 	m.Epoch, m.Time = cmp.Or(m.Epoch, o.published+1), cmp.Or(m.Time, s.Wall)
 	if held := s.measured(m.Topic, o.Name); held != nil {
 		m.Epoch, m.Time, m.Length, m.Count = held.Epoch, held.Time, max(m.Length, held.Length), max(m.Count, held.Count)
@@ -220,27 +222,27 @@ func (o *Observer) measure(s State, m audit.Measurement, over bool) {
 func (o *Observer) dateExhibits(s State) {
 	for entry := range s.View.Since(o.dated) {
 		// An exhibit that was passed over may have become a finding by the others' measurements.
-		var e *audit.Exhibit
+		var e *evidence.Exhibit
 		if exhibits.contains(entry.Key) {
 			e = exhibits.parse(entry)
 		} else if measurements.contains(entry.Key) {
 			e = s.exhibit(measurements.parse(entry).Topic)
 		}
-		if e == nil || s.reusesProbes(e) || slices.ContainsFunc(o.taken, func(m *audit.Measurement) bool { return m.Topic == e.Topic }) {
+		if e == nil || s.reusesProbes(e) || slices.ContainsFunc(o.taken, func(m *evidence.Measurement) bool { return m.Topic == e.Topic }) {
 			continue
 		}
-		o.measure(s, audit.Measurement{Topic: e.Topic}, final)
+		o.measure(s, evidence.Measurement{Topic: e.Topic}, final)
 	}
 	o.dated = s.View.Revision()
 }
 
 // timeGap adds up the time since a lane was last heard in which its tap was away, until the tap claims the next lane.
-func (o *Observer) timeGap(s State, id audit.LaneID, l *observedLane) {
+func (o *Observer) timeGap(s State, id wire.LaneID, l *observedLane) {
 	if l.succeeded {
 		return
 	}
 	absence := max(0, min(o.caller(id.Tap).absence, min(o.now, o.listenedAt+TickEvery)-l.heardAt))
-	if absence < l.absence && l.absence > audit.StandbyEvery*3/2 { // Anything less is only the time between two calls.
+	if absence < l.absence && l.absence > wire.StandbyEvery*3/2 { // Anything less is only the time between two calls.
 		l.earlier += l.absence
 	}
 	l.absence, l.succeeded, l.endedAt = absence, laneClaims.at(successor(id)).exists(s), o.now
@@ -248,7 +250,7 @@ func (o *Observer) timeGap(s State, id audit.LaneID, l *observedLane) {
 
 // hasEnded reports whether a lane has a gap. A liar can keep a claim to the next lane for later, so a
 // majority must also have stopped hearing the lane.
-func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
+func (o *Observer) hasEnded(s State, id wire.LaneID, l *observedLane) bool {
 	return l.closed || (s.HasGap(id) || l.succeeded) && o.listenedAt-l.heardAt >= silentAfter
 }
 
@@ -258,17 +260,17 @@ func (o *Observer) hasEnded(s State, id audit.LaneID, l *observedLane) bool {
 //
 // A link's retirement ends its gap too. If the gap had been reported by then, it is likewise an outage (TapRetired).
 // Otherwise it is only the tap's exit.
-func (o *Observer) measureGap(s State, id audit.LaneID, l *observedLane) {
+func (o *Observer) measureGap(s State, id wire.LaneID, l *observedLane) {
 	if !o.hasEnded(s, id, l) || s.isConcealed(id) || complaints.at(id).exists(s) {
 		return // A complaint is about to become an exhibit of concealment.
 	}
-	m := audit.Measurement{Topic: laneTopic(audit.TapSilent, id), Time: l.heardWall}
-	returned := laneTopic(audit.TapReturned, id)
+	m := evidence.Measurement{Topic: laneTopic(evidence.TapSilent, id), Time: l.heardWall}
+	returned := laneTopic(evidence.TapReturned, id)
 	switch {
 	case s.measured(returned, o.Name) != nil:
 	case !l.succeeded && s.Accord.RetiredBy(id.Tap, o.published+1):
 		if s.isFound(m.Topic) && !s.sawBypass(id) {
-			m.Cause = audit.TapRetired
+			m.Cause = evidence.TapRetired
 			o.measure(s, m, final)
 		}
 	case !l.succeeded:
@@ -290,15 +292,15 @@ const maxDarkProbes = 100
 
 // Probed takes a verified probe. A dark probe, which got no output, only shows that a link served nothing during a gap.
 // So it is counted if its lane is silent, and is never saved.
-func (o *Observer) Probed(p *audit.Probe) {
+func (o *Observer) Probed(p *evidence.Probe) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	l := o.lanes[p.Lane]
-	if p.Outcome != audit.ProbeDark || l == nil || o.listenedAt-l.heardAt < silentAfter {
+	if p.Outcome != evidence.ProbeDark || l == nil || o.listenedAt-l.heardAt < silentAfter {
 		return
 	}
 	if l.dark == nil {
-		l.dark = map[string][]audit.Hash{}
+		l.dark = map[string][]wire.Hash{}
 	}
 	if own := l.dark[p.Signer]; len(own) < maxDarkProbes && !slices.Contains(own, p.Nonce) {
 		l.dark[p.Signer] = append(own, p.Nonce)
@@ -308,17 +310,17 @@ func (o *Observer) Probed(p *audit.Probe) {
 // darkProbes returns how many dark probes at least two checkers have each reported in the gap.
 func (l *observedLane) darkProbes(s State) uint64 {
 	var counts []uint64
-	for _, checker := range s.Accord.Names(audit.Checker) {
+	for _, checker := range s.Accord.Names(wire.Checker) {
 		counts = append(counts, uint64(len(l.dark[checker])))
 	}
-	return audit.MedianChecker(counts)
+	return standing.MedianChecker(counts)
 }
 
 // countGaps measures each link whose gaps go over the policy's GapBudget in an epoch that has just been sealed.
 //
 // A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
 // epochs. It is reported only in the epoch in which it first takes the link over its budget.
-func (o *Observer) countGaps(s State, seal *audit.Seal) {
+func (o *Observer) countGaps(s State, seal *wire.Seal) {
 	for _, e := range seal.Cut {
 		if l := o.lanes[e.Head.Lane]; l != nil && e.Closed {
 			l.closed = true
@@ -333,7 +335,7 @@ func (o *Observer) countGaps(s State, seal *audit.Seal) {
 	}
 	for tap, length := range total {
 		if budget := s.policy(seal.Epoch).GapBudget.Duration; length > budget && counted[tap] <= budget && !s.Accord.RetiredBy(tap, seal.Epoch) {
-			o.measure(s, inEpoch(audit.GapsOverBudget, tap, seal.Epoch, length, 0), final)
+			o.measure(s, inEpoch(evidence.GapsOverBudget, tap, seal.Epoch, length, 0), final)
 		}
 	}
 }

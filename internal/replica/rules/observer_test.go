@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
 )
@@ -12,8 +13,8 @@ import (
 // In these tests replica-1 and replica-2 are honest, and replica-0 lies (P9).
 
 // observed returns a world with short limits, whose one tap has served for two seconds.
-func observed(t *testing.T) (*rulestest.World, audit.LaneID) {
-	w := rulestest.New(t, 1, func(terms *audit.Terms) {
+func observed(t *testing.T) (*rulestest.World, wire.LaneID) {
+	w := rulestest.New(t, 1, func(terms *wire.Terms) {
 		terms.Policy.Deadline.Duration, terms.Policy.Overdue.Duration, terms.Policy.Grace.Duration = 10*time.Second, 20*time.Second, 10*time.Second
 		terms.Policy.GapBudget.Duration = 15 * time.Second
 	})
@@ -24,8 +25,8 @@ func observed(t *testing.T) (*rulestest.World, audit.LaneID) {
 }
 
 // lie saves the liar's measurement of a topic.
-func lie(w *rulestest.World, cause audit.Cause, subject string, number uint64, m audit.Measurement) {
-	m.Topic, m.Epoch = audit.Topic{Cause: cause, Subject: subject, Number: number}, max(m.Epoch, 1)
+func lie(w *rulestest.World, cause evidence.Cause, subject string, number uint64, m evidence.Measurement) {
+	m.Topic, m.Epoch = evidence.Topic{Cause: cause, Subject: subject, Number: number}, max(m.Epoch, 1)
 	w.Save(&m, "replica-0")
 }
 
@@ -38,7 +39,7 @@ func TestDelaysAreReportedThoughTheDrawSaysThatNothingIsDue(t *testing.T) {
 	w.Pass(19 * time.Second)
 	w.WantFindings()
 	w.Pass(2 * time.Second)
-	w.WantFindings(audit.DrawOverdue)
+	w.WantFindings(evidence.DrawOverdue)
 
 	d := w.OfficeDraw(epoch)
 	d.At, d.Due = time.Hour, 2*time.Hour
@@ -47,12 +48,12 @@ func TestDelaysAreReportedThoughTheDrawSaysThatNothingIsDue(t *testing.T) {
 	w.Pass(14 * time.Second)
 	w.RevealAll(epoch)
 	w.Pass(29 * time.Second)
-	w.WantFindings(audit.DrawOverdue, audit.RevealsOverdue)
+	w.WantFindings(evidence.DrawOverdue, evidence.RevealsOverdue)
 	w.Pass(2 * time.Second)
-	w.VoteAll(epoch, audit.Replayed, 0, 1)
+	w.VoteAll(epoch, evidence.Replayed, 0, 1)
 	w.Pass(10 * time.Second)
 	w.Archive(epoch)
-	w.WantFindings(audit.DrawOverdue, audit.RevealsOverdue, audit.VerdictOverdue, audit.CheckerAbsent)
+	w.WantFindings(evidence.DrawOverdue, evidence.RevealsOverdue, evidence.VerdictOverdue, evidence.CheckerAbsent)
 }
 
 func TestTimeWithoutRoomMakesNobodyLate(t *testing.T) {
@@ -79,10 +80,10 @@ func TestLateOpeningsAreChargedToWhoeverHadTheNextMove(t *testing.T) {
 		subject           string
 		length            time.Duration
 	}{
-		{12 * time.Second, 0, audit.Inspection, 14 * time.Second},
+		{12 * time.Second, 0, evidence.Inspection, 14 * time.Second},
 		{time.Second, 0, "vaults", 13 * time.Second},
 		{2 * time.Second, 6 * time.Second, "taps", 6 * time.Second},
-		{6 * time.Second, 2 * time.Second, audit.Inspection, 14 * time.Second},
+		{6 * time.Second, 2 * time.Second, evidence.Inspection, 14 * time.Second},
 	} {
 		w, _ := observed(t)
 		epoch := w.Publish()
@@ -96,9 +97,9 @@ func TestLateOpeningsAreChargedToWhoeverHadTheNextMove(t *testing.T) {
 		w.Pass(14*time.Second - c.unrecorded - c.noTap)
 		w.RevealAll(epoch)
 		for _, subject := range []string{"vaults", "taps"} {
-			lie(w, audit.RevealsOverdue, subject, epoch, audit.Measurement{Length: time.Hour})
+			lie(w, evidence.RevealsOverdue, subject, epoch, evidence.Measurement{Length: time.Hour})
 		}
-		if f := w.WantFindings(audit.RevealsOverdue)[0]; f.Subject != c.subject || !about(f.Length, c.length) {
+		if f := w.WantFindings(evidence.RevealsOverdue)[0]; f.Subject != c.subject || !about(f.Length, c.length) {
 			t.Errorf("%+v: the finding charges the %s with %v", c, f.Subject, f.Length)
 		}
 	}
@@ -112,8 +113,8 @@ func TestAPartyWhoseWritesAreDroppedIsNotCalledLate(t *testing.T) {
 	w.Pass(30 * time.Second)
 	must(t, w.Draw(epoch))
 	w.RevealAll(epoch)
-	lie(w, audit.DrawOverdue, "office-0", epoch, audit.Measurement{Length: time.Hour})
-	if f := w.WantFindings(audit.DrawOverdue)[0]; f.Subject != audit.Inspection || !about(f.Length, 30*time.Second) {
+	lie(w, evidence.DrawOverdue, "office-0", epoch, evidence.Measurement{Length: time.Hour})
+	if f := w.WantFindings(evidence.DrawOverdue)[0]; f.Subject != evidence.Inspection || !about(f.Length, 30*time.Second) {
 		t.Error(f.Subject, f.Detail())
 	}
 }
@@ -130,13 +131,13 @@ func TestALiarThatHoldsUpAClaimAddsNothingToTheTapsAccount(t *testing.T) {
 	}
 	w.Pass(3 * time.Second)
 	epoch := w.Publish()
-	lie(w, audit.TapSilent, id.Tap, id.Number, audit.Measurement{})
-	lie(w, audit.TapReturned, id.Tap, id.Number, audit.Measurement{Length: time.Minute})
-	lie(w, audit.GapsOverBudget, id.Tap, epoch, audit.Measurement{Length: time.Minute})
+	lie(w, evidence.TapSilent, id.Tap, id.Number, evidence.Measurement{})
+	lie(w, evidence.TapReturned, id.Tap, id.Number, evidence.Measurement{Length: time.Minute})
+	lie(w, evidence.GapsOverBudget, id.Tap, epoch, evidence.Measurement{Length: time.Minute})
 	var charged time.Duration
 	for _, f := range w.Findings() {
 		charged += f.Length
-		if f.Cause != audit.TapReturned {
+		if f.Cause != evidence.TapReturned {
 			t.Error(f.Detail())
 		}
 	}
@@ -146,13 +147,13 @@ func TestALiarThatHoldsUpAClaimAddsNothingToTheTapsAccount(t *testing.T) {
 }
 
 func TestALiarCannotMisstateAGap(t *testing.T) {
-	for name, m := range map[string]audit.Measurement{
+	for name, m := range map[string]evidence.Measurement{
 		"shorter and earlier": {Length: time.Second, Time: time.Unix(1, 0)},
 		"longer and later":    {Length: time.Hour, Count: 99, Time: time.Unix(1.9e9, 0)},
 	} {
 		w, id := observed(t)
 		began := w.State().Wall.Add(w.State().Now())
-		for _, cause := range []audit.Cause{audit.TapSilent, audit.TapReturned, audit.GapsOverBudget} {
+		for _, cause := range []evidence.Cause{evidence.TapSilent, evidence.TapReturned, evidence.GapsOverBudget} {
 			lie(w, cause, id.Tap, 1, m)
 		}
 		w.Kill(id)
@@ -160,7 +161,7 @@ func TestALiarCannotMisstateAGap(t *testing.T) {
 		w.Open("tap-0")
 		w.Pass(6 * time.Second)
 		w.Publish()
-		for i, f := range w.WantFindings(audit.TapSilent, audit.TapReturned, audit.GapsOverBudget) {
+		for i, f := range w.WantFindings(evidence.TapSilent, evidence.TapReturned, evidence.GapsOverBudget) {
 			if i < 2 && f.Time.Sub(began).Abs() > time.Second || i > 0 && !about(f.Length, 20*time.Second) || f.Count > 0 {
 				t.Errorf("%s: %s, from %v, which should be %v", name, f.Detail(), f.Time, began)
 			}
@@ -171,13 +172,13 @@ func TestALiarCannotMisstateAGap(t *testing.T) {
 func TestALiarCannotMakeLightOfADelay(t *testing.T) {
 	w, _ := observed(t)
 	epoch := w.Publish()
-	lie(w, audit.DrawOverdue, "office-0", epoch, audit.Measurement{Length: time.Millisecond})
+	lie(w, evidence.DrawOverdue, "office-0", epoch, evidence.Measurement{Length: time.Millisecond})
 	w.Pass(50 * time.Second)
-	if f := w.WantFindings(audit.DrawOverdue)[0]; f.Length < 40*time.Second {
+	if f := w.WantFindings(evidence.DrawOverdue)[0]; f.Length < 40*time.Second {
 		t.Error("while it goes on: ", f.Detail())
 	}
 	must(t, w.Draw(epoch))
-	if f := w.WantFindings(audit.DrawOverdue)[0]; !about(f.Length, 50*time.Second) {
+	if f := w.WantFindings(evidence.DrawOverdue)[0]; !about(f.Length, 50*time.Second) {
 		t.Error(f.Detail())
 	}
 }
@@ -187,16 +188,16 @@ func TestAReplicaThatRestartedInAGapStillMeasuresIt(t *testing.T) {
 	w, id := observed(t)
 	w.Kill(id)
 	w.Pass(20 * time.Second)
-	w.WantFindings(audit.TapSilent)
+	w.WantFindings(evidence.TapSilent)
 	w.Observers.Observers[1] = &rules.Observer{Name: "replica-2", Stopwatch: &w.Observers}
 	w.Pass(5 * time.Second)
 	w.Open("tap-0")
 	w.Pass(3 * time.Second)
-	w.WantFindings(audit.TapSilent, audit.TapReturned)
+	w.WantFindings(evidence.TapSilent, evidence.TapReturned)
 }
 
 func TestConcealmentGetsItsTrueDateOnceWhateverTheClocksSay(t *testing.T) {
-	for name, date := range map[string]audit.Measurement{
+	for name, date := range map[string]evidence.Measurement{
 		"later":   {Epoch: 9, Time: time.Unix(1.9e9, 0)},
 		"earlier": {Epoch: 1, Time: time.Unix(1.7e9, 0)},
 	} {
@@ -205,17 +206,17 @@ func TestConcealmentGetsItsTrueDateOnceWhateverTheClocksSay(t *testing.T) {
 			w.Skew["replica-1"], w.Skew["replica-2"] = time.Hour, -time.Hour
 			w.Publish()
 			w.Pass(11 * time.Second)
-			probes := []audit.Probe{{Lane: id, Outcome: audit.ProbeBypass}, {Lane: rules.Successor(id), Outcome: audit.ProbeBypass}}
+			probes := []evidence.Probe{{Lane: id, Outcome: evidence.ProbeBypass}, {Lane: rules.Successor(id), Outcome: evidence.ProbeBypass}}
 			w.SignAs(&probes[0], "checker-0")
 			w.SignAs(&probes[1], "checker-1")
 			// The same probes would do for either lane.
 			for lane := range uint64(2) {
-				w.Save(&audit.Exhibit{Topic: audit.Topic{Cause: audit.Bypassed, Subject: id.Tap, Number: lane + 1}, Probes: probes}, "replica-0")
+				w.Save(&evidence.Exhibit{Topic: evidence.Topic{Cause: evidence.Bypassed, Subject: id.Tap, Number: lane + 1}, Probes: probes}, "replica-0")
 				w.Pass(time.Second)
-				lie(w, audit.Bypassed, id.Tap, lane+1, date)
+				lie(w, evidence.Bypassed, id.Tap, lane+1, date)
 				w.Publish()
 			}
-			if f := w.WantFindings(audit.Bypassed)[0]; f.Epoch != 2 || f.Time.Sub(w.State().Wall).Abs() > time.Hour+time.Minute {
+			if f := w.WantFindings(evidence.Bypassed)[0]; f.Epoch != 2 || f.Time.Sub(w.State().Wall).Abs() > time.Hour+time.Minute {
 				t.Errorf("the finding is of epoch %d, at %v", f.Epoch, f.Time)
 			}
 		})

@@ -54,7 +54,7 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 // TestTheLiarExploitsPlantedFaultsAfterTheSeal does the same for the defences of draws, reveals, misses and votes.
 func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	longtest.Only(t)
-	const audit = "../../../audit/"
+	const audit = "../../../evidence/"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
 		{"believe any fact", "facts.go", "s.Lacks(f) && f.Verify(s.Accord) == nil", "s.Lacks(f)"},
@@ -74,7 +74,7 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 // does not bear out. So a test of the verifier must catch it.
 func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 	longtest.Only(t)
-	const audit = "../../../audit/"
+	const audit = "../../../evidence/"
 	for _, p := range []struct{ name, file, right, wrong, folder, test, message string }{
 		{"miss on half of the lapses", "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1",
 			".", "TestOneLyingReplicaCannotMakeAMiss", "a reveal with one lapse verifies"},

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // Nothing leaves the saved evidence, and readers must verify what is in it. So a lying replica must not be able to add much
@@ -22,15 +23,15 @@ const (
 //
 // It refuses another's measurement of a topic that nobody else has measured. That loses nothing: the signer has kept it, and
 // will pass it on again together with the second.
-func (s State) OverQuota(f audit.Fact, self string) bool {
-	if more := audit.IncidentOf(f); more != nil {
+func (s State) OverQuota(f wire.Fact, self string) bool {
+	if more := evidence.IncidentOf(f); more != nil {
 		return more.Signer != self && !s.incident(more.Topic).With(more).Corroborated()
 	}
-	w, isWatch := f.(*audit.Watch)
+	w, isWatch := f.(*evidence.Watch)
 	if !isWatch || w.Signer == self {
 		return false
 	}
-	taps := s.Accord.NamesSince(audit.Tap, 0)
+	taps := s.Accord.NamesSince(wire.Tap, 0)
 	for _, names := range [][]string{w.Silent, w.Heard} {
 		if len(names) > len(taps) || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(taps, name) }) {
 			return true
@@ -40,16 +41,16 @@ func (s State) OverQuota(f audit.Fact, self string) bool {
 		return false
 	}
 	own := s.watchesBeside(w, w.Signer)
-	return own >= spareWatches && !slices.ContainsFunc(s.Accord.Names(audit.Replica), func(other string) bool {
+	return own >= spareWatches && !slices.ContainsFunc(s.Accord.Names(wire.Replica), func(other string) bool {
 		return other != w.Signer && own < 2*s.watchesBeside(w, other)+spareWatches
 	})
 }
 
 // watchesBeside counts a replica's saved watches that begin in the same period as w. All of the future belongs to the
 // present period.
-func (s State) watchesBeside(w *audit.Watch, replica string) (n int) {
+func (s State) watchesBeside(w *evidence.Watch, replica string) (n int) {
 	start := min(w.From, s.Now()).Truncate(watchPeriod)
-	from, to := (&audit.Watch{From: start, Signed: audit.Signed{Signer: replica}}).Key(), (&audit.Watch{From: start + watchPeriod, Signed: audit.Signed{Signer: replica}}).Key()
+	from, to := (&evidence.Watch{From: start, Signed: wire.Signed{Signer: replica}}).Key(), (&evidence.Watch{From: start + watchPeriod, Signed: wire.Signed{Signer: replica}}).Key()
 	for e := range s.View.Range(watches.under(replica).name, from) {
 		if e.Key >= to && start+watchPeriod <= s.Now() {
 			break

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -20,11 +21,11 @@ import (
 
 // A Location says where the seals put one record of a lane.
 type Location struct {
-	Unopened bool       // the lane was never claimed
-	ClosedBy uint64     // the epoch that closed the lane before it reached the record, or 0
-	Expired  bool       // the record was in an epoch that is forgotten
-	Epoch    uint64     // the epoch that holds the record, or 0
-	Head     audit.Head // the lane's head in that epoch, or in the last seal if Epoch is 0
+	Unopened bool      // the lane was never claimed
+	ClosedBy uint64    // the epoch that closed the lane before it reached the record, or 0
+	Expired  bool      // the record was in an epoch that is forgotten
+	Epoch    uint64    // the epoch that holds the record, or 0
+	Head     wire.Head // the lane's head in that epoch, or in the last seal if Epoch is 0
 }
 
 // Unsealed reports whether the record, if it exists, is in the open epoch.
@@ -34,7 +35,7 @@ func (l *Location) Unsealed() bool {
 
 // Locate finds the epoch that holds the record at an index of a lane. The function seal is [State.Seal], or a cache of
 // it.
-func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *audit.Seal) Location {
+func (s State) Locate(id wire.LaneID, index uint64, seal func(epoch uint64) *wire.Seal) Location {
 	first, last := s.LastForgotten()+1, s.LastSealed()
 	if closed, ok := s.Closed(id); ok {
 		if index >= closed.Size {
@@ -66,18 +67,18 @@ func (s State) HasEverySeal() bool {
 // then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
 // replicas' disks with exhibits.
 func (s State) HasUnopenedLaneExhibit(tap string) bool {
-	return slices.ContainsFunc([]audit.Cause{audit.ReceiptMissing, audit.ReceiptUnproven}, func(cause audit.Cause) bool {
+	return slices.ContainsFunc([]evidence.Cause{evidence.ReceiptMissing, evidence.ReceiptUnproven}, func(cause evidence.Cause) bool {
 		return exhibits.under(cause.String()).under(tap).lastNumber(s) > s.LatestLane(tap)
 	})
 }
 
 // DropComplaint returns the change that deletes a lane's complaint.
-func DropComplaint(id audit.LaneID) kv.Txn {
+func DropComplaint(id wire.LaneID) kv.Txn {
 	return kv.Txn{DeletePrefix: []string{complaints.at(id).name}}
 }
 
 // SaveComplaint returns the change that adds a complaint, unless its lane has one.
-func (s State) SaveComplaint(release *audit.Release) kv.Txn {
+func (s State) SaveComplaint(release *wire.Release) kv.Txn {
 	if complaints.at(release.Lane).exists(s) {
 		return kv.Txn{}
 	}
@@ -85,4 +86,4 @@ func (s State) SaveComplaint(release *audit.Release) kv.Txn {
 }
 
 // SavedComplaints yields the complaints that this replica has heard.
-func (s State) SavedComplaints() iter.Seq[*audit.Release] { return complaints.values(s) }
+func (s State) SavedComplaints() iter.Seq[*wire.Release] { return complaints.values(s) }

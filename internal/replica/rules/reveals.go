@@ -6,8 +6,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -21,7 +22,7 @@ const MaxBatch = 1024
 // A review says how far a drawn epoch's reveals have come.
 type review struct {
 	challenges, unrevealed uint32
-	revealed               audit.ChallengeSet
+	revealed               wire.ChallengeSet
 	batches                uint64
 	restarts               uint64 // of its window, by openings of this epoch or an earlier one
 }
@@ -40,7 +41,7 @@ func (s State) ChallengeCount(epoch uint64) uint32 { return reviews.at(epoch).ge
 // Unrevealed returns how many of an epoch's challenges have neither an opening nor a miss.
 func (s State) Unrevealed(epoch uint64) int { return int(reviews.at(epoch).get(s).unrevealed) }
 
-// Revealed returns, for each epoch that is drawn and not settled, the [audit.ChallengeSet] of those that have a reveal.
+// Revealed returns, for each epoch that is drawn and not settled, the [wire.ChallengeSet] of those that have a reveal.
 func (s State) Revealed() map[uint64][]byte {
 	sets := map[uint64][]byte{}
 	for epoch, drawn := s.LastSettled()+1, s.LastDrawn(); epoch <= drawn; epoch++ {
@@ -49,12 +50,12 @@ func (s State) Revealed() map[uint64][]byte {
 	return sets
 }
 
-func revealKey(epoch uint64, index uint32) key[*audit.Reveal] {
+func revealKey(epoch uint64, index uint32) key[*wire.Reveal] {
 	return indexedReveals.below(epoch).named(padded(uint64(index)))
 }
 
 // Reveal returns a challenge's certified reveal, or nil.
-func (s State) Reveal(epoch uint64, index uint32) *audit.Reveal {
+func (s State) Reveal(epoch uint64, index uint32) *wire.Reveal {
 	return revealKey(epoch, index).get(s)
 }
 
@@ -72,7 +73,7 @@ func (s State) unrevealed(epoch uint64) iter.Seq[uint32] {
 
 // AdmitReveal decides on a reveal that the named tap offers with the given blob, which is nil if none has the reveal's hash.
 // Replicas cannot decrypt the opening, so they check only its size. The error is [ErrConflict] if the challenge has another reveal.
-func (s State) AdmitReveal(caller string, r *audit.Reveal, blob []byte) error {
+func (s State) AdmitReveal(caller string, r *wire.Reveal, blob []byte) error {
 	if err := s.CheckUnderReview(r.Epoch); err != nil {
 		return err
 	}
@@ -93,8 +94,8 @@ func (s State) AdmitReveal(caller string, r *audit.Reveal, blob []byte) error {
 
 // checkBatch checks a proposed batch, and returns the blobs that it names. An empty batch only uses up a slot (see sweep.go in
 // package replica), and there is a limit to those.
-func (s State) checkBatch(slot audit.Slot, value []byte) (openings []audit.Hash, _ error) {
-	batch, err := audit.ParseBatch(value)
+func (s State) checkBatch(slot evidence.Slot, value []byte) (openings []wire.Hash, _ error) {
+	batch, err := evidence.ParseBatch(value)
 	if err != nil {
 		return nil, err
 	}
@@ -120,14 +121,14 @@ func (s State) checkBatch(slot audit.Slot, value []byte) (openings []audit.Hash,
 	return openings, nil
 }
 
-func batchIn(f *audit.Certificate) audit.Batch {
-	batch, err := audit.ParseBatch(f.Value)
+func batchIn(f *evidence.Certificate) evidence.Batch {
+	batch, err := evidence.ParseBatch(f.Value)
 	mustParse(f.Key(), err)
 	return batch
 }
 
 // noteReveals returns the notes that a batch's certificate adds.
-func (s State) noteReveals(f *audit.Certificate) (change kv.Txn) {
+func (s State) noteReveals(f *evidence.Certificate) (change kv.Txn) {
 	epoch, opened := f.Slot.Epoch, false
 	r := reviews.at(epoch).get(s)
 	r.batches, r.revealed = r.batches+1, slices.Clone(r.revealed)
@@ -165,14 +166,14 @@ func (s State) Unvoted(checker string, after uint64) (page [][]byte, cursor uint
 		}
 		unvoted := [][]byte{e.Value}
 		for _, r := range batchIn(batches.parse(e)) {
-			if !votesLike(&audit.Vote{Epoch: r.Epoch, Index: r.Index, Signed: audit.Signed{Signer: checker}}).any(s) {
-				unvoted = append(unvoted, audit.Marshal(&r))
+			if !votesLike(&evidence.Vote{Epoch: r.Epoch, Index: r.Index, Signed: wire.Signed{Signer: checker}}).any(s) {
+				unvoted = append(unvoted, wire.Marshal(&r))
 			}
 		}
 		if len(unvoted) > 1 {
 			page, size = append(page, unvoted...), size+len(e.Value)
 		}
-		if len(page) >= MaxBatch || size >= audit.MaxPageBytes {
+		if len(page) >= MaxBatch || size >= evidence.MaxPageBytes {
 			return page, e.Revision
 		}
 	}
@@ -181,11 +182,11 @@ func (s State) Unvoted(checker string, after uint64) (page [][]byte, cursor uint
 
 // SortOpenings sorts some of an epoch's blobs, for a replica that must make room. It returns those on whose challenges every checker
 // has voted, and those that no reveal names.
-func (s State) SortOpenings(epoch uint64, held []audit.Hash) (voted, unnamed []audit.Hash) {
-	needed := map[audit.Hash]bool{}
+func (s State) SortOpenings(epoch uint64, held []wire.Hash) (voted, unnamed []wire.Hash) {
+	needed := map[wire.Hash]bool{}
 	for _, ch := range s.challenges(epoch) {
 		if ch.Reveal != nil {
-			needed[ch.Reveal.Blob] = needed[ch.Reveal.Blob] || len(ch.Votes) < audit.Checkers
+			needed[ch.Reveal.Blob] = needed[ch.Reveal.Blob] || len(ch.Votes) < wire.Checkers
 		}
 	}
 	for _, hash := range held {

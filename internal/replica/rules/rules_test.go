@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -30,7 +31,7 @@ func TestOfTwoRivalSealsOneIsWrittenHoweverLateTheOther(t *testing.T) {
 			t.Fatal("a second seal of epoch 1 was written")
 		}
 		w.RevealAll(epoch)
-		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 		w.Archive(epoch)
 	}
 	passAnHour(w)
@@ -44,8 +45,8 @@ func TestEveryRecordIsInExactlyOneEpoch(t *testing.T) {
 	w := rulestest.New(t, 11) // so that the order of names and the order of keys could differ
 	var sealed, written uint64
 	for round := range 12 {
-		for i, tap := range w.Accord.Names(audit.Tap) {
-			id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap)}
+		for i, tap := range w.Accord.Names(wire.Tap) {
+			id := wire.LaneID{Tap: tap, Number: w.State().LatestLane(tap)}
 			if id.Number == 0 || (round+i)%4 == 0 {
 				id = w.Open(tap)
 			}
@@ -77,7 +78,7 @@ func TestAReplicaEndorsesOnlyASealThatFollows(t *testing.T) {
 	dropsALane.Length = time.Minute
 	w.Justify(dropsALane, w.State().Seal(1))
 	w.SignAs(dropsALane, "replica-0")
-	if err := w.Decide(rulestest.Proposal{Slot: w.State().NextSlot(audit.Chain, 0), Value: audit.Marshal(dropsALane)}); err == nil || !strings.Contains(err.Error(), "still open") {
+	if err := w.Decide(rulestest.Proposal{Slot: w.State().NextSlot(evidence.Chain, 0), Value: wire.Marshal(dropsALane)}); err == nil || !strings.Contains(err.Error(), "still open") {
 		t.Fatalf("got %v, want a refusal", err)
 	}
 }
@@ -92,7 +93,7 @@ func TestALongEpochGetsMoreSamplesAndMoreTime(t *testing.T) {
 	if n, d := w.State().ChallengeCount(1), w.State().Draw(1); n != 16 || d.Due-d.At != 400*time.Second {
 		t.Fatalf("%d samples are due in %v", n, d.Due-d.At)
 	}
-	if f := w.WantFindings(audit.SealOverdue)[0]; f.Length != 24*time.Hour {
+	if f := w.WantFindings(evidence.SealOverdue)[0]; f.Length != 24*time.Hour {
 		t.Fatal(f.Detail())
 	}
 }
@@ -109,7 +110,7 @@ func TestBlockingTheLedgerJustAfterACutBuysNoThinEpoch(t *testing.T) {
 	if n := w.State().Seal(2).SampleCount(w.Accord); n != 16 {
 		t.Fatalf("four minutes of service got %d samples", n)
 	}
-	if f := w.WantFindings(audit.SealOverdue)[0]; f.Epoch != 1 {
+	if f := w.WantFindings(evidence.SealOverdue)[0]; f.Epoch != 1 {
 		t.Fatal(f.Detail())
 	}
 }
@@ -118,14 +119,14 @@ func TestADrawNeedsAPublishedRootAndTheOfficesKey(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Lanes[w.Open("tap-0")].Add(1)
 	early := w.ProposeSeal(time.Minute, 0)
-	want(t, w.State().AdmitDraw(&audit.Draw{Epoch: 1}), rules.ErrNotYet)
+	want(t, w.State().AdmitDraw(&wire.Draw{Epoch: 1}), rules.ErrNotYet)
 	_, cosigned, err := w.State().Cosign(early.Slot, w.Endorsed(early, w.Majority()...))
 	must(t, err)
 	w.Commit(cosigned)
-	want(t, w.State().AdmitDraw(&audit.Draw{Epoch: 1}), rules.ErrNotYet)
+	want(t, w.State().AdmitDraw(&wire.Draw{Epoch: 1}), rules.ErrNotYet)
 	must(t, w.Decide(early))
 
-	forged, err := audit.NewDraw(w.Accord, w.State().Seal(1), w.Secrets["checker-0"].CheckersDraw())
+	forged, err := evidence.NewDraw(w.Accord, w.State().Seal(1), accord.CheckersDrawKey(w.Secrets["checker-0"]))
 	must(t, err)
 	forged.Office = forged.Checkers
 	want(t, w.State().AdmitDraw(forged), rules.ErrRejected)
@@ -177,27 +178,27 @@ func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 	want(t, w.Draw(3), rules.ErrNotYet)
 	w.Skip(time.Second) // A vault that stalls holds them for only half an epoch.
 	must(t, w.Draw(3))
-	w.WantFindings(audit.DrawOverdue)
+	w.WantFindings(evidence.DrawOverdue)
 }
 
 func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
-	if err := w.Vote(1, epoch, 0, audit.DeadlinePassed); err == nil {
+	if err := w.Vote(1, epoch, 0, evidence.DeadlinePassed); err == nil {
 		t.Fatal("a checker voted before the reveal was settled")
 	}
 	must(t, w.Reveal(epoch, 0, "the true opening"))
 	want(t, w.Reveal(epoch, 0, "another"), rules.ErrConflict)
-	for _, checker := range w.Accord.Names(audit.Checker) {
-		if reveals, _ := w.State().Unvoted(checker, 0); len(reveals) != 2 || !slices.Equal(reveals[1], audit.Marshal(w.State().Reveal(epoch, 0))) {
+	for _, checker := range w.Accord.Names(wire.Checker) {
+		if reveals, _ := w.State().Unvoted(checker, 0); len(reveals) != 2 || !slices.Equal(reveals[1], wire.Marshal(w.State().Reveal(epoch, 0))) {
 			t.Fatalf("%s does not see the one reveal", checker)
 		}
 	}
-	must(t, w.Vote(2, epoch, 0, audit.TextDiffers))
-	must(t, w.Vote(0, epoch, 0, audit.Replayed))
-	must(t, w.Vote(1, epoch, 0, audit.Replayed))
+	must(t, w.Vote(2, epoch, 0, evidence.TextDiffers))
+	must(t, w.Vote(0, epoch, 0, evidence.Replayed))
+	must(t, w.Vote(1, epoch, 0, evidence.Replayed))
 	c := w.State().CountVotes(epoch)
-	if f := w.WantFindings(audit.Dissented)[0]; f.Subject != "checker-2" || c.Verdicts[audit.ByRequest].Match != 1 {
+	if f := w.WantFindings(evidence.Dissented)[0]; f.Subject != "checker-2" || c.Verdicts[wire.ByRequest].Match != 1 {
 		t.Fatalf("%s dissents, and the count is %+v", f.Subject, c.Verdicts)
 	}
 }
@@ -212,9 +213,9 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	if len(w.ProposeMisses()) > 0 || w.State().MayArchive(epoch, c) {
 		t.Fatal("the epoch moved on without its checkers")
 	}
-	w.WantFindings(audit.VerdictOverdue)
-	w.VoteAll(epoch, audit.Replayed, 0, 2)
-	if s := w.State().Summary(epoch, w.State().CountVotes(epoch)); s.Verdicts() != (audit.Verdicts{Challenges: 4, Match: 4}) {
+	w.WantFindings(evidence.VerdictOverdue)
+	w.VoteAll(epoch, evidence.Replayed, 0, 2)
+	if s := w.State().Summary(epoch, w.State().CountVotes(epoch)); s.Verdicts() != (evidence.Verdicts{Challenges: 4, Match: 4}) {
 		t.Fatalf("%+v", s.Verdicts())
 	}
 }
@@ -225,12 +226,12 @@ func TestAVoteThatTheArchivedBundleLacksStillCounts(t *testing.T) {
 		w := rulestest.New(t, 1)
 		epoch := w.DrawnEpoch()
 		w.RevealAll(epoch)
-		vote := &audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: audit.TextDiffers}
+		vote := &evidence.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: evidence.TextDiffers}
 		w.SignAs(vote, "checker-2")
-		_, err := w.State().Admit("checker-2", audit.Marshal(vote))
+		_, err := w.State().Admit("checker-2", wire.Marshal(vote))
 		must(t, err)
 
-		w.VoteAll(epoch, audit.Replayed, 0, 1)
+		w.VoteAll(epoch, evidence.Replayed, 0, 1)
 		w.Commit(w.State().NoteVerdicts(new(rules.VoteCountCache)))
 		proposal := w.ProposeArchive(epoch)
 		w.Skip(w.Accord.Policy.Grace.Duration - 1)
@@ -242,10 +243,10 @@ func TestAVoteThatTheArchivedBundleLacksStillCounts(t *testing.T) {
 		must(t, w.Decide(proposal))
 		if !savedFirst {
 			want(t, w.Offer(vote, "checker-2", nil), rules.ErrFrozen)
-			w.WantFindings(audit.CheckerAbsent)
+			w.WantFindings(evidence.CheckerAbsent)
 			w.Save(vote, "") // Another replica had saved it.
 		}
-		if f := w.WantFindings(audit.Dissented, audit.CheckerAbsent)[1]; f.Subject != "checker-2" || savedFirst && f.Count != 3 {
+		if f := w.WantFindings(evidence.Dissented, evidence.CheckerAbsent)[1]; f.Subject != "checker-2" || savedFirst && f.Count != 3 {
 			t.Fatal(f.Subject, f.Detail())
 		}
 		if n, copied := w.View.Count("epoch/"), copyOf(w).View.Count("epoch/"); n != 1 || copied != 1 {
@@ -258,39 +259,39 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 	w := rulestest.New(t, 2)
 	epoch := w.DrawnEpoch()
 	must(t, w.Reveal(epoch, 0, "opening"))
-	must(t, w.Vote(0, epoch, 0, audit.Replayed))
-	blob := audit.Hash(sha256.Sum256([]byte("opening")))
+	must(t, w.Vote(0, epoch, 0, evidence.Replayed))
+	blob := wire.Hash(sha256.Sum256([]byte("opening")))
 	for name, c := range map[string]struct {
-		fact         audit.Fact
+		fact         wire.Fact
 		signer, want string
 	}{
-		"a second vote":                {&audit.Vote{Epoch: 1, Blob: blob, Reason: audit.TextDiffers}, "checker-0", "a rival fact"},
-		"a vote by the office":         {&audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}, "office-0", "lacks a valid signature"},
-		"a vote on another blob":       {&audit.Vote{Epoch: 1, Reason: audit.Replayed}, "checker-1", "nothing for"},
-		"a vote beyond the draw":       {&audit.Vote{Epoch: 1, Index: 4, Reason: audit.Replayed}, "checker-1", "nothing for"},
-		"a vote in an undrawn epoch":   {&audit.Vote{Epoch: 2, Reason: audit.Replayed}, "checker-1", "is not drawn"},
-		"a reveal beyond the draw":     {&audit.Reveal{Epoch: 1, Index: 4, Blob: blob}, "tap-0", "has no challenge"},
-		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "tap-0", "does not name a blob"},
-		"a reveal by a checker":        {&audit.Reveal{Epoch: 1, Index: 1, Blob: blob}, "checker-0", "lacks a valid signature"},
-		"a deadline, said by a tap":    {&audit.Reveal{Epoch: 1, Index: 1}, "tap-0", "lacks a valid signature"},
-		"a deadline, said out of turn": {&audit.Reveal{Epoch: 1, Index: 1}, "replica-1", "0 replicas signed"},
-		"a lane out of order":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "nothing for"},
-		"a lane opened twice":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Nonce: audit.Hash{1}}, "tap-0", "a rival fact"},
-		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
-		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
-		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
-		"a measurement":                {&audit.Measurement{Epoch: 1}, "replica-1", "no such fact"},
+		"a second vote":                {&evidence.Vote{Epoch: 1, Blob: blob, Reason: evidence.TextDiffers}, "checker-0", "a rival fact"},
+		"a vote by the office":         {&evidence.Vote{Epoch: 1, Blob: blob, Reason: evidence.Replayed}, "office-0", "lacks a valid signature"},
+		"a vote on another blob":       {&evidence.Vote{Epoch: 1, Reason: evidence.Replayed}, "checker-1", "nothing for"},
+		"a vote beyond the draw":       {&evidence.Vote{Epoch: 1, Index: 4, Reason: evidence.Replayed}, "checker-1", "nothing for"},
+		"a vote in an undrawn epoch":   {&evidence.Vote{Epoch: 2, Reason: evidence.Replayed}, "checker-1", "is not drawn"},
+		"a reveal beyond the draw":     {&wire.Reveal{Epoch: 1, Index: 4, Blob: blob}, "tap-0", "has no challenge"},
+		"a reveal with another blob":   {&wire.Reveal{Epoch: 1, Index: 1, Blob: wire.Hash{1}}, "tap-0", "does not name a blob"},
+		"a reveal by a checker":        {&wire.Reveal{Epoch: 1, Index: 1, Blob: blob}, "checker-0", "lacks a valid signature"},
+		"a deadline, said by a tap":    {&wire.Reveal{Epoch: 1, Index: 1}, "tap-0", "lacks a valid signature"},
+		"a deadline, said out of turn": {&wire.Reveal{Epoch: 1, Index: 1}, "replica-1", "0 replicas signed"},
+		"a lane out of order":          {&wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "nothing for"},
+		"a lane opened twice":          {&wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Nonce: wire.Hash{1}}, "tap-0", "a rival fact"},
+		"another tap's lane":           {&wire.LaneClaim{Lane: wire.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
+		"a probe of no lane":           {&evidence.Probe{Lane: wire.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
+		"a probe of no tap":            {&evidence.Probe{Lane: wire.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
+		"a measurement":                {&evidence.Measurement{Epoch: 1}, "replica-1", "no such fact"},
 	} {
 		before := w.View.Revision()
 		if err := w.Offer(c.fact, c.signer, []byte("opening")); err == nil || !strings.Contains(err.Error(), c.want) || w.View.Revision() != before {
 			t.Errorf("%s: got %v, want %q and no change", name, err, c.want)
 		}
 	}
-	must(t, w.Vote(0, epoch, 0, audit.Replayed)) // Offering the same fact again is no error.
+	must(t, w.Vote(0, epoch, 0, evidence.Replayed)) // Offering the same fact again is no error.
 
-	relayed := &audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}
+	relayed := &evidence.Vote{Epoch: 1, Blob: blob, Reason: evidence.Replayed}
 	w.SignAs(relayed, "checker-1")
-	if _, err := w.State().Admit("office-0", audit.Marshal(relayed)); err == nil {
+	if _, err := w.State().Admit("office-0", wire.Marshal(relayed)); err == nil {
 		t.Error("the office relayed a checker's vote")
 	}
 }
@@ -298,8 +299,8 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.Publish()
-	amendment := func(from uint64) *audit.Amendment {
-		m := &audit.Amendment{Number: 1, From: from, Terms: w.Accord.Terms}
+	amendment := func(from uint64) *wire.Amendment {
+		m := &wire.Amendment{Number: 1, From: from, Terms: w.Accord.Terms}
 		m.Terms.Models = append(slices.Clone(m.Terms.Models), nodetest.Model("used-already"))
 		m.Agree(w.Accord, w.Keys[accord.OperatorName])
 		w.SignAs(m, "office-0")
@@ -308,7 +309,7 @@ func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	if w.Offer(amendment(2), "office-0", nil) == nil {
 		t.Fatal("the open epoch was amended")
 	}
-	slow := rulestest.Proposal{Slot: w.State().NextSlot(audit.Chain, 0), Value: audit.Marshal(amendment(3))}
+	slow := rulestest.Proposal{Slot: w.State().NextSlot(evidence.Chain, 0), Value: wire.Marshal(amendment(3))}
 	must(t, w.Check(w.State(), slow))
 	chosen := w.Endorsed(slow, w.Majority()...)
 	w.Publish()
@@ -323,7 +324,7 @@ func TestRecordsExpireOnlyWhenArchivedAndPastTheWindow(t *testing.T) {
 	for range 3 {
 		w.RevealAll(w.DrawnEpoch())
 	}
-	id := audit.LaneID{Tap: "tap-0", Number: 1}
+	id := wire.LaneID{Tap: "tap-0", Number: 1}
 	expect := func(epoch uint64) {
 		t.Helper()
 		w.Forget()
@@ -333,7 +334,7 @@ func TestRecordsExpireOnlyWhenArchivedAndPastTheWindow(t *testing.T) {
 		}
 	}
 	for epoch := uint64(1); epoch <= 2; epoch++ {
-		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 		w.Archive(epoch)
 	}
 	for range 14 { // Epochs 2 and 3 have lasted two minutes.
@@ -356,10 +357,10 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 	}
 	passAnHour(w)
 	for epoch := uint64(1); epoch <= 2; epoch++ {
-		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 		w.Archive(epoch)
 	}
-	state, want := w.State(), []audit.Head{{Lane: open, Size: 2}, {Lane: closed, Size: 6}}
+	state, want := w.State(), []wire.Head{{Lane: open, Size: 2}, {Lane: closed, Size: 6}}
 	if got := state.ExpiredHeads(state.LastExpired()); state.LastExpired() != 1 || !slices.Equal(got, want) {
 		t.Fatalf("with epoch %d expired, these do: %v", state.LastExpired(), got)
 	}
@@ -367,13 +368,13 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 
 func TestAPageOfLargeExhibitsFitsInAMessage(t *testing.T) {
 	const count = 100
-	w, large := rulestest.New(t, 1), make([]byte, audit.MaxPageBytes)
+	w, large := rulestest.New(t, 1), make([]byte, evidence.MaxPageBytes)
 	for i := range count {
 		w.Commit(kv.Txn{Put: []kv.Entry{{Key: fmt.Sprint("exhibit/", i), Value: large}}})
 	}
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte
-		page, cursor = w.State().IncidentsPage(cursor, ledger.MaxBatch)
+		page, cursor = w.State().IncidentsPage(cursor, quorum.MaxBatch)
 		seen += len(page)
 		if len(page) == 0 || len(page)*len(large) >= rpc.MaxMessage || seen > count {
 			t.Fatalf("a page has %d exhibits, and %d have been seen", len(page), seen)
@@ -388,7 +389,7 @@ func TestRememberedCountsAgreeWithFreshOnes(t *testing.T) {
 	var states []rules.State
 	for checker := range 3 {
 		for index := range uint32(4) {
-			must(t, w.Vote(checker, epoch, index, audit.Replayed))
+			must(t, w.Vote(checker, epoch, index, evidence.Replayed))
 			states = append(states, w.State())
 			for _, state := range []rules.State{w.State(), states[len(states)/2]} {
 				if got, fresh := cs.Get(state, epoch), state.CountVotes(epoch); got.Verdicts != fresh.Verdicts || !slices.Equal(got.Participation, fresh.Participation) {
@@ -409,8 +410,8 @@ func FuzzAdmit(f *testing.F) {
 	w := rulestest.New(f, 1)
 	epoch := w.DrawnEpoch()
 	w.RevealAll(epoch)
-	w.VoteAll(epoch, audit.Replayed, 0)
-	w.Probe(0, audit.LaneID{Tap: "tap-0", Number: 1}, audit.ProbeBypass)
+	w.VoteAll(epoch, evidence.Replayed, 0)
+	w.Probe(0, wire.LaneID{Tap: "tap-0", Number: 1}, evidence.ProbeBypass)
 	for e := range w.View.Range("", "") {
 		f.Add(e.Value)
 	}
@@ -430,18 +431,18 @@ func passAnHour(w *rulestest.World) {
 
 // A lying checker gives each replica another vote, and they all spread.
 func TestACheckerThatVotesTwiceTakesAwayNeitherAVerdictNorADissent(t *testing.T) {
-	for others, causes := range map[int][]audit.Cause{1: nil, 2: {audit.Dissented}} {
+	for others, causes := range map[int][]evidence.Cause{1: nil, 2: {evidence.Dissented}} {
 		w := rulestest.New(t, 1)
 		epoch := w.DrawnEpoch()
 		w.RevealAll(epoch)
 		for checker := range others {
-			must(t, w.Vote(checker, epoch, 0, audit.TextDiffers))
+			must(t, w.Vote(checker, epoch, 0, evidence.TextDiffers))
 		}
-		for _, reason := range []audit.Reason{audit.TextDiffers, audit.Replayed, audit.BadOpening} {
-			w.Save(&audit.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: reason}, "checker-2")
+		for _, reason := range []evidence.Reason{evidence.TextDiffers, evidence.Replayed, evidence.BadOpening} {
+			w.Save(&evidence.Vote{Epoch: epoch, Blob: w.State().Reveal(epoch, 0).Blob, Reason: reason}, "checker-2")
 			bundle := w.State().Bundle(epoch, w.Proofs[epoch])
 			must(t, bundle.VerifySoFar(w.Accord))
-			if verdict := bundle.Challenges[0].Verdict(); verdict != audit.TextDiffers {
+			if verdict := bundle.Challenges[0].Verdict(); verdict != evidence.TextDiffers {
 				t.Fatalf("after a vote of %s, the verdict is %s", reason, verdict)
 			}
 		}
@@ -465,16 +466,16 @@ func copyOf(w *rulestest.World) *rulestest.World {
 // A liar has had the replicas cosign one seal, then an amendment has won the slot, and they have cosigned another seal.
 func TestASealThatOnlyTheOfficeHasSeenIsNoLossEvenAfterAnAmendment(t *testing.T) {
 	w := rulestest.New(t, 1)
-	cosign := func() (seal audit.Seal) {
+	cosign := func() (seal wire.Seal) {
 		p := w.ProposeSeal(time.Minute, 0)
 		_, change, err := w.State().Cosign(p.Slot, w.Endorsed(p, w.Majority()...))
-		must(t, errors.Join(err, audit.Unmarshal(p.Value, &seal)))
+		must(t, errors.Join(err, wire.Unmarshal(p.Value, &seal)))
 		w.Commit(change)
 		return seal
 	}
 	cosign()
 	m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest })
-	w.Save(w.Cluster.Certified(w.State().NextSlot(audit.Chain, 0), audit.Marshal(m)), "")
+	w.Save(w.Cluster.Certified(w.State().NextSlot(evidence.Chain, 0), wire.Marshal(m)), "")
 	w.Accord = amended
 	hidden := cosign()
 	if why := copyOf(w).State().Contradiction(&hidden); why != "" {

@@ -10,7 +10,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/nodetest"
@@ -34,7 +35,7 @@ type scenario struct {
 	out     strings.Builder                 // of the present command
 	shown   rules.State                     // the state up to which changes have been printed
 	delayed map[string][]rulestest.Proposal // by name
-	found   map[audit.Topic]bool            // the findings that have been printed
+	found   map[evidence.Topic]bool         // the findings that have been printed
 }
 
 func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
@@ -100,9 +101,9 @@ func (s *scenario) duration(name string, otherwise time.Duration) time.Duration 
 }
 
 // lane returns the lane named by tap=NAME and lane=NUMBER, which default to tap-0 and its latest.
-func (s *scenario) lane() audit.LaneID {
+func (s *scenario) lane() wire.LaneID {
 	tap := s.text("tap", "tap-0")
-	return audit.LaneID{Tap: tap, Number: s.number("lane", s.State().LatestLane(tap))}
+	return wire.LaneID{Tap: tap, Number: s.number("lane", s.State().LatestLane(tap))}
 }
 
 func seconds(d time.Duration) string { return strconv.FormatFloat(d.Seconds(), 'f', -1, 64) + "s" }
@@ -117,21 +118,21 @@ func (s *scenario) printChanges() {
 	s.shown = now
 	opened, missed := map[uint64][]uint32{}, map[uint64][]uint32{}
 	for e := range now.View.Since(before.View.Revision()) {
-		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
-		case *audit.LaneClaim:
+		switch f, _ := evidence.ParseFact(e.Value); f := f.(type) {
+		case *wire.LaneClaim:
 			s.printf("lane %s is open", f.Lane)
-		case *audit.Published:
+		case *wire.Published:
 			s.printSeal(&f.Seal)
-		case *audit.Draw:
+		case *wire.Draw:
 			s.printf("epoch %d is drawn: %d challenges, due at %s", f.Epoch, now.ChallengeCount(f.Epoch), seconds(f.Due))
-		case *audit.Reveal:
+		case *wire.Reveal:
 			if f.Missed() {
 				missed[f.Epoch] = append(missed[f.Epoch], f.Index)
 			} else {
 				opened[f.Epoch] = append(opened[f.Epoch], f.Index)
 			}
-		case *audit.Certificate:
-			if f.Decides(audit.Archive) {
+		case *evidence.Certificate:
+			if f.Decides(evidence.Archive) {
 				s.printf("epoch %d is archived", f.Slot.Epoch)
 			}
 		}
@@ -166,7 +167,7 @@ func (s *scenario) printChanges() {
 	}
 }
 
-func (s *scenario) printSeal(seal *audit.Seal) {
+func (s *scenario) printSeal(seal *wire.Seal) {
 	s.printf("epoch %d is sealed: length %s, %d samples", seal.Epoch, seconds(seal.Length), seal.SampleCount(s.Accord))
 	for _, e := range seal.Cut {
 		closed := ""
@@ -204,10 +205,10 @@ func (s *scenario) start(t *testing.T) {
 	s.World = &rulestest.World{T: t}
 	policy := accord.DefaultPolicy(s.duration("epoch", time.Minute), uint32(s.number("samples", 4)), s.duration("deadline", 100*time.Second))
 	policy.Overdue.Duration = s.duration("overdue", 3*time.Minute)
-	counts := nodetest.Counts{audit.Replica: int(s.number("replicas", 3)), audit.Tap: int(s.number("taps", 1))}
-	s.World = rulestest.Of(t, nodetest.New(t, counts, func(terms *audit.Terms) { terms.Policy = policy }))
+	counts := nodetest.Counts{wire.Replica: int(s.number("replicas", 3)), wire.Tap: int(s.number("taps", 1))}
+	s.World = rulestest.Of(t, nodetest.New(t, counts, func(terms *wire.Terms) { terms.Policy = policy }))
 	s.shown, s.delayed = s.State(), map[string][]rulestest.Proposal{}
-	s.found = map[audit.Topic]bool{}
+	s.found = map[evidence.Topic]bool{}
 	s.StartObservers()
 	s.Open("tap-0")
 }
@@ -292,7 +293,7 @@ func (s *scenario) forgeSeal() {
 	state := s.State()
 	last, id := state.Seal(state.LastSealed()), s.lane()
 	from := rules.HeadIn(last, id)
-	seal := &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: last.Length}
+	seal := &wire.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: last.Length}
 	if s.has("skip-record") {
 		from = s.HeadAt(id, from.Size+1)
 	}
@@ -300,7 +301,7 @@ func (s *scenario) forgeSeal() {
 		seal.Previous[0]++
 	}
 	if !s.has("drop-lane") {
-		seal.Cut = []audit.Entry{{Head: s.Head(id), FromSize: from.Size, From: from.Counters.Totals}}
+		seal.Cut = []wire.Entry{{Head: s.Head(id), FromSize: from.Size, From: from.Counters.Totals}}
 	}
 	s.Justify(seal, last)
 	switch {
@@ -312,7 +313,7 @@ func (s *scenario) forgeSeal() {
 		seal.Reports = seal.Reports[:1]
 	}
 	s.SignAs(seal, "replica-0")
-	s.propose(rulestest.Proposal{Slot: state.NextSlot(audit.Chain, 0), Value: audit.Marshal(seal)})
+	s.propose(rulestest.Proposal{Slot: state.NextSlot(evidence.Chain, 0), Value: wire.Marshal(seal)})
 }
 
 // publish [epochs=1] [age=EPOCH] [empty]
@@ -342,11 +343,11 @@ func (s *scenario) draw() {
 //
 // has a tap offer openings.
 func (s *scenario) reveal() {
-	var batch audit.Batch
+	var batch evidence.Batch
 	epoch, blob := s.number("epoch", 1), []byte("opening")
 	indexes, _ := s.values("index")
 	for _, index := range indexes {
-		r := audit.Reveal{Epoch: epoch, Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
+		r := wire.Reveal{Epoch: epoch, Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
 		s.SignAs(&r, "tap-0")
 		if err := s.State().AdmitReveal("tap-0", &r, blob); err != nil {
 			s.printf("refused: %v", err)
@@ -388,7 +389,7 @@ func (s *scenario) deadlines() {
 //
 // has every checker vote that each of an epoch's openings matched.
 func (s *scenario) vote() {
-	s.VoteAll(s.number("epoch", 1), audit.Replayed, 0, 1, 2)
+	s.VoteAll(s.number("epoch", 1), evidence.Replayed, 0, 1, 2)
 	s.printf("the checkers have voted")
 }
 
@@ -402,7 +403,7 @@ func (s *scenario) archive() {
 		must(s.T, s.Draw(epoch))
 	}
 	s.RevealAll(epoch)
-	s.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+	s.VoteAll(epoch, evidence.Replayed, 0, 1, 2)
 	s.Archive(epoch)
 	s.Forget()
 }
@@ -412,7 +413,7 @@ func (s *scenario) archive() {
 // prints every key in the store. Values are printed too, unless they hold a signature and so differ from run to run.
 func (s *scenario) keys() {
 	for e := range s.View.Range("", "") {
-		if _, err := audit.ParseFact(e.Value); err == nil {
+		if _, err := evidence.ParseFact(e.Value); err == nil {
 			fmt.Fprintf(&s.out, "%s (a fact)\n", e.Key)
 		} else {
 			fmt.Fprintf(&s.out, "%s = %x\n", e.Key, e.Value)

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -34,19 +35,19 @@ const SealSlack = time.Second
 
 // ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends.
 // Without it, an operator who could stall the sealing could serve without being audited.
-func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
+func ServiceLimit(p wire.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
 
 // An Edge is one lane of a cut that is about to be taken: it asks the replica to find that lane's highest head.
 type Edge struct {
-	Previous audit.Head     // where the last seal left the lane; only Lane is set if no seal has it
-	Fence    bool           // stop the lane's writer first, so that the head is final
-	Forked   bool           // there is proof that the tap signed rival histories of the lane
-	Lacks    *audit.Release // the complaint that is the reason for the fence, if any
+	Previous wire.Head     // where the last seal left the lane; only Lane is set if no seal has it
+	Fence    bool          // stop the lane's writer first, so that the head is final
+	Forked   bool          // there is proof that the tap signed rival histories of the lane
+	Lacks    *wire.Release // the complaint that is the reason for the fence, if any
 }
 
 // A ClosedLane says where a lane ended.
 type ClosedLane struct {
-	Lane  audit.LaneID
+	Lane  wire.LaneID
 	Epoch uint64 // the epoch whose seal closed the lane
 	Size  uint64 // the final number of records
 }
@@ -58,7 +59,7 @@ func (l *ClosedLane) code(c *canon.Coder) {
 }
 
 // closedBy returns the lanes that a seal closes.
-func closedBy(seal *audit.Seal) (closed []ClosedLane) {
+func closedBy(seal *wire.Seal) (closed []ClosedLane) {
 	for _, e := range seal.Cut {
 		if e.Closed {
 			closed = append(closed, ClosedLane{e.Head.Lane, seal.Epoch, e.Head.Size})
@@ -79,7 +80,7 @@ func (s State) noteClosed(closed []ClosedLane) (entries []kv.Entry) {
 }
 
 // notePublished returns the notes that a published seal adds.
-func (s State) notePublished(seal *audit.Seal) kv.Txn {
+func (s State) notePublished(seal *wire.Seal) kv.Txn {
 	change := put(append(s.noteClosed(closedBy(seal)), lengths.at(seal.Epoch).entry(seal.Length))...)
 	if seal.Epoch > s.LastSealed() {
 		change.Put = append(change.Put, s.mark(sealedAt))
@@ -88,10 +89,10 @@ func (s State) notePublished(seal *audit.Seal) kv.Txn {
 }
 
 // Published returns an epoch's seal with its cosignatures, or nil if the epoch is not published or is forgotten.
-func (s State) Published(epoch uint64) *audit.Published { return publishedSeals.at(epoch).get(s) }
+func (s State) Published(epoch uint64) *wire.Published { return publishedSeals.at(epoch).get(s) }
 
 // Seal is like [State.Published], without the cosignatures.
-func (s State) Seal(epoch uint64) *audit.Seal {
+func (s State) Seal(epoch uint64) *wire.Seal {
 	if p := s.Published(epoch); p != nil {
 		return &p.Seal
 	}
@@ -107,19 +108,19 @@ func (s State) Edges() []Edge {
 	previous, ids := s.Seal(s.LastSealed()), s.OpenLanes()
 	edges := make([]Edge, len(ids))
 	for i, id := range ids {
-		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasExhibit(id, audit.LaneForked)}
+		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasExhibit(id, evidence.LaneForked)}
 	}
 	return edges
 }
 
 // HeadIn returns a lane's head in a seal. If the seal is nil or lacks the lane, it returns the lane's empty head.
-func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
+func HeadIn(seal *wire.Seal, id wire.LaneID) wire.Head {
 	if seal != nil {
 		if e := seal.Entry(id); e != nil {
 			return e.Head
 		}
 	}
-	return audit.Head{Lane: id}
+	return wire.Head{Lane: id}
 }
 
 // BeginReport returns this replica's report for the open epoch, with no lanes or signature yet.
@@ -127,9 +128,9 @@ func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
 // age is how long the open epoch has lasted. previousAge is how long the previous epoch was open, up to the moment at
 // which its seal was published. The replica measures that by its own clock, and passes 0 if it did not see that
 // epoch both begin and end.
-func (s State) BeginReport(age, previousAge time.Duration) *audit.HeadReport {
+func (s State) BeginReport(age, previousAge time.Duration) *wire.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
-	report := &audit.HeadReport{
+	report := &wire.HeadReport{
 		Epoch: epoch, Previous: s.Accord.ID(), UnixMilli: uint64(s.Wall.UnixMilli()),
 		Length: min(age, ServiceLimit(s.policy(epoch))), // nothing was served beyond the limit
 	}
@@ -142,10 +143,10 @@ func (s State) BeginReport(age, previousAge time.Duration) *audit.HeadReport {
 
 // ReportFilter returns a function that says whether a report can go into the next seal. It refuses one that is for another
 // epoch, or that has records of a lane which s has not seen opened.
-func (s State) ReportFilter() func(*audit.HeadReport) bool {
+func (s State) ReportFilter() func(*wire.HeadReport) bool {
 	own := s.BeginReport(0, 0)
-	return func(r *audit.HeadReport) bool {
-		unopened := func(l audit.HeldLane) bool { return l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap) }
+	return func(r *wire.HeadReport) bool {
+		unopened := func(l wire.HeldLane) bool { return l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap) }
 		return r.Epoch == own.Epoch && r.Previous == own.Previous && !slices.ContainsFunc(r.Lanes, unopened)
 	}
 }
@@ -154,27 +155,27 @@ func (s State) ReportFilter() func(*audit.HeadReport) bool {
 // majority must already hold the records up to each head.
 type Cut struct {
 	Edges   []Edge
-	Heads   []audit.Head
-	Reports []audit.HeadReport
+	Heads   []wire.Head
+	Reports []wire.HeadReport
 }
 
 // NextSeal returns the signed seal of the open epoch, which closes the fenced lanes.
-func (s State) NextSeal(cut Cut) (*audit.Seal, error) {
+func (s State) NextSeal(cut Cut) (*wire.Seal, error) {
 	previous := s.Seal(s.LastSealed())
-	seal := &audit.Seal{Epoch: 1, Previous: s.Accord.ID()}
+	seal := &wire.Seal{Epoch: 1, Previous: s.Accord.ID()}
 	if previous != nil {
 		seal = previous.Next()
 	}
 	for i, edge := range cut.Edges {
 		from := edge.Previous
-		seal.Cut = append(seal.Cut, audit.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
-		above := func(r audit.HeadReport) bool { return r.Held(from.Lane).Size > cut.Heads[i].Size }
+		seal.Cut = append(seal.Cut, wire.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
+		above := func(r wire.HeadReport) bool { return r.Held(from.Lane).Size > cut.Heads[i].Size }
 		if edge.Forked && slices.ContainsFunc(cut.Reports, above) {
-			seal.Forks = append(seal.Forks, *s.exhibit(laneTopic(audit.LaneForked, from.Lane)).Fork)
+			seal.Forks = append(seal.Forks, *s.exhibit(laneTopic(evidence.LaneForked, from.Lane)).Fork)
 		}
 	}
 	seal.Version, seal.Reports = s.certifiedAccord().Version(), cut.Reports
-	seal.Derive(previous)
+	evidence.DeriveSeal(seal, previous)
 	if err := s.checkDue(seal); err != nil {
 		return nil, err
 	}
@@ -183,9 +184,9 @@ func (s State) NextSeal(cut Cut) (*audit.Seal, error) {
 }
 
 // checkSeal checks a proposed seal of the open epoch, in every way but that this replica holds its records.
-func (s State) checkSeal(seal *audit.Seal) error {
+func (s State) checkSeal(seal *wire.Seal) error {
 	previous := s.Seal(s.LastSealed())
-	if err := errors.Join(seal.Verify(s.Accord), seal.Follows(previous), s.checkDue(seal)); err != nil {
+	if err := errors.Join(seal.Verify(s.Accord), evidence.CheckFollows(seal, previous), s.checkDue(seal)); err != nil {
 		return err
 	}
 	if seal.Version != s.certifiedAccord().Version() {
@@ -196,7 +197,7 @@ func (s State) checkSeal(seal *audit.Seal) error {
 			return fmt.Errorf("the seal has lane %s, which was never claimed", id)
 		}
 	}
-	return audit.CheckAmendedInTime(s.Accord, previous, seal)
+	return evidence.CheckAmendedInTime(s.Accord, previous, seal)
 }
 
 // servedAfterCut returns for how long taps went on serving between the previous seal's cut and its commit.
@@ -205,7 +206,7 @@ func (s State) checkSeal(seal *audit.Seal) error {
 //
 // For example, epoch 5 is cut after 60 s, so its Length is 60 s, but its seal commits only 20 s later. Then
 // previousAge is 80 s, and 20 s are added to the Length of epoch 6.
-func (s State) servedAfterCut(previous *audit.Seal, previousAge time.Duration) time.Duration {
+func (s State) servedAfterCut(previous *wire.Seal, previousAge time.Duration) time.Duration {
 	served := min(previousAge, ServiceLimit(s.policy(previous.Epoch))) - previous.Length
 	if served <= SealSlack {
 		return 0
@@ -221,13 +222,13 @@ func (s State) DueAfter() time.Duration {
 			closes++
 		}
 	}
-	return audit.LeastLength(s.Accord, s.LastSealed()+1, closes)
+	return evidence.LeastLength(s.Accord, s.LastSealed()+1, closes)
 }
 
 // checkDue refuses a seal of an epoch that has not lasted long enough. A replica that sealed at will could swamp the vaults
 // and the checkers with samples.
-func (s State) checkDue(seal *audit.Seal) error {
-	if audit.Premature(seal, s.Accord) {
+func (s State) checkDue(seal *wire.Seal) error {
+	if evidence.Premature(seal, s.Accord) {
 		return fmt.Errorf("%w: by the replicas' reports, epoch %d has lasted only %v", ErrNotYet, seal.Epoch, seal.Length)
 	}
 	return nil

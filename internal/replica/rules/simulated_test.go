@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/rulestest"
@@ -17,7 +18,7 @@ import (
 type simReplica struct {
 	*process
 	name      string
-	lanes     map[audit.LaneID]*simCopy
+	lanes     map[wire.LaneID]*simCopy
 	deafUntil time.Duration // it hears no tap before this
 	view      *kv.View      // its store
 
@@ -37,7 +38,7 @@ type simCopy struct {
 	heard          time.Duration // the replica's awake when it last heard the tap
 }
 
-func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
+func (r *simReplica) copyOf(id wire.LaneID) *simCopy {
 	if r.lanes[id] == nil {
 		r.lanes[id] = &simCopy{heard: r.awake}
 	}
@@ -48,7 +49,7 @@ func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
 func (s *schedule) local(r *simReplica) rules.State {
 	state := s.As(r.name)
 	state.View = r.view
-	state.Sign = func(st audit.Statement) {
+	state.Sign = func(st wire.Statement) {
 		s.SignAs(st, r.name)
 		if s.liar != nil {
 			s.liar.overhear(st)
@@ -74,10 +75,10 @@ func (s *schedule) copyFrom(r, other *simReplica) {
 }
 
 // save gives a replica a verified fact, and has it close the lanes that a newly published seal has closed.
-func (s *schedule) save(r *simReplica, f audit.Fact) {
+func (s *schedule) save(r *simReplica, f wire.Fact) {
 	was := s.local(r)
 	s.apply(r, was.Save(f))
-	p, isSeal := f.(*audit.Published)
+	p, isSeal := f.(*wire.Published)
 	if isSeal {
 		s.check(&p.Seal)
 	}
@@ -139,34 +140,34 @@ func (s *schedule) start(r *simReplica) {
 }
 
 // decide takes a proposed seal through its slot.
-func (s *schedule) decide(r *simReplica, f *audit.Certificate) {
-	gather := func(f *audit.Certificate, sign func(*simReplica) audit.Fact, then func([]audit.Signed)) {
+func (s *schedule) decide(r *simReplica, f *evidence.Certificate) {
+	gather := func(f *evidence.Certificate, sign func(*simReplica) wire.Fact, then func([]wire.Signed)) {
 		s.ask(r, func(other *simReplica) any {
 			s.copyFrom(other, r)
 			if signed := sign(other); signed != nil {
-				signature, err := rules.SignatureIn(s.Accord, f, other.name, audit.Marshal(signed))
+				signature, err := rules.SignatureIn(s.Accord, f, other.name, wire.Marshal(signed))
 				must(s.T, err)
 				return signature
 			}
 			return refused{}
 		}, func(answers []any) {
-			var signatures []audit.Signed
+			var signatures []wire.Signed
 			for _, a := range answers {
-				signatures = append(signatures, a.(audit.Signed))
+				signatures = append(signatures, a.(wire.Signed))
 			}
 			then(signatures)
 		})
 	}
 	p := r.process
-	gather(f, func(other *simReplica) audit.Fact { return s.endorse(other, f) }, func(signatures []audit.Signed) {
+	gather(f, func(other *simReplica) wire.Fact { return s.endorse(other, f) }, func(signatures []wire.Signed) {
 		endorsed := *f
 		endorsed.SetSignatures(signatures)
 		s.send(func() { // Raft takes it even if its sender has died since.
 			chosen := cmp.Or(s.raft[f.Slot], &endorsed)
 			s.raft[f.Slot] = chosen
-			final := &audit.Certificate{Slot: f.Slot, Value: chosen.Value, Cosigned: true}
+			final := &evidence.Certificate{Slot: f.Slot, Value: chosen.Value, Cosigned: true}
 			s.send(s.on(p, func() {
-				gather(final, func(other *simReplica) audit.Fact { return s.cosign(other, chosen) }, func(signatures []audit.Signed) {
+				gather(final, func(other *simReplica) wire.Fact { return s.cosign(other, chosen) }, func(signatures []wire.Signed) {
 					s.save(r, rules.Certify(final, signatures))
 				})
 			}))
@@ -175,12 +176,12 @@ func (s *schedule) decide(r *simReplica, f *audit.Certificate) {
 }
 
 // endorse returns a replica's endorsement of a proposed seal, or nil.
-func (s *schedule) endorse(r *simReplica, f *audit.Certificate) audit.Fact {
+func (s *schedule) endorse(r *simReplica, f *evidence.Certificate) wire.Fact {
 	data, err := s.local(r).CheckProposal(f.Slot, f.Value)
 	if err != nil && s.liar == nil && !errors.Is(err, rules.ErrDecided) {
 		s.fatalf("%s: %v", r.name, err)
 	}
-	if !s.lies(r) && (err != nil || slices.ContainsFunc(data.Seal.Cut, func(e audit.Entry) bool { return !s.fetch(r, e.Head) })) {
+	if !s.lies(r) && (err != nil || slices.ContainsFunc(data.Seal.Cut, func(e wire.Entry) bool { return !s.fetch(r, e.Head) })) {
 		return nil
 	}
 	e := f.Endorsement()
@@ -189,7 +190,7 @@ func (s *schedule) endorse(r *simReplica, f *audit.Certificate) audit.Fact {
 }
 
 // cosign returns a replica's cosignature of what its copy of Raft has chosen, or nil.
-func (s *schedule) cosign(r *simReplica, chosen *audit.Certificate) audit.Fact {
+func (s *schedule) cosign(r *simReplica, chosen *evidence.Certificate) wire.Fact {
 	cosignature, change, err := s.local(r).Cosign(chosen.Slot, chosen)
 	if err != nil && s.liar == nil && !errors.Is(err, rules.ErrDecided) {
 		s.fatalf("%s: %v", r.name, err)
@@ -199,7 +200,7 @@ func (s *schedule) cosign(r *simReplica, chosen *audit.Certificate) audit.Fact {
 }
 
 // fetch reports whether r holds a head's records, after copying them from any honest replica that is running.
-func (s *schedule) fetch(r *simReplica, head audit.Head) bool {
+func (s *schedule) fetch(r *simReplica, head wire.Head) bool {
 	own := r.copyOf(head.Lane)
 	for _, other := range s.replicas {
 		if c := other.lanes[head.Lane]; c != nil && c.size >= head.Size && !other.dead && !own.closed && !s.lies(other) {
@@ -210,7 +211,7 @@ func (s *schedule) fetch(r *simReplica, head audit.Head) bool {
 }
 
 // report models a replica's answer to a survey for a seal. It returns nil if that epoch is not the open one in state.
-func (s *schedule) report(r *simReplica, state rules.State, epoch uint64, edges []rules.Edge) *audit.HeadReport {
+func (s *schedule) report(r *simReplica, state rules.State, epoch uint64, edges []rules.Edge) *wire.HeadReport {
 	if state.LastSealed()+1 != epoch {
 		return nil
 	}
@@ -219,9 +220,9 @@ func (s *schedule) report(r *simReplica, state rules.State, epoch uint64, edges 
 		c.fenced = c.fenced || e.Fence
 	}
 	report := state.BeginReport(s.age(r, state), r.previousAge)
-	for _, id := range slices.SortedFunc(maps.Keys(r.lanes), audit.LaneID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(r.lanes), wire.LaneID.Compare) {
 		if c := r.lanes[id]; !c.closed {
-			report.Lanes = append(report.Lanes, audit.HeldLane{Lane: id, Size: c.size, Fenced: c.fenced})
+			report.Lanes = append(report.Lanes, wire.HeldLane{Lane: id, Size: c.size, Fenced: c.fenced})
 		}
 	}
 	if s.lies(r) {
@@ -256,7 +257,7 @@ type refused struct{}
 
 // cut models lanes.Store.Cut. It fences the lanes on a majority, takes each lane's highest
 // head among that majority, and goes on once a majority holds those heads.
-func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]audit.Head)) {
+func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]wire.Head)) {
 	s.ask(r, func(other *simReplica) any {
 		copies := make([]simCopy, len(edges))
 		for i, e := range edges {
@@ -280,8 +281,8 @@ func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]audit.Head
 }
 
 // hold has the replicas copy each edge's lane up to a size, and goes on once a majority has.
-func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then func([]audit.Head)) {
-	heads := make([]audit.Head, len(edges))
+func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then func([]wire.Head)) {
+	heads := make([]wire.Head, len(edges))
 	for i, e := range edges {
 		if l := s.Lanes[e.Previous.Lane]; l == nil || sizes[i] > uint64(len(l.Records)) {
 			if s.liar == nil && sizes[i] > 0 {
@@ -292,7 +293,7 @@ func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then 
 		heads[i] = s.HeadAt(e.Previous.Lane, sizes[i])
 	}
 	s.ask(r, func(other *simReplica) any {
-		if !s.lies(other) && slices.ContainsFunc(heads, func(h audit.Head) bool { return !s.fetch(other, h) }) {
+		if !s.lies(other) && slices.ContainsFunc(heads, func(h wire.Head) bool { return !s.fetch(other, h) }) {
 			return refused{}
 		}
 		return nil
@@ -314,17 +315,17 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 	}, func(answers []any) {
 		cut, sizes := rules.Cut{Edges: edges}, make([]uint64, len(edges))
 		for _, a := range answers {
-			report := a.(*audit.HeadReport)
+			report := a.(*wire.HeadReport)
 			cut.Reports = append(cut.Reports, *report)
 			for i, e := range edges {
 				sizes[i] = max(sizes[i], e.Previous.Size, report.Held(e.Previous.Lane).Size)
 			}
 		}
-		s.hold(r, edges, sizes, func(heads []audit.Head) {
+		s.hold(r, edges, sizes, func(heads []wire.Head) {
 			cut.Heads = heads
 			seal, err := state.NextSeal(cut)
 			if err == nil {
-				s.decide(r, &audit.Certificate{Slot: state.NextSlot(audit.Chain, 0), Value: audit.Marshal(seal)})
+				s.decide(r, &evidence.Certificate{Slot: state.NextSlot(evidence.Chain, 0), Value: wire.Marshal(seal)})
 			} else if s.liar == nil && !errors.Is(err, rules.ErrNotYet) {
 				s.fatalf("%s cannot seal: %v", r.name, err)
 			}
@@ -335,7 +336,7 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 	for _, m := range r.observer.Follow(state, s.now) {
 		s.log("%s", m.Key())
-		if m.Verify(s.Accord) != nil || (&audit.Finding{Cause: m.Cause}).Kind() == "concealment" {
+		if m.Verify(s.Accord) != nil || (&evidence.Finding{Cause: m.Cause}).Kind() == "concealment" {
 			s.fatalf("a false measurement: %s", m.Key())
 		}
 		s.save(r, m)
@@ -355,7 +356,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 			}
 		}
 		h := state.UpdateLastHeard(r.lastHeard, ids, least)
-		maps.DeleteFunc(h, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
+		maps.DeleteFunc(h, func(id wire.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 		r.lastHeard = h
 		r.observer.Hear(state, ids, least)
 		s.apply(r, s.local(r).ClearGaps())
@@ -367,7 +368,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 			}
 		}
 		if len(edges) > 0 {
-			s.cut(r, edges, func(heads []audit.Head) {
+			s.cut(r, edges, func(heads []wire.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
 					s.apply(r, s.local(r).OpenGap(head.Lane, h[head.Lane]))
@@ -380,7 +381,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 // A simWriter is one session of a tap, which writes one lane.
 type simWriter struct {
 	*process
-	id       audit.LaneID
+	id       wire.LaneID
 	acked    []uint64 // how many records each replica has acknowledged
 	released uint64
 	replaced bool
@@ -388,12 +389,12 @@ type simWriter struct {
 
 // startTap starts a tap, which first claims its next lane. It tries again each second until it has one.
 func (s *schedule) startTap(tap string) {
-	claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: s.State().LatestLane(tap) + 1}}
+	claim := &wire.LaneClaim{Lane: wire.LaneID{Tap: tap, Number: s.State().LatestLane(tap) + 1}}
 	s.SignAs(claim, tap)
 	w := &simWriter{process: new(process), id: claim.Lane, acked: make([]uint64, len(s.replicas))}
 	opened, gaveUp := false, s.now+time.Second
 	s.ask(&simReplica{process: w.process}, func(r *simReplica) any {
-		f, err := s.local(r).Admit(tap, audit.Marshal(claim))
+		f, err := s.local(r).Admit(tap, wire.Marshal(claim))
 		if err != nil {
 			return refused{}
 		}

@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/test/support/longtest"
@@ -82,7 +83,7 @@ func simulationKeys(t *testing.T) [2]*rulestest.World {
 }
 
 func worldOf(t *testing.T, replicas int) *rulestest.World {
-	return rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}, func(terms *audit.Terms) {
+	return rulestest.Of(t, nodetest.New(t, nodetest.Counts{wire.Replica: replicas, wire.Tap: 2}, func(terms *wire.Terms) {
 		terms.Policy = accord.DefaultPolicy(simEpoch, 4, time.Minute)
 		terms.Policy.Silence.Duration, terms.Policy.Overdue.Duration = simSilence, 2*simEpoch
 	}))
@@ -103,7 +104,7 @@ type schedule struct {
 
 	replicas []*simReplica
 	writers  []*simWriter // every one that there has been
-	raft     map[audit.Slot]*audit.Certificate
+	raft     map[evidence.Slot]*evidence.Certificate
 	liar     *liar // nil if all replicas are honest
 }
 
@@ -123,13 +124,13 @@ func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string
 // newSchedule starts the replicas and the taps.
 func newSchedule(t *testing.T, w rulestest.World, seed int, logf logger) *schedule {
 	w.Reset(t)
-	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf, raft: map[audit.Slot]*audit.Certificate{}}
-	for _, name := range s.Accord.Names(audit.Replica) {
-		r := &simReplica{name: name, view: s.View, lanes: map[audit.LaneID]*simCopy{}}
+	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf, raft: map[evidence.Slot]*evidence.Certificate{}}
+	for _, name := range s.Accord.Names(wire.Replica) {
+		r := &simReplica{name: name, view: s.View, lanes: map[wire.LaneID]*simCopy{}}
 		s.replicas = append(s.replicas, r)
 		s.start(r)
 	}
-	for _, tap := range s.Accord.Names(audit.Tap) {
+	for _, tap := range s.Accord.Names(wire.Tap) {
 		s.startTap(tap)
 	}
 	s.in(rules.TickEvery, s.tick)
@@ -251,14 +252,14 @@ func (s *schedule) injectFaults(d time.Duration) {
 }
 
 // check tests a seal that a replica is about to save against the promises.
-func (s *schedule) check(seal *audit.Seal) {
+func (s *schedule) check(seal *wire.Seal) {
 	if first := s.State().Seal(seal.Epoch); first != nil {
 		if first.Root() != seal.Root() && (s.liar == nil || s.liar.even()) {
 			s.fatalf("epoch %d has two roots", seal.Epoch)
 		}
 		return
 	}
-	if s.liar == nil && seal.Follows(s.State().Seal(s.State().LastSealed())) != nil {
+	if s.liar == nil && evidence.CheckFollows(seal, s.State().Seal(s.State().LastSealed())) != nil {
 		s.fatalf("the seal of epoch %d does not follow the last", seal.Epoch)
 	}
 	for _, e := range seal.Cut {
@@ -282,7 +283,7 @@ func (s *schedule) recover() {
 		}
 	}
 	state := s.State()
-	seals := make([]*audit.Seal, state.LastSealed()+1)
+	seals := make([]*wire.Seal, state.LastSealed()+1)
 	for epoch := range state.LastSealed() {
 		p := state.Published(epoch + 1)
 		seals[epoch+1] = &p.Seal
@@ -298,7 +299,7 @@ func (s *schedule) recover() {
 					in = append(in, seal.Epoch)
 				}
 			}
-			if p := state.Locate(w.id, index, func(epoch uint64) *audit.Seal { return seals[epoch] }); len(in) != 1 || p.Epoch != in[0] {
+			if p := state.Locate(w.id, index, func(epoch uint64) *wire.Seal { return seals[epoch] }); len(in) != 1 || p.Epoch != in[0] {
 				s.fatalf("record %d of %s is in epochs %v, and is looked for in %d", index, w.id, in, p.Epoch)
 			}
 		}
@@ -314,14 +315,14 @@ func (s *schedule) unsettled() error {
 		}
 	}
 	last := state.Seal(state.LastSealed())
-	for _, tap := range s.Accord.Names(audit.Tap) {
-		latest := audit.LaneID{Tap: tap, Number: state.LatestLane(tap)}
+	for _, tap := range s.Accord.Names(wire.Tap) {
+		latest := wire.LaneID{Tap: tap, Number: state.LatestLane(tap)}
 		i := slices.IndexFunc(s.writers, func(w *simWriter) bool { return w.id == latest })
 		if i < 0 || s.writers[i].dead || s.writers[i].released == 0 || rules.HeadIn(last, latest).Size < uint64(len(s.Lanes[latest].Records)) {
 			return fmt.Errorf("%s is not serving, or its records are not sealed", tap)
 		}
-		for id := (audit.LaneID{Tap: tap, Number: 1}); id != latest; id = rules.Successor(id) {
-			if state.IsOpen(id) || !state.IsFound(audit.Topic{Cause: audit.TapReturned, Subject: tap, Number: id.Number}) {
+		for id := (wire.LaneID{Tap: tap, Number: 1}); id != latest; id = rules.Successor(id) {
+			if state.IsOpen(id) || !state.IsFound(evidence.Topic{Cause: evidence.TapReturned, Subject: tap, Number: id.Number}) {
 				return fmt.Errorf("%s has ended, and is not closed with an outage", id)
 			}
 		}

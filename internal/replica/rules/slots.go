@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// Most facts need no agreement. Those that can have valid rivals each get a slot (see [audit.Slot]), which is decided in four steps:
+// Most facts need no agreement. Those that can have valid rivals each get a slot (see [evidence.Slot]), which is decided in four steps:
 //
 //  1. Any replica proposes a value.
 //  2. A majority endorses it, each after [State.CheckProposal], and after making sure that it holds the data behind the value.
@@ -25,41 +26,41 @@ var ErrDecided = errors.New("the slot is decided")
 
 // NextSlot returns the first undecided slot of a matter. Only reveals need the epoch. If it is not under review,
 // they have no next slot, and the result's Epoch is 0.
-func (s State) NextSlot(m audit.Matter, epoch uint64) audit.Slot {
+func (s State) NextSlot(m evidence.Matter, epoch uint64) evidence.Slot {
 	switch m {
-	case audit.Chain:
-		return audit.Slot{Matter: m, Epoch: s.LastSealed() + 1, Number: s.AmendmentCount()}
-	case audit.Archive:
-		return audit.Slot{Matter: m, Epoch: s.LastArchived() + 1}
+	case evidence.Chain:
+		return evidence.Slot{Matter: m, Epoch: s.LastSealed() + 1, Number: s.AmendmentCount()}
+	case evidence.Archive:
+		return evidence.Slot{Matter: m, Epoch: s.LastArchived() + 1}
 	}
 	if r, drawn := reviews.at(epoch).lookup(s); drawn {
-		return audit.Slot{Matter: m, Epoch: epoch, Number: r.batches}
+		return evidence.Slot{Matter: m, Epoch: epoch, Number: r.batches}
 	}
-	return audit.Slot{Matter: m}
+	return evidence.Slot{Matter: m}
 }
 
 // OpenSlots returns the slots that could be decided next.
-func (s State) OpenSlots() []audit.Slot {
-	slots := []audit.Slot{s.NextSlot(audit.Chain, 0), s.NextSlot(audit.Archive, 0)}
+func (s State) OpenSlots() []evidence.Slot {
+	slots := []evidence.Slot{s.NextSlot(evidence.Chain, 0), s.NextSlot(evidence.Archive, 0)}
 	for epoch := range reviews.epochs(s) {
 		if s.Unrevealed(epoch) > 0 {
-			slots = append(slots, s.NextSlot(audit.Reveals, epoch))
+			slots = append(slots, s.NextSlot(evidence.Reveals, epoch))
 		}
 	}
 	return slots
 }
 
 // IsDecided reports whether this replica knows that a slot has a certificate, or can never get one.
-func (s State) IsDecided(slot audit.Slot) bool {
+func (s State) IsDecided(slot evidence.Slot) bool {
 	next := s.NextSlot(slot.Matter, slot.Epoch)
-	if slot.Matter == audit.Chain {
+	if slot.Matter == evidence.Chain {
 		return slot.Epoch < next.Epoch || slot.Number < next.Number
 	}
 	return slot.Epoch <= s.LastArchived() || slot.Number < next.Number
 }
 
 // checkNext returns an error unless a slot is the next of its matter.
-func (s State) checkNext(slot audit.Slot) error {
+func (s State) checkNext(slot evidence.Slot) error {
 	if s.IsDecided(slot) {
 		return fmt.Errorf("%s: %w", slot, ErrDecided)
 	}
@@ -71,27 +72,27 @@ func (s State) checkNext(slot audit.Slot) error {
 
 // Data is what a replica must have on its own disk before it endorses a proposal.
 type Data struct {
-	Seal     *audit.Seal  // its records
-	Openings []audit.Hash // blobs of the slot's epoch
-	Archive  *Archive     // its bundle, which must also pass [State.CheckBundle]
+	Seal     *wire.Seal  // its records
+	Openings []wire.Hash // blobs of the slot's epoch
+	Archive  *Archive    // its bundle, which must also pass [State.CheckBundle]
 }
 
 // CheckProposal checks a value for a slot, and returns the data that it rests on.
-func (s State) CheckProposal(slot audit.Slot, value []byte) (d Data, err error) {
+func (s State) CheckProposal(slot evidence.Slot, value []byte) (d Data, err error) {
 	if err := s.checkNext(slot); err != nil {
 		return d, err
 	}
-	amendment := new(audit.Amendment)
+	amendment := new(wire.Amendment)
 	switch {
-	case slot.Matter == audit.Reveals:
+	case slot.Matter == evidence.Reveals:
 		d.Openings, err = s.checkBatch(slot, value)
-	case slot.Matter == audit.Archive:
+	case slot.Matter == evidence.Archive:
 		d.Archive, err = archiveCodec.decode(value)
-	case audit.Unmarshal(value, amendment) == nil:
+	case wire.Unmarshal(value, amendment) == nil:
 		err = s.CheckAmendment(amendment)
 	default:
-		d.Seal = new(audit.Seal)
-		if err = audit.Unmarshal(value, d.Seal); err == nil {
+		d.Seal = new(wire.Seal)
+		if err = wire.Unmarshal(value, d.Seal); err == nil {
 			err = s.checkSeal(d.Seal)
 		}
 	}
@@ -100,15 +101,15 @@ func (s State) CheckProposal(slot audit.Slot, value []byte) (d Data, err error) 
 
 // CheckAmendment lets terms change only for epochs that have not begun, so that a model cannot be declared after it was used.
 // Seals and amendments share their slots, so no seal can come between this check and the decision.
-func (s State) CheckAmendment(m *audit.Amendment) error {
+func (s State) CheckAmendment(m *wire.Amendment) error {
 	a := s.certifiedAccord()
 	if next := a.AmendmentCount() + 1; m.Number != next {
 		return fmt.Errorf("the next amendment is number %d", next)
 	}
-	if err := cmp.Or(m.Verify(a), audit.CheckChange(a, m.Terms)); err != nil {
+	if err := cmp.Or(m.Verify(a), evidence.CheckChange(a, m.Terms)); err != nil {
 		return err
 	}
-	if earliest := audit.EarliestEpoch(s.LastSealed()); m.From < earliest {
+	if earliest := evidence.EarliestEpoch(s.LastSealed()); m.From < earliest {
 		return fmt.Errorf("these terms can start at epoch %d or later", earliest)
 	}
 	return nil
@@ -116,7 +117,7 @@ func (s State) CheckAmendment(m *audit.Amendment) error {
 
 // Cosign returns this replica's cosignature of the proposal that Raft chose for a slot, and the change that must be synced before
 // anybody is shown that. It refuses unless a majority endorsed the proposal, and this replica has cosigned no other for the slot.
-func (s State) Cosign(slot audit.Slot, chosen *audit.Certificate) (cosignature audit.Fact, change kv.Txn, _ error) {
+func (s State) Cosign(slot evidence.Slot, chosen *evidence.Certificate) (cosignature wire.Fact, change kv.Txn, _ error) {
 	if err := s.checkNext(slot); err != nil {
 		return nil, change, err
 	}
@@ -142,17 +143,17 @@ func (s State) Cosign(slot audit.Slot, chosen *audit.Certificate) (cosignature a
 var ErrLied = errors.New(`a replica has lied; see "A lying replica" in docs/operate/replicas.md`)
 
 // sealIn returns the seal that a proposal holds, or nil.
-func sealIn(proposal *audit.Certificate) *audit.Seal {
-	if seal := new(audit.Seal); proposal.Slot.Matter == audit.Chain && audit.Unmarshal(proposal.Value, seal) == nil {
+func sealIn(proposal *evidence.Certificate) *wire.Seal {
+	if seal := new(wire.Seal); proposal.Slot.Matter == evidence.Chain && wire.Unmarshal(proposal.Value, seal) == nil {
 		return seal
 	}
 	return nil
 }
 
 // SignatureIn returns the named replica's signature from its encoded endorsement or cosignature of f's value, whichever f needs.
-func SignatureIn(a *audit.Accord, f *audit.Certificate, replica string, data []byte) (audit.Signed, error) {
+func SignatureIn(a *wire.Accord, f *evidence.Certificate, replica string, data []byte) (wire.Signed, error) {
 	e := f.Endorsement()
-	want, signed := audit.Statement(e), &e.Signed
+	want, signed := wire.Statement(e), &e.Signed
 	if seal := sealIn(f); seal != nil && f.Cosigned {
 		co := seal.Cosignature()
 		want, signed = co, &co.Signed
@@ -163,15 +164,15 @@ func SignatureIn(a *audit.Accord, f *audit.Certificate, replica string, data []b
 }
 
 // Certify returns the fact that a majority's cosignatures make of f.
-func Certify(f *audit.Certificate, signatures []audit.Signed) audit.Fact {
+func Certify(f *evidence.Certificate, signatures []wire.Signed) wire.Fact {
 	f.SetSignatures(signatures)
 	seal := sealIn(f)
 	if seal == nil {
 		return f
 	}
-	p := &audit.Published{Seal: *seal}
+	p := &wire.Published{Seal: *seal}
 	for _, signed := range append(f.Others, f.Signed) {
-		p.Cosignatures = append(p.Cosignatures, audit.Cosignature{Epoch: seal.Epoch, LogRoot: seal.LogRoot(), Signed: signed})
+		p.Cosignatures = append(p.Cosignatures, wire.Cosignature{Epoch: seal.Epoch, LogRoot: seal.LogRoot(), Signed: signed})
 	}
 	return p
 }

@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
@@ -15,9 +16,9 @@ import (
 // true, but other replicas may know more.
 type State struct {
 	View   *kv.View
-	Accord *audit.Accord         // with at least the amendments that View holds
-	Sign   func(audit.Statement) // signs as this replica
-	Wall   time.Time             // goes into facts for people to read; no rule decides by it
+	Accord *wire.Accord         // with at least the amendments that View holds
+	Sign   func(wire.Statement) // signs as this replica
+	Wall   time.Time            // goes into facts for people to read; no rule decides by it
 
 	Time      time.Duration // ledger time
 	TimeIsOld bool          // as it is for a moment after a start or an outage
@@ -72,15 +73,15 @@ func (s State) Date() (change kv.Txn) {
 func (s State) AmendmentCount() uint64 { return uint64(amendments.count(s)) }
 
 // Amendments returns the certified amendments, in order.
-func (s State) Amendments() (all []audit.Amendment) {
+func (s State) Amendments() (all []wire.Amendment) {
 	for f := range amendments.values(s) {
-		all = append(all, *statement[audit.Amendment]().parse(kv.Entry{Key: f.Key(), Value: f.Value}))
+		all = append(all, *statement[wire.Amendment]().parse(kv.Entry{Key: f.Key(), Value: f.Value}))
 	}
 	return all
 }
 
 // certifiedAccord returns the accord without any amendment that this replica has only heard of.
-func (s State) certifiedAccord() *audit.Accord {
+func (s State) certifiedAccord() *wire.Accord {
 	if n := s.AmendmentCount(); n < s.Accord.AmendmentCount() {
 		return s.Accord.At(s.Accord.Amendments()[n].From - 1)
 	}
@@ -88,9 +89,9 @@ func (s State) certifiedAccord() *audit.Accord {
 }
 
 // OpenPolicy returns the policy of the open epoch, which is the one after the last seal.
-func (s State) OpenPolicy() audit.Policy { return s.policy(s.LastSealed() + 1) }
+func (s State) OpenPolicy() wire.Policy { return s.policy(s.LastSealed() + 1) }
 
-func (s State) policy(epoch uint64) audit.Policy { return s.Accord.At(epoch).Policy }
+func (s State) policy(epoch uint64) wire.Policy { return s.Accord.At(epoch).Policy }
 
 // LastSealed returns the last epoch whose seal is published. Like the other Last methods, it returns 0 if there is
 // none. Epochs pass each stage in order, so every earlier epoch has passed the stage too.
@@ -136,35 +137,35 @@ func (s State) CheckUnderReview(epoch uint64) error {
 func (s State) LatestLane(tap string) uint64 { return laneClaims.under(tap).lastNumber(s) }
 
 // LaneClaim returns the first claim to a lane, or nil.
-func (s State) LaneClaim(id audit.LaneID) *audit.LaneClaim { return laneClaims.at(id).get(s) }
+func (s State) LaneClaim(id wire.LaneID) *wire.LaneClaim { return laneClaims.at(id).get(s) }
 
 // OpenLanes returns the lanes that have been claimed and that no seal has closed, in order.
-func (s State) OpenLanes() (ids []audit.LaneID) {
-	last := cmp.Or(s.Seal(s.LastSealed()), new(audit.Seal))
+func (s State) OpenLanes() (ids []wire.LaneID) {
+	last := cmp.Or(s.Seal(s.LastSealed()), new(wire.Seal))
 	for _, e := range last.Cut {
 		if !e.Closed {
 			ids = append(ids, e.Head.Lane)
 		}
 	}
-	for _, tap := range s.Accord.NamesSince(audit.Tap, 0) {
+	for _, tap := range s.Accord.NamesSince(wire.Tap, 0) {
 		for n, latest := last.LatestLane(tap)+1, s.LatestLane(tap); n <= latest; n++ {
-			ids = append(ids, audit.LaneID{Tap: tap, Number: n})
+			ids = append(ids, wire.LaneID{Tap: tap, Number: n})
 		}
 	}
-	slices.SortFunc(ids, audit.LaneID.Compare)
+	slices.SortFunc(ids, wire.LaneID.Compare)
 	return ids
 }
 
 // IsOpen reports whether a lane has been claimed, and no seal has closed it.
-func (s State) IsOpen(id audit.LaneID) bool {
+func (s State) IsOpen(id wire.LaneID) bool {
 	return laneClaims.at(id).exists(s) && !closedLanes.at(id).exists(s)
 }
 
 // Closed returns where a lane ended, if a seal has closed it.
-func (s State) Closed(id audit.LaneID) (ClosedLane, bool) { return closedLanes.at(id).lookup(s) }
+func (s State) Closed(id wire.LaneID) (ClosedLane, bool) { return closedLanes.at(id).lookup(s) }
 
 // page returns the values of the wanted entries that were written after a revision, oldest first. It stops at limit
-// values or at [audit.MaxPageBytes]. cursor is the revision up to which it has looked, from which the next page starts.
+// values or at [evidence.MaxPageBytes]. cursor is the revision up to which it has looked, from which the next page starts.
 func (s State) page(after uint64, limit int, wanted func(kv.Entry) bool) (page [][]byte, cursor uint64) {
 	size := 0
 	for e := range s.View.Since(after) {
@@ -173,7 +174,7 @@ func (s State) page(after uint64, limit int, wanted func(kv.Entry) bool) (page [
 		}
 		page = append(page, e.Value)
 		size += len(e.Value)
-		if len(page) == limit || size >= audit.MaxPageBytes {
+		if len(page) == limit || size >= evidence.MaxPageBytes {
 			return page, e.Revision
 		}
 	}

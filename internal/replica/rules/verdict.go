@@ -5,7 +5,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // Each of the three checkers votes on each challenge, and two equal votes are the challenge's verdict. This file
@@ -16,9 +17,9 @@ import (
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
-	Misses        uint32                // how many of the reveals name no opening
-	Verdicts      [3]audit.Verdicts     // indexed by audit.Basis
-	Participation []audit.Participation // one for each checker
+	Misses        uint32                   // how many of the reveals name no opening
+	Verdicts      [3]evidence.Verdicts     // indexed by wire.Basis
+	Participation []evidence.Participation // one for each checker
 }
 
 // Pending returns how many challenges have no verdict yet.
@@ -31,14 +32,14 @@ func (c *VoteCount) Pending() (n uint32) {
 
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
-	var bases []audit.Basis
+	var bases []wire.Basis
 	challenges := s.challenges(epoch)
 	if len(challenges) > 0 {
 		bases = s.Seal(epoch).Bases(s.Accord)
 	}
-	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(audit.Checker)
+	c, checkers := &VoteCount{Challenges: uint32(len(challenges))}, s.Accord.Names(wire.Checker)
 	for _, name := range checkers {
-		c.Participation = append(c.Participation, audit.Participation{Checker: name})
+		c.Participation = append(c.Participation, evidence.Participation{Checker: name})
 	}
 	for index, ch := range challenges {
 		if ch.Reveal != nil {
@@ -50,11 +51,11 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 		verdict, totals := ch.Verdict(), &c.Verdicts[bases[index]]
 		totals.Challenges++
 		switch verdict.Outcome() {
-		case audit.Match:
+		case evidence.Match:
 			totals.Match++
-		case audit.Mismatch:
+		case evidence.Mismatch:
 			totals.Mismatch++
-		case audit.RevealMissed:
+		case evidence.RevealMissed:
 			totals.Missed++
 		}
 		for _, v := range ch.Votes {
@@ -64,7 +65,7 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 			}
 			p := &c.Participation[at]
 			p.Votes++
-			if verdict != audit.Undecided && v.Reason != verdict {
+			if verdict != evidence.Undecided && v.Reason != verdict {
 				p.Dissents++
 			}
 		}
@@ -73,8 +74,8 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 }
 
 // challenges returns an epoch's challenges as this replica has them, without their proofs.
-func (s State) challenges(epoch uint64) []audit.Challenge {
-	challenges := make([]audit.Challenge, s.ChallengeCount(epoch))
+func (s State) challenges(epoch uint64) []evidence.Challenge {
+	challenges := make([]evidence.Challenge, s.ChallengeCount(epoch))
 	for r := range indexedReveals.below(epoch).values(s) {
 		challenges[r.Index].Reveal = r
 	}
@@ -88,7 +89,7 @@ func (s State) challenges(epoch uint64) []audit.Challenge {
 func (s State) HasVotes(epoch uint64) bool { return votes(epoch).any(s) }
 
 // AddVotes adds the saved votes of an epoch to its challenges.
-func (s State) AddVotes(epoch uint64, challenges []audit.Challenge) {
+func (s State) AddVotes(epoch uint64, challenges []evidence.Challenge) {
 	for v := range votes(epoch).values(s) {
 		if ch := &challenges[v.Index]; ch.Reveal.Blob == v.Blob {
 			ch.Votes = append(ch.Votes, *v)
@@ -100,23 +101,23 @@ func (s State) AddVotes(epoch uint64, challenges []audit.Challenge) {
 }
 
 // votesLike returns the keys of the votes that have v's challenge and signer.
-func votesLike(v *audit.Vote) prefix[*audit.Vote] {
-	return prefix[*audit.Vote]{v.Key() + "/", statement[audit.Vote]()}
+func votesLike(v *evidence.Vote) prefix[*evidence.Vote] {
+	return prefix[*evidence.Vote]{v.Key() + "/", statement[evidence.Vote]()}
 }
 
 // oneEach sorts a challenge's votes by their signers, and keeps one of each signer's. A lying checker can give each replica another
 // vote, and they all spread. The one that is kept dissents if the others have a verdict, and otherwise completes one if it can. So
 // more votes take away neither a verdict nor a dissent.
-func oneEach(votes []audit.Vote) []audit.Vote {
+func oneEach(votes []evidence.Vote) []evidence.Vote {
 	all := slices.Clone(votes)
-	isKept := func(v audit.Vote) bool {
-		others := slices.DeleteFunc(slices.Clone(all), func(w audit.Vote) bool { return w.Signer == v.Signer })
-		if verdict := audit.Verdict(others); verdict != audit.Undecided {
+	isKept := func(v evidence.Vote) bool {
+		others := slices.DeleteFunc(slices.Clone(all), func(w evidence.Vote) bool { return w.Signer == v.Signer })
+		if verdict := evidence.Verdict(others); verdict != evidence.Undecided {
 			return v.Reason != verdict
 		}
-		return audit.Verdict(append(others, v)) != audit.Undecided
+		return evidence.Verdict(append(others, v)) != evidence.Undecided
 	}
-	slices.SortStableFunc(votes, func(v, w audit.Vote) int {
+	slices.SortStableFunc(votes, func(v, w evidence.Vote) int {
 		switch {
 		case v.Signer != w.Signer || isKept(v) == isKept(w):
 			return strings.Compare(v.Signer, w.Signer)
@@ -125,19 +126,19 @@ func oneEach(votes []audit.Vote) []audit.Vote {
 		}
 		return 1
 	})
-	return slices.CompactFunc(votes, func(v, w audit.Vote) bool { return v.Signer == w.Signer })
+	return slices.CompactFunc(votes, func(v, w evidence.Vote) bool { return v.Signer == w.Signer })
 }
 
 // Summary returns this replica's signed summary of a published epoch that is not archived, or nil if it lacks the seal.
-func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
+func (s State) Summary(epoch uint64, c *VoteCount) *evidence.Summary {
 	p := s.Published(epoch)
 	if p == nil {
 		return nil
 	}
-	summary := audit.SummaryOf(p)
-	summary.Service, summary.Drawn = audit.ServiceOf(&p.Seal, s.Seal(epoch-1)), s.Draw(epoch) != nil
+	summary := evidence.SummaryOf(p)
+	summary.Service, summary.Drawn = evidence.ServiceOf(&p.Seal, s.Seal(epoch-1)), s.Draw(epoch) != nil
 	summary.Reveals, summary.Participation = c.Reveals, c.Participation
-	summary.ByRequest, summary.ByByte, summary.ByCredit = c.Verdicts[audit.ByRequest], c.Verdicts[audit.ByByte], c.Verdicts[audit.ByCredit]
+	summary.ByRequest, summary.ByByte, summary.ByCredit = c.Verdicts[wire.ByRequest], c.Verdicts[wire.ByByte], c.Verdicts[wire.ByCredit]
 	s.Sign(summary)
 	return summary
 }

@@ -16,9 +16,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
@@ -41,7 +41,7 @@ type Store struct {
 	synced  uint64      // the file has every entry up to this revision
 	size    int64       // of the file; 0 if it must be rewritten, because it is missing or its end is in doubt
 	sum     uint32      // of the file
-	digest  audit.Hash  // see Digest
+	digest  wire.Hash   // see Digest
 }
 
 // New returns a store that is empty until it is opened.
@@ -190,7 +190,7 @@ func (s *Store) Close() error {
 }
 
 // Digest returns the hash of the file as Open found it, or as Close left it.
-func (s *Store) Digest() audit.Hash {
+func (s *Store) Digest() wire.Hash {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	return s.digest

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -92,7 +92,7 @@ func newDirectClient(url, extra string) *client {
 }
 
 func newAuditedClient(c *bench.Cluster) (*client, error) {
-	terms, err := accord.Load(c.Dir.Accord())
+	terms, err := config.LoadAccord(c.Dir.Accord())
 	if err != nil {
 		return nil, err
 	}

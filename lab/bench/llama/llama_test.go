@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/lab/bench"
 )
@@ -50,7 +50,7 @@ func TestAnAnswerNeedsItsLengthAndItsReceipt(t *testing.T) {
 	if err := ask(3); !errors.Is(err, bench.ErrUnsound) {
 		t.Errorf("a short answer: %v", err)
 	}
-	c.verifier = openaiclient.NewVerifier(new(audit.Accord))
+	c.verifier = openaiclient.NewVerifier(new(wire.Accord))
 	if err := ask(2); !errors.Is(err, bench.ErrUnsound) {
 		t.Errorf("an answer with no receipt: %v", err)
 	}

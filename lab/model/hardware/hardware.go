@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/idle"
 )
 
@@ -25,10 +25,10 @@ const Rate = 100_000_000
 
 // Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 2.6 ms, in steps of
 // 0.16 ms. The cap on served credit leaves room for 100 reference requests a second on each.
-func Declare(accelerators uint32) audit.Compute {
-	return audit.Compute{
-		Accelerators: accelerators, Rate: Rate, Idle: audit.IdleShape{Rows: 4, Width: 64, Steps: 16},
-		Expiry: audit.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, Imitated: true,
+func Declare(accelerators uint32) wire.Compute {
+	return wire.Compute{
+		Accelerators: accelerators, Rate: Rate, Idle: wire.IdleShape{Rows: 4, Width: 64, Steps: 16},
+		Expiry: wire.Duration{Duration: 3 * time.Second}, Budget: 0.05, ServedCap: 0.3, Imitated: true,
 	}
 }
 
@@ -132,10 +132,10 @@ func (t *timetable) addSpare(n int64) (missing time.Duration) {
 }
 
 // Work implements [idle.Worker]. It computes the unit once the pool has had enough spare time for it.
-func (p *Pool) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+func (p *Pool) Work(ctx context.Context, shape wire.IdleShape, seed wire.Hash) (wire.Hash, error) {
 	err := shape.Validate()
 	if err != nil {
-		return audit.Hash{}, err
+		return wire.Hash{}, err
 	}
 	for owed := p.duration(shape.Operations()); owed > 0; {
 		part := min(owed, int64(CatchUp/2)) // a long unit is paid for in parts
@@ -143,7 +143,7 @@ func (p *Pool) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash)
 		if missing == 0 {
 			owed -= part
 		} else if !sleep.For(ctx, max(missing, idlePoll)) {
-			return audit.Hash{}, ctx.Err()
+			return wire.Hash{}, ctx.Err()
 		}
 	}
 	return idle.CPU{}.Work(ctx, shape, seed)

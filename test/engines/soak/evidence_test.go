@@ -15,30 +15,31 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/inference"
-	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// evidence is what the clients and the checkers saw.
-type evidence struct {
+// gathered is what the clients and the checkers saw.
+type gathered struct {
 	mu       sync.Mutex
-	sent     map[audit.Hash][]string // the labels of each request, by requestKey
+	sent     map[wire.Hash][]string // the labels of each request, by requestKey
 	outcomes map[string]int
-	answers  []harness.Answer      // each with its last receipt
-	received map[audit.Salt][]byte // their text
+	answers  []harness.Answer     // each with its last receipt
+	received map[wire.Salt][]byte // their text
 
-	openings map[audit.Hash]*link.JointOpening // by the hash of their blob
-	opened   map[audit.Hash]bool               // the requestKey of each that our clients sent
+	openings map[wire.Hash]*link.JointOpening // by the hash of their blob
+	opened   map[wire.Hash]bool               // the requestKey of each that our clients sent
 }
 
 // requestKey is what makes answers distinct. Exchanges with the same prompt and limits count once, even if their
 // seeds differ, and so does an exchange that is opened in several epochs.
-func requestKey(q *link.Request) audit.Hash {
+func requestKey(q *link.Request) wire.Hash {
 	return sha256.Sum256(fmt.Appendf(nil, "%d %g %t %t %s", q.MaxTokens, q.Temperature, q.IgnoreEOS, q.Stream, q.Prompt))
 }
 
@@ -87,7 +88,7 @@ func (s *soak) collectOpenings(ctx context.Context) {
 	var epochs sync.WaitGroup
 	defer epochs.Wait()
 	for epoch := uint64(1); ctx.Err() == nil; {
-		_, err := s.ledger.Await(ctx, func(st ledger.Status) bool { return st.Drawn >= epoch })
+		_, err := s.ledger.Await(ctx, func(st quorum.Status) bool { return st.Drawn >= epoch })
 		if err == nil {
 			drawn := epoch
 			epochs.Go(func() { s.collectEpoch(ctx, drawn) })
@@ -97,11 +98,11 @@ func (s *soak) collectOpenings(ctx context.Context) {
 }
 
 func (s *soak) collectEpoch(ctx context.Context, epoch uint64) {
-	seen, blobs := map[uint32]bool{}, map[audit.Hash]bool{}
+	seen, blobs := map[uint32]bool{}, map[wire.Hash]bool{}
 	for settled := false; !settled && sleep.For(ctx, 20*time.Millisecond); {
 		status, _ := s.ledger.Status(ctx)
 		reveals, err := s.reveals(ctx, epoch, func(index uint32) bool { return !seen[index] })
-		settled = err == nil && status.Settled >= epoch || errors.Is(err, ledger.ErrFrozen)
+		settled = err == nil && status.Settled >= epoch || errors.Is(err, quorum.ErrFrozen)
 		var fetches errgroup.Group
 		fetches.SetLimit(4)
 		for _, reveal := range reveals {
@@ -115,7 +116,7 @@ func (s *soak) collectEpoch(ctx context.Context, epoch uint64) {
 }
 
 // reveals returns those of an epoch's reveals so far whose index is wanted.
-func (s *soak) reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) (reveals []audit.Reveal, _ error) {
+func (s *soak) reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) (reveals []wire.Reveal, _ error) {
 	bundle, err := s.ledger.Bundle(ctx, epoch)
 	if err != nil {
 		return nil, err
@@ -128,7 +129,7 @@ func (s *soak) reveals(ctx context.Context, epoch uint64, wanted func(index uint
 	return reveals, nil
 }
 
-func (s *soak) collect(ctx context.Context, reveal *audit.Reveal) error {
+func (s *soak) collect(ctx context.Context, reveal *wire.Reveal) error {
 	blob, err := s.ledger.Opening(ctx, reveal)
 	if err != nil {
 		return err
@@ -155,7 +156,7 @@ func (s *soak) distinctOpened() int {
 // countMatches verifies the bundles of epochs 1 to last, and fails the test for any vote that is not a match. It
 // returns how many distinct answers matched, by label. The label "all" has every one.
 func (s *soak) countMatches(last uint64) map[string]int {
-	matched, challenges := map[audit.Hash]*link.JointOpening{}, 0 // the longest opening for each requestKey
+	matched, challenges := map[wire.Hash]*link.JointOpening{}, 0 // the longest opening for each requestKey
 	for epoch := uint64(1); epoch <= last; epoch++ {
 		bundle, err := s.ledger.Bundle(s.t.Context(), epoch)
 		if err == nil {
@@ -166,10 +167,10 @@ func (s *soak) countMatches(last uint64) map[string]int {
 			continue
 		}
 		challenges += len(bundle.Challenges)
-		reported := map[audit.Hash]bool{}
+		reported := map[wire.Hash]bool{}
 		for i, ch := range bundle.Challenges {
 			o := s.openings[ch.Reveal.Blob]
-			if ch.Verdict() != audit.Replayed || slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Reason != audit.Replayed }) {
+			if ch.Verdict() != evidence.Replayed || slices.ContainsFunc(ch.Votes, func(v evidence.Vote) bool { return v.Reason != evidence.Replayed }) {
 				if !reported[ch.Reveal.Blob] {
 					s.t.Errorf("epoch %d, challenge %d is not a match by every vote: %v\n%s", epoch, i, ch.Verdict(), describe(o))
 				}

@@ -18,9 +18,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openaiclient"
 	"github.com/tapseal/tapseal/test/harness"
@@ -84,7 +84,7 @@ type soak struct {
 	checker  *node.Self
 	ledger   *ledger.Client
 	verifier *openaiclient.Verifier
-	evidence
+	gathered
 }
 
 type engine struct {
@@ -147,9 +147,9 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 func newSoak(t *testing.T) *soak {
 	enginetest.Dir(t)
 	t.Parallel()
-	return &soak{t: t, cluster: harness.New(t), setup: chosenSetup(), evidence: evidence{
-		sent: map[audit.Hash][]string{}, outcomes: map[string]int{}, received: map[audit.Salt][]byte{},
-		openings: map[audit.Hash]*link.JointOpening{}, opened: map[audit.Hash]bool{},
+	return &soak{t: t, cluster: harness.New(t), setup: chosenSetup(), gathered: gathered{
+		sent: map[wire.Hash][]string{}, outcomes: map[string]int{}, received: map[wire.Salt][]byte{},
+		openings: map[wire.Hash]*link.JointOpening{}, opened: map[wire.Hash]bool{},
 	}}
 }
 
@@ -291,7 +291,7 @@ func (s *soak) describePending(epochs []harness.Epoch) {
 		}
 		challenges := s.cluster.Challenges(e.Epoch)
 		reveals, _ := s.reveals(s.t.Context(), uint64(e.Epoch), func(i uint32) bool { return challenges[i].Verdict == "pending" })
-		shown := map[audit.Hash]bool{}
+		shown := map[wire.Hash]bool{}
 		for _, reveal := range reveals {
 			if !shown[reveal.Blob] && len(shown) < 3 {
 				s.mu.Lock()

@@ -11,27 +11,29 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/rpc"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
 )
 
 // MismatchedEpoch returns the bundle of an epoch 1 that has one answer, and in which every challenge is a mismatch.
-func (c *Cluster) MismatchedEpoch() *audit.Bundle {
-	records := []audit.Record{{Kind: audit.FrameRecord, Size: 100}, {Kind: audit.ExchangeRecord, Size: 100}}
-	var totals audit.Totals
-	var leaves []audit.Hash
+func (c *Cluster) MismatchedEpoch() *evidence.Bundle {
+	records := []wire.Record{{Kind: wire.FrameRecord, Size: 100}, {Kind: wire.ExchangeRecord, Size: 100}}
+	var totals wire.Totals
+	var leaves []wire.Hash
 	for i := range records {
 		totals = totals.After(&records[i])
 		records[i].Totals = totals
-		leaves = append(leaves, audit.LeafHash(records[i].Append(nil)))
+		leaves = append(leaves, wire.LeafHash(records[i].Append(nil)))
 	}
-	tree := audit.NewTree(leaves)
-	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Counters: audit.Counters{Totals: totals}}
+	tree := wire.NewTree(leaves)
+	head := wire.Head{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Counters: wire.Counters{Totals: totals}}
 	c.Sign(&head, "tap-0")
-	b := new(audit.Bundle)
+	b := new(evidence.Bundle)
 	seal := &b.Published.Seal
-	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
+	*seal = wire.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []wire.Entry{{Head: head}}}
 	c.Justify(seal, nil)
 	c.Sign(seal, "replica-1")
 	for _, replica := range []string{"replica-1", "replica-2"} {
@@ -39,7 +41,7 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 		c.Sign(&cosignature, replica)
 		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
 	}
-	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw, c.Secrets["checker-0"].CheckersDraw())
+	draw, err := evidence.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw, accord.CheckersDrawKey(c.Secrets["checker-0"]))
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -50,14 +52,14 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 		c.t.Fatal(err)
 	}
 	for _, sample := range samples {
-		at := slices.IndexFunc(records, func(r audit.Record) bool { return sample.Holds(&r) })
-		challenge := audit.Challenge{
-			Proof:  audit.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
-			Reveal: &audit.Reveal{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}},
+		at := slices.IndexFunc(records, func(r wire.Record) bool { return sample.Holds(&r) })
+		challenge := evidence.Challenge{
+			Proof:  wire.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
+			Reveal: &wire.Reveal{Epoch: 1, Index: sample.Index, Blob: wire.Hash{1}},
 		}
 		c.Sign(challenge.Reveal, "tap-0")
-		for _, checker := range c.Accord.Names(audit.Checker) {
-			vote := audit.Vote{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}, Reason: audit.TextDiffers}
+		for _, checker := range c.Accord.Names(wire.Checker) {
+			vote := evidence.Vote{Epoch: 1, Index: sample.Index, Blob: wire.Hash{1}, Reason: evidence.TextDiffers}
 			c.Sign(&vote, checker)
 			challenge.Votes = append(challenge.Votes, vote)
 		}
@@ -68,10 +70,10 @@ func (c *Cluster) MismatchedEpoch() *audit.Bundle {
 }
 
 // Certified returns a value with a majority's cosignatures for a slot.
-func (c *Cluster) Certified(slot audit.Slot, value []byte) *audit.Certificate {
-	f := &audit.Certificate{Slot: slot, Value: value, Cosigned: true}
-	var signatures []audit.Signed
-	for _, name := range c.Accord.Names(audit.Replica)[:c.Accord.Majority()] {
+func (c *Cluster) Certified(slot evidence.Slot, value []byte) *evidence.Certificate {
+	f := &evidence.Certificate{Slot: slot, Value: value, Cosigned: true}
+	var signatures []wire.Signed
+	for _, name := range c.Accord.Names(wire.Replica)[:c.Accord.Majority()] {
 		e := f.Endorsement()
 		c.Sign(e, name)
 		signatures = append(signatures, e.Signed)
@@ -83,7 +85,7 @@ func (c *Cluster) Certified(slot audit.Slot, value []byte) *audit.Certificate {
 // ServeBundle plays a replica that answers only for epoch 1, until the test ends. As its bundle, it sends the chunks that send
 // gives it. If send is nil, the epoch is not drawn.
 func (c *Cluster) ServeBundle(name string, send iter.Seq[[]byte]) {
-	self, access := c.Self(name), rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles}
+	self, access := c.Self(name), rpc.Access{pb.Replica_Status_FullMethodName: wire.Roles, pb.Replica_Bundle_FullMethodName: wire.Roles}
 	server := self.RPC.Server(access)
 	pb.RegisterReplicaServer(server, bundleOnly{send: send})
 	listener, err := self.Machine.Listen(self.Node().Addr)
@@ -96,7 +98,7 @@ func (c *Cluster) ServeBundle(name string, send iter.Seq[[]byte]) {
 }
 
 // Chunks returns a bundle as [Cluster.ServeBundle] takes it.
-func Chunks(b *audit.Bundle) iter.Seq[[]byte] { return slices.Chunk(audit.Marshal(b), 1<<18) }
+func Chunks(b *evidence.Bundle) iter.Seq[[]byte] { return slices.Chunk(wire.Marshal(b), 1<<18) }
 
 type bundleOnly struct {
 	pb.UnimplementedReplicaServer

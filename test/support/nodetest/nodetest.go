@@ -13,8 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/lab/allkeys"
 	"github.com/tapseal/tapseal/test/support/disktest"
@@ -23,12 +25,12 @@ import (
 
 // Counts says how many nodes of each role there are. A role that is left out gets the fewest that an accord
 // allows.
-type Counts map[audit.Role]int
+type Counts map[wire.Role]int
 
 // A Cluster is an accord with everybody's secrets.
 type Cluster struct {
-	Accord  *audit.Accord
-	Secrets map[string]accord.Secrets
+	Accord  *wire.Accord
+	Secrets map[string]config.Secrets
 
 	// RealFolders makes the nodes that start from now on keep their files in Self.Dir even within [sim.Test], for a
 	// test that reads or damages them with package os.
@@ -43,27 +45,27 @@ type Cluster struct {
 // New makes an accord with nodes named ROLE-N, and starts none of them. Their addresses share a random
 // loopback host, so that tests can run at once on the same ports. Epochs last a second. Each edit may
 // change the terms before the keys are made.
-func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
+func New(t testing.TB, counts Counts, edits ...func(*wire.Terms)) *Cluster {
 	t.Helper()
-	least := Counts{audit.Replica: 3, audit.Checker: audit.Checkers}
-	count := func(role audit.Role) int { return max(counts[role], least[role], 1) }
-	terms := audit.Terms{
+	least := Counts{wire.Replica: 3, wire.Checker: wire.Checkers}
+	count := func(role wire.Role) int { return max(counts[role], least[role], 1) }
+	terms := wire.Terms{
 		Name:   "test",
 		Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second),
-		Models: []audit.Model{Model("nano")},
+		Models: []wire.Model{Model("nano")},
 	}
 	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), 7000
-	for _, role := range audit.Roles {
+	for _, role := range wire.Roles {
 		for i := range count(role) {
 			port++
-			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Addr: fmt.Sprintf("%s:%d", host, port)}
-			if role == audit.Tap || role == audit.Office {
+			n := wire.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Addr: fmt.Sprintf("%s:%d", host, port)}
+			if role == wire.Tap || role == wire.Office {
 				n.Addr, n.Public = "", "http://"+n.Addr
 			}
-			if role == audit.Tap {
+			if role == wire.Tap {
 				n.Addr = fmt.Sprintf("%s:%d", host, port+1000)
 			}
-			for g := 0; role == audit.Tap && g < count(audit.Gateway); g++ {
+			for g := 0; role == wire.Tap && g < count(wire.Gateway); g++ {
 				n.Gateways = append(n.Gateways, fmt.Sprintf("gateway-%d", g))
 			}
 			terms.Nodes = append(terms.Nodes, n)
@@ -74,7 +76,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	}
 	c := &Cluster{Secrets: allkeys.Generate(&terms), t: t, dir: t.TempDir(), machines: new(sync.Map)}
 	var err error
-	if c.Accord, err = audit.NewAccord(terms); err != nil {
+	if c.Accord, err = wire.NewAccord(terms); err != nil {
 		t.Fatal(err)
 	}
 	return c
@@ -93,7 +95,7 @@ func (c *Cluster) Replayer(checker string) *node.Self {
 	return c.start(checker, c.Secrets[checker].Replayer())
 }
 
-func (c *Cluster) start(name string, secrets accord.Secrets) *node.Self {
+func (c *Cluster) start(name string, secrets config.Secrets) *node.Self {
 	c.t.Helper()
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 	self, err := node.NewOn(c.Machine(name), c.Accord, name, secrets, filepath.Join(c.dir, name), log)
@@ -136,16 +138,16 @@ func (c *Cluster) simulated(name string) *sim.Machine {
 }
 
 // Sign signs a statement in place, as the named node.
-func (c *Cluster) Sign(s audit.Statement, name string) {
-	audit.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
+func (c *Cluster) Sign(s wire.Statement, name string) {
+	wire.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
 }
 
 // Amend makes the accord's next amendment, and returns the amended accord. Nodes that start from now on have it, and
 // those that have started are not told.
-func (c *Cluster) Amend(edit func(*audit.Terms)) *audit.Accord {
+func (c *Cluster) Amend(edit func(*wire.Terms)) *wire.Accord {
 	c.t.Helper()
 	number := uint64(len(c.Accord.Amendments())) + 1
-	m := &audit.Amendment{Number: number, From: number + 1, Terms: c.Accord.Terms}
+	m := &wire.Amendment{Number: number, From: number + 1, Terms: c.Accord.Terms}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
 	edit(&m.Terms)
 	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
@@ -170,34 +172,34 @@ func Eventually(t testing.TB, what string, done func() bool) {
 
 // Justify completes a seal that a test has made by hand, before it is signed. It adds the reports of a
 // majority that agrees with the seal's cut and time. prev is the seal before, or nil.
-func (c *Cluster) Justify(seal, prev *audit.Seal) { Justify(c.Accord, seal, prev, c.Sign) }
+func (c *Cluster) Justify(seal, prev *wire.Seal) { Justify(c.Accord, seal, prev, c.Sign) }
 
 // Justify is [Cluster.Justify] for a test that has its own accord and keys.
-func Justify(a *audit.Accord, seal, prev *audit.Seal, sign func(s audit.Statement, name string)) {
-	report := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: seal.Length, UnixMilli: seal.UnixMilli}
+func Justify(a *wire.Accord, seal, prev *wire.Seal, sign func(s wire.Statement, name string)) {
+	report := wire.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: seal.Length, UnixMilli: seal.UnixMilli}
 	for _, e := range seal.Cut {
-		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
+		report.Lanes = append(report.Lanes, wire.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
 	}
 	seal.Version, seal.Reports = a.Version(), nil
-	for _, name := range a.Names(audit.Replica)[:a.Majority()] {
+	for _, name := range a.Names(wire.Replica)[:a.Majority()] {
 		sign(&report, name)
 		seal.Reports = append(seal.Reports, report)
 	}
-	seal.Derive(prev)
+	evidence.DeriveSeal(seal, prev)
 }
 
 // Model returns a model that accepts every feature, for tests that need a valid declaration and no engine.
 // Each name gives a different profile.
-func Model(name string) audit.Model {
-	return audit.Model{Name: name, Profile: audit.Profile{
-		Engine: "none", Build: name, Context: 1 << 22, Accepts: audit.Features, MetadataPerToken: 1,
-		KnownAnswers: []audit.KnownAnswer{{MaxTokens: 1}},
+func Model(name string) wire.Model {
+	return wire.Model{Name: name, Profile: wire.Profile{
+		Engine: "none", Build: name, Context: 1 << 22, Accepts: wire.Features, MetadataPerToken: 1,
+		KnownAnswers: []wire.KnownAnswer{{MaxTokens: 1}},
 	}}
 }
 
 // Compute returns a small declaration of compute, under which a unit of idle work earns exactly a millisecond, and
 // no seed expires while a test runs.
-func Compute() audit.Compute {
-	shape := audit.IdleShape{Rows: 1, Width: 64, Steps: 2}
-	return audit.Compute{Accelerators: 2, Rate: 1000 * shape.Operations(), Idle: shape, Expiry: audit.Duration{Duration: time.Minute}, Budget: 0.05, ServedCap: 0.3}
+func Compute() wire.Compute {
+	shape := wire.IdleShape{Rows: 1, Width: 64, Steps: 2}
+	return wire.Compute{Accelerators: 2, Rate: 1000 * shape.Operations(), Idle: shape, Expiry: wire.Duration{Duration: time.Minute}, Budget: 0.05, ServedCap: 0.3}
 }

@@ -6,20 +6,20 @@ import (
 	"net"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/api"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
 
 // A Backend turns a Start function into an [api.Backend] that serves the model nano, with
 // every feature, and the model example/plain-1.5B, with none.
-type Backend func(*api.Call) (func(audit.FinishReason), error)
+type Backend func(*api.Call) (func(wire.FinishReason), error)
 
-var models = []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}, {Name: "example/plain-1.5B"}}
+var models = []*wire.Model{{Name: "nano", Profile: wire.Profile{Accepts: wire.Features}}, {Name: "example/plain-1.5B"}}
 
-func (Backend) Models() []*audit.Model                                { return models }
-func (b Backend) Start(c *api.Call) (func(audit.FinishReason), error) { return b(c) }
+func (Backend) Models() []*wire.Model                                { return models }
+func (b Backend) Start(c *api.Call) (func(wire.FinishReason), error) { return b(c) }
 
 // Serve serves a backend until the test ends, and returns its address.
 func Serve(t testing.TB, b Backend, o api.Options) string {
@@ -42,11 +42,11 @@ func Serve(t testing.TB, b Backend, o api.Options) string {
 
 // Receipt makes up a validly signed receipt from the named tap, for a request and the answer so far. The
 // receipt puts that answer in the second of a frame's three pieces.
-func Receipt(c *nodetest.Cluster, tap string, salt audit.Salt, q *link.Request, answer *link.Piece) []byte {
-	r := audit.Receipt{Leaf: 1, Salt: salt, Metadata: audit.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
-	digest := audit.Digest(link.TextHash(c.Accord, &r, q, answer.Text), r.Metadata)
-	frame := audit.FrameTree(audit.Nonce{3}, []audit.Leaf{{Size: 7}, {Digest: digest, Size: 1}, {Size: 9}}, audit.Tree{})
-	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}
+func Receipt(c *nodetest.Cluster, tap string, salt wire.Salt, q *link.Request, answer *link.Piece) []byte {
+	r := wire.Receipt{Leaf: 1, Salt: salt, Metadata: wire.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
+	digest := wire.Digest(link.TextHash(c.Accord, &r, q, answer.Text), r.Metadata)
+	frame := wire.FrameTree(wire.Nonce{3}, []wire.Leaf{{Size: 7}, {Digest: digest, Size: 1}, {Size: 9}}, wire.Tree{})
+	r.Release = wire.Release{Lane: wire.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}
 	r.Path = frame.AppendPath(nil, int(r.Leaf))
 	c.Sign(&r.Release, tap)
 	return r.Append(nil)

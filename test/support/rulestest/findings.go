@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
@@ -32,13 +33,13 @@ func (w *World) StartObservers() {
 }
 
 // Save signs a fact as the named node, unless that is "", and saves it if the store lacks it.
-func (w *World) Save(f audit.Fact, name string) {
+func (w *World) Save(f wire.Fact, name string) {
 	if name != "" {
 		w.SignAs(f, name)
 	}
 	w.Commit(w.State().Save(f))
 	switch f.(type) {
-	case *audit.Certificate, *audit.Published:
+	case *evidence.Certificate, *wire.Published:
 		w.Commit(w.State().Prune())
 	}
 }
@@ -60,7 +61,7 @@ func (w *World) Observe() {
 	for _, o := range w.Observers.Observers {
 		state := w.observerState(o)
 		for _, n := range w.Accord.Nodes {
-			lane := w.Lanes[audit.LaneID{Tap: n.Name, Number: state.LatestLane(n.Name)}]
+			lane := w.Lanes[wire.LaneID{Tap: n.Name, Number: state.LatestLane(n.Name)}]
 			if w.Calling[n.Name] || lane != nil && !lane.Dead && !w.NoStandby {
 				o.Called(n.Name, state.Now()+w.Stalled)
 			}
@@ -72,42 +73,42 @@ func (w *World) Observe() {
 }
 
 // Findings returns what a reader would derive from the incidents and the published epochs.
-func (w *World) Findings() []*audit.Finding {
+func (w *World) Findings() []*evidence.Finding {
 	w.Observe()
 	state := w.State()
-	var facts []audit.Fact
+	var facts []wire.Fact
 	page, _ := state.IncidentsPage(0, -1)
 	for _, data := range page {
-		f, err := audit.ParseFact(data)
+		f, err := evidence.ParseFact(data)
 		must(w.T, err)
 		facts = append(facts, f)
 	}
-	var epochs []*audit.Summary
+	var epochs []*evidence.Summary
 	for epoch, last := uint64(1), state.LastSealed(); epoch <= last; epoch++ {
 		switch {
 		case epoch <= state.LastArchived():
-			bundle := new(audit.Bundle)
-			must(w.T, audit.Unmarshal(w.Blobs[state.Archive(epoch).Chunks[0]], bundle))
+			bundle := new(evidence.Bundle)
+			must(w.T, wire.Unmarshal(w.Blobs[state.Archive(epoch).Chunks[0]], bundle))
 			state.AddVotes(epoch, bundle.Challenges)
 			epochs = append(epochs, bundle.Count(w.Accord))
 		case state.HasVotes(epoch):
 			epochs = append(epochs, state.Bundle(epoch, w.Proofs[epoch]).Count(w.Accord))
 		default:
-			epochs = append(epochs, &audit.Summary{Findings: audit.BudgetFindings(state.Published(epoch), w.Accord, state.Published(epoch-1))})
+			epochs = append(epochs, &evidence.Summary{Findings: evidence.BudgetFindings(state.Published(epoch), w.Accord, state.Published(epoch-1))})
 		}
 	}
-	return audit.Findings(audit.Incidents{}.With(facts...), epochs)
+	return evidence.Findings(evidence.Incidents{}.With(facts...), epochs)
 }
 
 // WantFindings checks that there are findings of just these causes, and that each verifies as a file. It returns them in
 // that order.
-func (w *World) WantFindings(causes ...audit.Cause) []*audit.Finding {
+func (w *World) WantFindings(causes ...evidence.Cause) []*evidence.Finding {
 	w.T.Helper()
 	findings := w.Findings()
-	slices.SortStableFunc(findings, func(x, y *audit.Finding) int { return slices.Index(causes, x.Cause) - slices.Index(causes, y.Cause) })
-	var have []audit.Cause
+	slices.SortStableFunc(findings, func(x, y *evidence.Finding) int { return slices.Index(causes, x.Cause) - slices.Index(causes, y.Cause) })
+	var have []evidence.Cause
 	for _, f := range findings {
-		var decoded audit.Finding
+		var decoded evidence.Finding
 		must(w.T, decoded.Unmarshal(f.Marshal()))
 		must(w.T, decoded.Verify(w.Accord))
 		if f.Detail() == "" {

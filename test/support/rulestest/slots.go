@@ -4,27 +4,28 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // A Proposal is a value for a slot, which nobody has endorsed yet.
 type Proposal struct {
-	Slot  audit.Slot
+	Slot  evidence.Slot
 	Value []byte
 }
 
 // ProposeBatch proposes signed reveals as an epoch's next batch.
-func (w *World) ProposeBatch(epoch uint64, reveals ...audit.Reveal) Proposal {
-	return Proposal{w.State().NextSlot(audit.Reveals, epoch), audit.Batch(reveals).Marshal()}
+func (w *World) ProposeBatch(epoch uint64, reveals ...wire.Reveal) Proposal {
+	return Proposal{w.State().NextSlot(evidence.Reveals, epoch), evidence.Batch(reveals).Marshal()}
 }
 
 // ProposeArchive proposes an epoch's evidence so far as its final bundle.
 func (w *World) ProposeArchive(epoch uint64) Proposal {
 	bundle := w.State().Bundle(epoch, w.Proofs[epoch])
-	data := audit.Marshal(bundle)
+	data := wire.Marshal(bundle)
 	w.Blobs[sha256.Sum256(data)] = data
-	return Proposal{audit.Slot{Matter: audit.Archive, Epoch: epoch}, w.State().ProposeArchive(bundle, data, []audit.Hash{sha256.Sum256(data)})}
+	return Proposal{evidence.Slot{Matter: evidence.Archive, Epoch: epoch}, w.State().ProposeArchive(bundle, data, []wire.Hash{sha256.Sum256(data)})}
 }
 
 // Check returns why a replica with the given state would not endorse a proposal, or nil.
@@ -37,9 +38,9 @@ func (w *World) Check(state rules.State, p Proposal) error {
 }
 
 // Endorsed returns a proposal with the named replicas' endorsements, which they give unchecked.
-func (w *World) Endorsed(p Proposal, replicas ...string) *audit.Certificate {
-	f := &audit.Certificate{Slot: p.Slot, Value: p.Value}
-	var signatures []audit.Signed
+func (w *World) Endorsed(p Proposal, replicas ...string) *evidence.Certificate {
+	f := &evidence.Certificate{Slot: p.Slot, Value: p.Value}
+	var signatures []wire.Signed
 	for _, name := range replicas {
 		e := f.Endorsement()
 		w.SignAs(e, name)
@@ -50,20 +51,20 @@ func (w *World) Endorsed(p Proposal, replicas ...string) *audit.Certificate {
 }
 
 // Majority returns the names of the first majority of the replicas.
-func (w *World) Majority() []string { return w.Accord.Names(audit.Replica)[:w.Accord.Majority()] }
+func (w *World) Majority() []string { return w.Accord.Names(wire.Replica)[:w.Accord.Majority()] }
 
 // Certified returns the certificate that a majority would make of a proposal, if Raft had chosen it.
-func (w *World) Certified(p Proposal) (audit.Fact, error) {
+func (w *World) Certified(p Proposal) (wire.Fact, error) {
 	if err := w.Check(w.State(), p); err != nil {
 		return nil, err
 	}
 	chosen := w.Endorsed(p, w.Majority()...)
-	f := &audit.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
-	var signatures []audit.Signed
+	f := &evidence.Certificate{Slot: p.Slot, Value: p.Value, Cosigned: true}
+	var signatures []wire.Signed
 	for _, name := range w.Majority() {
 		cosignature, _, err := w.As(name).Cosign(p.Slot, chosen)
 		must(w.T, err)
-		signature, err := rules.SignatureIn(w.Accord, f, name, audit.Marshal(cosignature))
+		signature, err := rules.SignatureIn(w.Accord, f, name, wire.Marshal(cosignature))
 		must(w.T, err)
 		signatures = append(signatures, signature)
 	}
@@ -89,8 +90,8 @@ func (w *World) lapsed() []uint64 {
 		}
 	}
 	watch.Follow(state)
-	for now := time.Duration(0); longest > 0 && now <= longest+time.Second; now += 2 * audit.StandbyEvery {
-		watch.StandBy(now, "tap-0", audit.Standby{Offered: state.LastDrawn(), Nonce: audit.Hash{1}}, audit.Hash{1})
+	for now := time.Duration(0); longest > 0 && now <= longest+time.Second; now += 2 * wire.StandbyEvery {
+		watch.StandBy(now, "tap-0", wire.Standby{Offered: state.LastDrawn(), Nonce: wire.Hash{1}}, wire.Hash{1})
 	}
 	return watch.Lapsed(state)
 }

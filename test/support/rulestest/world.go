@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
@@ -26,10 +27,10 @@ type World struct {
 	View      *kv.View
 	Time      time.Duration // ledger time
 	Keys      map[string]ed25519.PrivateKey
-	Lanes     map[audit.LaneID]*Lane
+	Lanes     map[wire.LaneID]*Lane
 	LastHeard rules.LastHeard
-	Proofs    map[uint64][]audit.Proof
-	Blobs     map[audit.Hash][]byte // the bundles that have been proposed
+	Proofs    map[uint64][]wire.Proof
+	Blobs     map[wire.Hash][]byte // the bundles that have been proposed
 
 	Clock time.Duration // how far the wall clock has been moved from its fixed date
 
@@ -38,16 +39,16 @@ type World struct {
 
 // A Lane is the content of one lane.
 type Lane struct {
-	Records  []audit.Record
-	Counters audit.Counters
+	Records  []wire.Record
+	Counters wire.Counters
 	heard    time.Duration // the ledger time at which its tap died
 	Dead     bool
 }
 
 // Add appends n exchanges of one frame each, and returns their records.
-func (s *Lane) Add(n int) []audit.Record {
+func (s *Lane) Add(n int) []wire.Record {
 	for i := range 2 * n {
-		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Number: 1, Size: 100, Digest: audit.Hash(accord.NewSecret())}
+		r := wire.Record{Kind: wire.FrameRecord + wire.RecordKind(i%2), Number: 1, Size: 100, Digest: wire.Hash(accord.NewSecret())}
 		s.Counters.Totals = s.Counters.After(&r)
 		r.Totals = s.Counters.Totals
 		s.Records = append(s.Records, r)
@@ -56,18 +57,18 @@ func (s *Lane) Add(n int) []audit.Record {
 }
 
 // Tree returns the Merkle tree of the first size records.
-func (s *Lane) Tree(size uint64) audit.Tree {
-	leaves := make([]audit.Hash, size)
+func (s *Lane) Tree(size uint64) wire.Tree {
+	leaves := make([]wire.Hash, size)
 	for i := range leaves {
-		leaves[i] = audit.LeafHash(s.Records[i].Append(nil))
+		leaves[i] = wire.LeafHash(s.Records[i].Append(nil))
 	}
-	return audit.NewTree(leaves)
+	return wire.NewTree(leaves)
 }
 
 // New returns a world with three replicas, epochs of a minute, 4 samples an epoch and a deadline of 100 seconds.
-func New(t testing.TB, taps int, edits ...func(*audit.Terms)) *World {
-	policy := func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Minute, 4, 100*time.Second) }
-	w := Of(t, nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...))
+func New(t testing.TB, taps int, edits ...func(*wire.Terms)) *World {
+	policy := func(terms *wire.Terms) { terms.Policy = accord.DefaultPolicy(time.Minute, 4, 100*time.Second) }
+	w := Of(t, nodetest.New(t, nodetest.Counts{wire.Tap: taps}, slices.Insert(edits, 0, policy)...))
 	w.StartObservers()
 	return w
 }
@@ -83,11 +84,11 @@ func Of(t testing.TB, nodes *nodetest.Cluster) *World {
 }
 
 // SignAs signs a statement as the named node.
-func (w *World) SignAs(s audit.Statement, name string) { audit.Sign(w.Accord, s, name, w.Keys[name]) }
+func (w *World) SignAs(s wire.Statement, name string) { wire.Sign(w.Accord, s, name, w.Keys[name]) }
 
 // As returns the present state, as the named replica reads it.
 func (w *World) As(replica string) rules.State {
-	return rules.State{View: w.View, Time: w.Time, Accord: w.Accord, Sign: func(s audit.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
+	return rules.State{View: w.View, Time: w.Time, Accord: w.Accord, Sign: func(s wire.Statement) { w.SignAs(s, replica) }, Wall: time.Unix(1.8e9, 0).Add(w.Clock)}
 }
 
 // State returns the present state, as replica-0 reads it.
@@ -111,8 +112,8 @@ func (w *World) Skip(d time.Duration) {
 func (w *World) Reset(t testing.TB) {
 	w.T, w.View, w.Time, w.LastHeard = t, kv.Empty(), 0, nil
 	w.Observers = Observers{Skew: map[string]time.Duration{}, Calling: map[string]bool{}}
-	w.Blobs = map[audit.Hash][]byte{}
-	w.Lanes, w.Proofs = map[audit.LaneID]*Lane{}, map[uint64][]audit.Proof{}
+	w.Blobs = map[wire.Hash][]byte{}
+	w.Lanes, w.Proofs = map[wire.LaneID]*Lane{}, map[uint64][]wire.Proof{}
 	w.Commit(rules.Genesis())
 }
 
@@ -138,10 +139,10 @@ func (w *World) Listen() {
 }
 
 // Watch does one round of watching the lanes, given how long each has been silent.
-func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
+func (w *World) Watch(ids []wire.LaneID, silences []time.Duration) {
 	state := w.State()
 	w.LastHeard = state.UpdateLastHeard(w.LastHeard, ids, silences)
-	maps.DeleteFunc(w.LastHeard, func(id audit.LaneID, _ time.Duration) bool { return state.HasGap(id) })
+	maps.DeleteFunc(w.LastHeard, func(id wire.LaneID, _ time.Duration) bool { return state.HasGap(id) })
 	for _, o := range w.Observers.Observers {
 		o.Hear(w.observerState(o), ids, silences)
 	}
@@ -152,13 +153,13 @@ func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
 }
 
 // Offer signs a fact and submits it, as the named node. Only a reveal has a blob.
-func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
+func (w *World) Offer(f wire.Fact, name string, blob []byte) error {
 	w.SignAs(f, name)
 	state := w.State()
 	switch f := f.(type) {
-	case *audit.Amendment:
-		return w.Decide(Proposal{state.NextSlot(audit.Chain, 0), audit.Marshal(f)})
-	case *audit.Reveal:
+	case *wire.Amendment:
+		return w.Decide(Proposal{state.NextSlot(evidence.Chain, 0), wire.Marshal(f)})
+	case *wire.Reveal:
 		if sha256.Sum256(blob) != f.Blob {
 			blob = nil
 		}
@@ -167,11 +168,11 @@ func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
 		}
 		return w.Decide(w.ProposeBatch(f.Epoch, *f))
 	}
-	if _, err := state.Admit(name, audit.Marshal(f)); err != nil {
+	if _, err := state.Admit(name, wire.Marshal(f)); err != nil {
 		return err
 	}
 	for _, o := range w.Observers.Observers {
-		if probe, ok := f.(*audit.Probe); ok {
+		if probe, ok := f.(*evidence.Probe); ok {
 			o.Probed(probe)
 		}
 	}
@@ -180,10 +181,10 @@ func (w *World) Offer(f audit.Fact, name string, blob []byte) error {
 }
 
 // Open claims a tap's next lane, and ends its last.
-func (w *World) Open(tap string) audit.LaneID {
-	id := audit.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
-	must(w.T, w.Offer(&audit.LaneClaim{Lane: id}, tap, nil))
-	if last := (audit.LaneID{Tap: tap, Number: id.Number - 1}); w.Lanes[last] != nil && !w.Lanes[last].Dead {
+func (w *World) Open(tap string) wire.LaneID {
+	id := wire.LaneID{Tap: tap, Number: w.State().LatestLane(tap) + 1}
+	must(w.T, w.Offer(&wire.LaneClaim{Lane: id}, tap, nil))
+	if last := (wire.LaneID{Tap: tap, Number: id.Number - 1}); w.Lanes[last] != nil && !w.Lanes[last].Dead {
 		w.Kill(last)
 	}
 	w.Lanes[id] = new(Lane)
@@ -191,16 +192,16 @@ func (w *World) Open(tap string) audit.LaneID {
 }
 
 // Kill makes a lane's tap fall silent.
-func (w *World) Kill(id audit.LaneID) { w.Lanes[id].Dead, w.Lanes[id].heard = true, w.State().Now() }
+func (w *World) Kill(id wire.LaneID) { w.Lanes[id].Dead, w.Lanes[id].heard = true, w.State().Now() }
 
 // Head returns a lane's latest head.
-func (w *World) Head(id audit.LaneID) audit.Head {
+func (w *World) Head(id wire.LaneID) wire.Head {
 	return w.HeadAt(id, uint64(len(w.Lanes[id].Records)))
 }
 
 // HeadAt returns a lane's signed head at a size.
-func (w *World) HeadAt(id audit.LaneID, size uint64) audit.Head {
-	s, head := w.Lanes[id], audit.Head{Lane: id, Size: size}
+func (w *World) HeadAt(id wire.LaneID, size uint64) wire.Head {
+	s, head := w.Lanes[id], wire.Head{Lane: id, Size: size}
 	if size > 0 {
 		head.Root, head.Counters = s.Tree(size).Root(), s.Counters
 		head.Counters.Totals = s.Records[size-1].Totals
@@ -215,15 +216,15 @@ func (w *World) ProposeSeal(age, before time.Duration) Proposal {
 	cut, report := rules.Cut{Edges: w.State().Edges()}, w.State().BeginReport(age, before)
 	for _, edge := range cut.Edges {
 		head := w.Head(edge.Previous.Lane)
-		cut.Heads, report.Lanes = append(cut.Heads, head), append(report.Lanes, audit.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: edge.Fence})
+		cut.Heads, report.Lanes = append(cut.Heads, head), append(report.Lanes, wire.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: edge.Fence})
 	}
-	for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
+	for _, name := range w.Accord.Names(wire.Replica)[:w.Accord.Majority()] {
 		w.SignAs(report, name)
 		cut.Reports = append(cut.Reports, *report)
 	}
 	seal, err := w.State().NextSeal(cut)
 	must(w.T, err)
-	return Proposal{w.State().NextSlot(audit.Chain, 0), audit.Marshal(seal)}
+	return Proposal{w.State().NextSlot(evidence.Chain, 0), wire.Marshal(seal)}
 }
 
 // Publish seals an epoch of the usual length, and has a majority cosign it.
@@ -233,15 +234,15 @@ func (w *World) Publish() uint64 {
 }
 
 // OfficeDraw returns the draw that the office would send for an epoch.
-func (w *World) OfficeDraw(epoch uint64) *audit.Draw {
-	d, err := audit.NewDraw(w.Accord, w.State().Seal(epoch), w.Secrets["office-0"].Draw, w.Secrets["checker-0"].CheckersDraw())
+func (w *World) OfficeDraw(epoch uint64) *wire.Draw {
+	d, err := evidence.NewDraw(w.Accord, w.State().Seal(epoch), w.Secrets["office-0"].Draw, accord.CheckersDrawKey(w.Secrets["checker-0"]))
 	must(w.T, err)
 	return d
 }
 
 // Draw draws an epoch, or returns why the replicas refuse.
 func (w *World) Draw(epoch uint64) error {
-	d := &audit.Draw{Epoch: epoch}
+	d := &wire.Draw{Epoch: epoch}
 	if w.State().Seal(epoch) != nil {
 		d = w.OfficeDraw(epoch)
 	}
@@ -253,9 +254,9 @@ func (w *World) Draw(epoch uint64) error {
 	w.Proofs[epoch] = nil
 	for _, sample := range picked {
 		s := w.Lanes[sample.Lane]
-		at := slices.IndexFunc(s.Records, func(r audit.Record) bool { return sample.Holds(&r) })
+		at := slices.IndexFunc(s.Records, func(r wire.Record) bool { return sample.Holds(&r) })
 		tree := s.Tree(w.State().Seal(epoch).Entry(sample.Lane).Head.Size)
-		w.Proofs[epoch] = append(w.Proofs[epoch], audit.Proof{Index: uint64(at), Record: s.Records[at], Path: tree.AppendPath(nil, at)})
+		w.Proofs[epoch] = append(w.Proofs[epoch], wire.Proof{Index: uint64(at), Record: s.Records[at], Path: tree.AppendPath(nil, at)})
 	}
 	w.Save(d, "")
 	return nil
@@ -266,7 +267,7 @@ func (w *World) DrawnEpoch() uint64 {
 	if len(w.Lanes) == 0 {
 		w.Open("tap-0")
 	}
-	w.Lanes[audit.LaneID{Tap: "tap-0", Number: w.State().LatestLane("tap-0")}].Add(1)
+	w.Lanes[wire.LaneID{Tap: "tap-0", Number: w.State().LatestLane("tap-0")}].Add(1)
 	epoch := w.Publish()
 	must(w.T, w.Draw(epoch))
 	return epoch
@@ -274,7 +275,7 @@ func (w *World) DrawnEpoch() uint64 {
 
 // Reveal offers an opening as tap-0.
 func (w *World) Reveal(epoch uint64, index uint32, blob string) error {
-	return w.Offer(&audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "tap-0", []byte(blob))
+	return w.Offer(&wire.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "tap-0", []byte(blob))
 }
 
 // RevealAll posts an opening for each of an epoch's challenges.
@@ -285,8 +286,8 @@ func (w *World) RevealAll(epoch uint64) {
 }
 
 // Vote offers a checker's vote on a challenge's reveal.
-func (w *World) Vote(checker int, epoch uint64, index uint32, reason audit.Reason) error {
-	v := &audit.Vote{Epoch: epoch, Index: index, Reason: reason}
+func (w *World) Vote(checker int, epoch uint64, index uint32, reason evidence.Reason) error {
+	v := &evidence.Vote{Epoch: epoch, Index: index, Reason: reason}
 	if r := w.State().Reveal(epoch, index); r != nil {
 		v.Blob = r.Blob
 	}
@@ -294,7 +295,7 @@ func (w *World) Vote(checker int, epoch uint64, index uint32, reason audit.Reaso
 }
 
 // VoteAll has the checkers cast the same vote on each of an epoch's challenges.
-func (w *World) VoteAll(epoch uint64, reason audit.Reason, checkers ...int) {
+func (w *World) VoteAll(epoch uint64, reason evidence.Reason, checkers ...int) {
 	for _, checker := range checkers {
 		for index := range w.State().ChallengeCount(epoch) {
 			must(w.T, w.Vote(checker, epoch, index, reason))
@@ -313,8 +314,8 @@ func (w *World) Archive(epoch uint64) {
 }
 
 // Probe submits a checker's probe of a lane.
-func (w *World) Probe(checker int, id audit.LaneID, outcome audit.ProbeOutcome) {
-	must(w.T, w.Offer(&audit.Probe{Lane: id, Outcome: outcome, Nonce: audit.Hash(accord.NewSecret())}, fmt.Sprint("checker-", checker), nil))
+func (w *World) Probe(checker int, id wire.LaneID, outcome evidence.ProbeOutcome) {
+	must(w.T, w.Offer(&evidence.Probe{Lane: id, Outcome: outcome, Nonce: wire.Hash(accord.NewSecret())}, fmt.Sprint("checker-", checker), nil))
 }
 
 func must(t testing.TB, err error) {

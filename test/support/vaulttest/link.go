@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/connectivity"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -20,20 +20,20 @@ import (
 // would, with hashes that it computes independently. It is not safe for concurrent use.
 type Link struct {
 	*retention.Writer
-	Lane audit.LaneID
+	Lane wire.LaneID
 	// Draws has a sample for each exchange record, and one for each piece with output.
 	Draws []Draw
 
-	accord      *audit.Accord
+	accord      *wire.Accord
 	next, frame uint64
-	totals      audit.Totals
+	totals      wire.Totals
 	open        map[uint64]*exchange
 }
 
 // A Draw is a sample with its record.
 type Draw struct {
-	Sample audit.Sample
-	Record audit.Record
+	Sample wire.Sample
+	Record wire.Record
 }
 
 type exchange struct {
@@ -43,7 +43,7 @@ type exchange struct {
 
 // Link opens the lane of tap-0 that has the given number.
 func (r *Ring) Link(c *retention.Client, lane uint64) *Link {
-	id := audit.LaneID{Tap: "tap-0", Number: lane}
+	id := wire.LaneID{Tap: "tap-0", Number: lane}
 	l := &Link{Writer: c.Writer(link.ConnID{Lane: id, Conn: 1}), Lane: id, accord: r.Accord, next: 1, open: map[uint64]*exchange{}}
 	r.t.Cleanup(l.Close)
 	return l
@@ -61,16 +61,16 @@ func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
 
 // Piece returns an exchange's next piece, with a token for every four bytes of text. Each
 // token has a byte of metadata, of which six bits are random.
-func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link.Piece {
+func (l *Link) Piece(number uint64, text string, finish wire.FinishReason) link.Piece {
 	p := link.Piece{Exchange: number, Text: []byte(text), Metadata: make([]byte, (len(text)+3)/4), Finish: finish}
 	rand.Read(p.Metadata)
 	for i := range p.Metadata {
 		p.Metadata[i] >>= 2
 	}
 	if finish.Complete() {
-		var state audit.Hash
+		var state wire.Hash
 		rand.Read(state[:])
-		p.Metadata, p.Usage = append(p.Metadata, state[:]...), audit.Usage{Prompt: 9, Completion: uint32(l.open[number].size+len(text)) / 4}
+		p.Metadata, p.Usage = append(p.Metadata, state[:]...), wire.Usage{Prompt: 9, Completion: uint32(l.open[number].size+len(text)) / 4}
 	}
 	if l.open[number].size == 0 && p.Size() > 0 {
 		_, p.Profile = l.accord.Model("nano")
@@ -81,7 +81,7 @@ func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link
 // Send retains the next frame, and adds the samples that could fall in it to l.Draws.
 func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	l.frame++
-	frame := audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: l.frame, Number: uint64(len(pieces))}
+	frame := wire.Record{Kind: wire.FrameRecord, Conn: 1, Frame: l.frame, Number: uint64(len(pieces))}
 	rand.Read(frame.Nonce[:])
 	var slots []link.Slot
 	for i := range pieces {
@@ -92,29 +92,29 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	}
 	frame.Size = link.Arrange(frame.Nonce, slots)
 	position := l.totals.Bytes
-	leaves, lastBytes := make([]audit.Leaf, len(slots)), make([]uint64, len(slots))
+	leaves, lastBytes := make([]wire.Leaf, len(slots)), make([]uint64, len(slots))
 	for i, s := range slots {
-		leaves[i] = audit.Leaf{Digest: l.open[pieces[s.Piece].Exchange].Hashes().Digest(frame.Nonce), Size: s.Size}
+		leaves[i] = wire.Leaf{Digest: l.open[pieces[s.Piece].Exchange].Hashes().Digest(frame.Nonce), Size: s.Size}
 		position += uint64(s.Size)
 		lastBytes[s.Piece] = position - 1 // for one piece, this is in the padding
 	}
 	l.totals = l.totals.After(&frame)
-	frame.Digest, frame.Totals = audit.FrameTree(frame.Nonce, leaves, audit.Tree{}).Root(), l.totals
+	frame.Digest, frame.Totals = wire.FrameTree(frame.Nonce, leaves, wire.Tree{}).Root(), l.totals
 	for i, p := range pieces {
 		if p.Size() > 0 {
-			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByByte, Lane: l.Lane, Position: lastBytes[i]}, frame})
+			l.Draws = append(l.Draws, Draw{wire.Sample{By: wire.ByByte, Lane: l.Lane, Position: lastBytes[i]}, frame})
 		}
-		if p.Finish == audit.Open {
+		if p.Finish == wire.Open {
 			continue
 		}
 		x := l.open[p.Exchange]
-		r := audit.Record{
-			Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange,
-			Size: audit.Padded(uint32(x.size)), Nonce: frame.Nonce, Digest: x.Hashes().Digest(frame.Nonce),
+		r := wire.Record{
+			Kind: wire.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange,
+			Size: wire.Padded(uint32(x.size)), Nonce: frame.Nonce, Digest: x.Hashes().Digest(frame.Nonce),
 		}
 		delete(l.open, p.Exchange)
 		if r.Size > 0 {
-			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByRequest, Lane: l.Lane, Position: l.totals.Exchanges}, r})
+			l.Draws = append(l.Draws, Draw{wire.Sample{By: wire.ByRequest, Lane: l.Lane, Position: l.totals.Exchanges}, r})
 			l.totals = l.totals.After(&r)
 		}
 	}
@@ -123,14 +123,14 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 
 // Cut returns the lane's entry in a seal made now, and the samples that were recorded since the last cut. It empties
 // l.Draws.
-func (l *Link) Cut() (audit.Entry, []Draw) {
+func (l *Link) Cut() (wire.Entry, []Draw) {
 	oldest := l.next
 	for number := range l.open {
 		oldest = min(oldest, number)
 	}
 	draws := l.Draws
 	l.Draws = nil
-	return audit.Entry{Head: audit.Head{Lane: l.Lane, Counters: audit.Counters{Totals: l.totals, Oldest: oldest}}}, draws
+	return wire.Entry{Head: wire.Head{Lane: l.Lane, Counters: wire.Counters{Totals: l.totals, Oldest: oldest}}}, draws
 }
 
 // Cost opens a draw with an empty cache, and returns what the opening fetched.

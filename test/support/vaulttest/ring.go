@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
@@ -45,18 +45,18 @@ type running struct {
 }
 
 // Start starts n vaults. Epochs last an hour unless an edit says otherwise.
-func Start(t testing.TB, n int, edits ...func(*audit.Terms)) *Ring {
+func Start(t testing.TB, n int, edits ...func(*wire.Terms)) *Ring {
 	return start(t, n, sim.NetworkOf(t) == nil, edits)
 }
 
 // StartOnFiles is Start with real folders even within [sim.Test], for a test that needs [Ring.Folder].
-func StartOnFiles(t testing.TB, n int, edits ...func(*audit.Terms)) *Ring {
+func StartOnFiles(t testing.TB, n int, edits ...func(*wire.Terms)) *Ring {
 	return start(t, n, true, edits)
 }
 
-func start(t testing.TB, n int, realFolders bool, edits []func(*audit.Terms)) *Ring {
-	hour := func(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }
-	cluster := nodetest.New(t, nodetest.Counts{audit.Vault: n}, append([]func(*audit.Terms){hour}, edits...)...)
+func start(t testing.TB, n int, realFolders bool, edits []func(*wire.Terms)) *Ring {
+	hour := func(terms *wire.Terms) { terms.Policy.Epoch.Duration = time.Hour }
+	cluster := nodetest.New(t, nodetest.Counts{wire.Vault: n}, append([]func(*wire.Terms){hour}, edits...)...)
 	cluster.RealFolders = realFolders
 	r := &Ring{Cluster: cluster, t: t, reader: cluster.Self("vault-0"), nodes: make([]running, n)}
 	r.Restart(r.All()...)
@@ -119,7 +119,7 @@ func (r *Ring) Wipe(numbers ...int) {
 }
 
 // Retire amends the accord to leave vaults out, one by one, and stops them. If the ring has no more than
-// [audit.WidestStripe] vaults it may not shrink, so each is replaced by a vault that never starts.
+// [wire.WidestStripe] vaults it may not shrink, so each is replaced by a vault that never starts.
 func (r *Ring) Retire(numbers ...int) {
 	r.t.Helper()
 	for _, number := range numbers {
@@ -130,10 +130,10 @@ func (r *Ring) Retire(numbers ...int) {
 func (r *Ring) retire(number int) {
 	r.t.Helper()
 	next := uint64(len(r.Accord.Amendments()) + 1)
-	m := &audit.Amendment{Number: next, From: next + 1, Terms: r.Accord.Terms}
+	m := &wire.Amendment{Number: next, From: next + 1, Terms: r.Accord.Terms}
 	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-	i := slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == r.nodes[number].self.Name })
-	if len(r.Accord.Names(audit.Vault)) > audit.WidestStripe {
+	i := slices.IndexFunc(m.Terms.Nodes, func(n wire.Node) bool { return n.Name == r.nodes[number].self.Name })
+	if len(r.Accord.Names(wire.Vault)) > wire.WidestStripe {
 		m.Terms.Nodes = slices.Delete(m.Terms.Nodes, i, i+1)
 	} else {
 		m.Terms.Nodes[i].Name = fmt.Sprint("vault-", len(r.nodes)+number)
@@ -171,8 +171,8 @@ func (r *Ring) Folder(i int) string {
 func (r *Ring) shards(i int) disk.Disk { return nodedisk.Of(r.nodes[i].self, vault.Folder("")) }
 
 // Settled gives every running vault a seal whose reveals are settled.
-func (r *Ring) Settled(cut ...audit.Entry) {
-	seal := &audit.Seal{Cut: cut}
+func (r *Ring) Settled(cut ...wire.Entry) {
+	seal := &wire.Seal{Cut: cut}
 	for _, e := range slices.Backward(cut) {
 		seal.Latest = append(seal.Latest, e.Head.Lane)
 	}

@@ -24,7 +24,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -88,7 +88,7 @@ type Planner struct {
 	began          time.Time
 	pages          map[string]*vaultpb.InventoryPage // the last page from each peer that has answered
 	items          map[shard.Segment]*repairItem     // what the peers have listed for this vault
-	peerWatermarks map[audit.LaneID]uint64           // the highest that any peer has, for the lanes in incomplete
+	peerWatermarks map[wire.LaneID]uint64            // the highest that any peer has, for the lanes in incomplete
 	rebuilt        bool                              // some shard has been rebuilt
 }
 
@@ -112,7 +112,7 @@ func (p *Planner) Begin(now time.Time, c Conditions) (peers []string) {
 		p.resetCursors()
 	}
 	p.began, p.rebuilt = now, false
-	p.pages, p.items, p.peerWatermarks = map[string]*vaultpb.InventoryPage{}, map[shard.Segment]*repairItem{}, map[audit.LaneID]uint64{}
+	p.pages, p.items, p.peerWatermarks = map[string]*vaultpb.InventoryPage{}, map[shard.Segment]*repairItem{}, map[wire.LaneID]uint64{}
 	return p.peers
 }
 
@@ -135,7 +135,7 @@ func (p *Planner) Request(peer string) *vaultpb.InventoryRequest {
 func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 	p.pages[peer], p.cursors[peer] = page, page.Next
 	for _, e := range page.Watermarks {
-		lane := audit.LaneID{Tap: e.Tap, Number: e.Lane}
+		lane := wire.LaneID{Tap: e.Tap, Number: e.Lane}
 		p.peerWatermarks[lane] = max(p.peerWatermarks[lane], e.Oldest)
 	}
 	for _, e := range page.Entries {
@@ -282,7 +282,7 @@ func (p *Planner) End() (thorough bool) {
 	for peer, page := range p.pages {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
-	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[audit.LaneID]bool{}
+	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[wire.LaneID]bool{}
 	s.Unconfirmed = 0
 	for segment, item := range p.incomplete {
 		if item.torn() {

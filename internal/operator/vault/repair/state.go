@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -35,9 +35,9 @@ func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placem
 
 // State is what a vault's repair has found. The zero State knows nothing.
 type State struct {
-	Backlog         int                   // how many segments are known to have shards missing here
-	Unconfirmed     int                   // how many of those lack only blocks that were never confirmed to a gateway
-	IncompleteLanes map[audit.LaneID]bool // the lanes of the segments that could not be rebuilt in full
+	Backlog         int                  // how many segments are known to have shards missing here
+	Unconfirmed     int                  // how many of those lack only blocks that were never confirmed to a gateway
+	IncompleteLanes map[wire.LaneID]bool // the lanes of the segments that could not be rebuilt in full
 
 	self         string
 	conditions   Conditions // of the last round that ended

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/failpoint"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -30,7 +30,7 @@ func (s *Store) freeRate() int64 { return min(max(s.Stats().Bytes/2, 10<<20), 51
 // Prune removes the files in which every segment has expired, oldest first. It may stop early, and reports whether it
 // has removed all such files. For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if
 // it does not know.
-func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
+func (s *Store) Prune(oldest func(wire.LaneID) uint64) (all bool, err error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	if s.updateDropped(oldest) {
@@ -90,19 +90,19 @@ func (s *Store) remove(f *file) error {
 // expiryProgress records how far Store.dropped is up to date. What a finished file contributes changes only
 // when a lane's oldest exchange does, which is once an epoch, so most calls to Prune look only at new files.
 type expiryProgress struct {
-	oldest map[audit.LaneID]uint64 // for every lane that has been asked about
-	below  uint64                  // the files numbered below this have been taken into account
+	oldest map[wire.LaneID]uint64 // for every lane that has been asked about
+	below  uint64                 // the files numbered below this have been taken into account
 }
 
 // updateDropped brings Store.dropped up to date, and reports whether the active file should be finished.
 // The caller holds maintenance.
-func (s *Store) updateDropped(oldest func(audit.LaneID) uint64) (finishActive bool) {
+func (s *Store) updateDropped(oldest func(wire.LaneID) uint64) (finishActive bool) {
 	progress := &s.expiry
 	moved := progress.oldest == nil // whether any lane's oldest exchange has changed
 	for lane, was := range progress.oldest {
 		moved = moved || oldest(lane) != was
 	}
-	oldestOf := func(lane audit.LaneID) uint64 {
+	oldestOf := func(lane wire.LaneID) uint64 {
 		if _, ok := progress.oldest[lane]; !ok {
 			progress.oldest[lane] = oldest(lane)
 		}
@@ -110,7 +110,7 @@ func (s *Store) updateDropped(oldest func(audit.LaneID) uint64) (finishActive bo
 	}
 	dropped := maps.Clone(s.dropped)
 	if moved { // start again, which also forgets the streams that have no files left
-		*progress, dropped = expiryProgress{oldest: map[audit.LaneID]uint64{}}, map[shard.Stream]uint64{}
+		*progress, dropped = expiryProgress{oldest: map[wire.LaneID]uint64{}}, map[shard.Stream]uint64{}
 		for stream, below := range s.dropped {
 			// Keep a stream that has expired in full, which its shard.AfterAll mark shows, until its lane is closed.
 			// If the gateway died, nothing else says that the stream's last segment needs no repair.

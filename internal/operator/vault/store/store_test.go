@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/link"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-var stream = shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
+var stream = shard.Stream{Conn: link.ConnID{Lane: wire.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
 
 // sample returns a shard of a stream with ten blocks, and ten exchanges, in each segment.
 func sample(block uint64, size int) []byte {
@@ -57,7 +57,7 @@ func put(t *testing.T, s *Store, from, to uint64, size int) {
 
 func prune(s *Store, oldest uint64) (err error) {
 	for all := false; !all && err == nil; {
-		all, err = s.Prune(func(audit.LaneID) uint64 { return oldest })
+		all, err = s.Prune(func(wire.LaneID) uint64 { return oldest })
 	}
 	return err
 }
@@ -452,7 +452,7 @@ func TestPruningAnEpochTakesSeveralSteps(t *testing.T) {
 	defer s.Close()
 	put(t, s, 0, 20, 768<<10)
 	before, began := s.Stats().Bytes, time.Now()
-	if all, err := s.Prune(func(audit.LaneID) uint64 { return 20 }); all || err != nil || s.Stats().Bytes > before-s.freeRate() {
+	if all, err := s.Prune(func(wire.LaneID) uint64 { return 20 }); all || err != nil || s.Stats().Bytes > before-s.freeRate() {
 		t.Errorf("one step left %d of %d bytes: %v, %v", s.Stats().Bytes, before, all, err)
 	}
 	if took := time.Since(began); took < time.Second/2 {

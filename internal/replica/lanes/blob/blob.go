@@ -21,8 +21,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -48,17 +48,17 @@ type Store struct {
 
 // epochBlobs is the index of one epoch's blobs.
 type epochBlobs struct {
-	packs      map[string][]item   // by file name
-	unreadable map[string]bool     // the packs that gave an I/O error
-	byHash     map[audit.Hash]item // the blobs that the store lists
-	freed      map[audit.Hash]bool // see Free
-	sum        audit.Hash          // the hash of the listed names in order, or zero if it must be computed again
+	packs      map[string][]item  // by file name
+	unreadable map[string]bool    // the packs that gave an I/O error
+	byHash     map[wire.Hash]item // the blobs that the store lists
+	freed      map[wire.Hash]bool // see Free
+	sum        wire.Hash          // the hash of the listed names in order, or zero if it must be computed again
 }
 
 // A Summary tells cheaply whether two replicas hold the same blobs of an epoch. Sum is the hash of the blobs' names, in order.
 type Summary struct {
 	Epoch uint64
-	Sum   audit.Hash
+	Sum   wire.Hash
 }
 
 // Open reads the index of every pack. The problems name packs whose blobs must be copied from other
@@ -116,7 +116,7 @@ func (s *Store) addPack(epoch uint64, pack string, items []item) {
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
 	if e == nil {
-		e = &epochBlobs{packs: map[string][]item{}, unreadable: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
+		e = &epochBlobs{packs: map[string][]item{}, unreadable: map[string]bool{}, byHash: map[wire.Hash]item{}, freed: map[wire.Hash]bool{}}
 		s.epochs[epoch] = e
 	}
 	e.packs[pack] = items
@@ -126,11 +126,11 @@ func (s *Store) addPack(epoch uint64, pack string, items []item) {
 		delete(e.unreadable, pack)
 	}
 	for _, it := range items {
-		e.byHash[it.hash], e.sum = it, audit.Hash{}
+		e.byHash[it.hash], e.sum = it, wire.Hash{}
 	}
 }
 
-func (s *Store) find(epoch uint64, hash audit.Hash) (it item, ok bool) {
+func (s *Store) find(epoch uint64, hash wire.Hash) (it item, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.epochs[epoch]; e != nil {
@@ -140,13 +140,13 @@ func (s *Store) find(epoch uint64, hash audit.Hash) (it item, ok bool) {
 }
 
 // Has reports whether the store lists a blob.
-func (s *Store) Has(epoch uint64, hash audit.Hash) bool {
+func (s *Store) Has(epoch uint64, hash wire.Hash) bool {
 	_, ok := s.find(epoch, hash)
 	return ok
 }
 
 // Size returns the size of a blob, or 0 if the store does not list it.
-func (s *Store) Size(epoch uint64, hash audit.Hash) int {
+func (s *Store) Size(epoch uint64, hash wire.Hash) int {
 	it, _ := s.find(epoch, hash)
 	return int(it.size)
 }
@@ -154,7 +154,7 @@ func (s *Store) Size(epoch uint64, hash audit.Hash) int {
 // Put returns once the blobs are durable. The commit point is the rename of their pack,
 // so a crash leaves all of them or none. Blobs that the store already has are not stored again.
 func (s *Store) Put(epoch uint64, blobs [][]byte) error {
-	hashes := make([]audit.Hash, len(blobs))
+	hashes := make([]wire.Hash, len(blobs))
 	for i, b := range blobs {
 		hashes[i] = sha256.Sum256(b)
 	}
@@ -185,7 +185,7 @@ func (s *Store) writePack(epoch uint64, p *pack) error {
 }
 
 // Get returns a blob, if the store has an intact copy of it. If the read fails, Get also scrubs the blob's pack.
-func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
+func (s *Store) Get(epoch uint64, hash wire.Hash) ([]byte, bool) {
 	// If the first attempt fails, a scrub may move the blob to a new pack, or find that an unreadable
 	// pack can be read again. If the scrub itself fails, the periodic one will retry.
 	for range 2 {
@@ -220,7 +220,7 @@ func (s *Store) Summaries() (all []Summary) {
 	defer s.mu.Unlock()
 	for _, epoch := range slices.Sorted(maps.Keys(s.epochs)) {
 		e := s.epochs[epoch]
-		if e.sum == (audit.Hash{}) {
+		if e.sum == (wire.Hash{}) {
 			// A running exclusive or would be cheaper, but a vault could choose blobs whose names cancel.
 			h := sha256.New()
 			for _, name := range inOrder(slices.Collect(maps.Keys(e.byHash))) {
@@ -234,7 +234,7 @@ func (s *Store) Summaries() (all []Summary) {
 }
 
 // List returns the names of an epoch's blobs, in order.
-func (s *Store) List(epoch uint64) (hashes []audit.Hash) {
+func (s *Store) List(epoch uint64) (hashes []wire.Hash) {
 	s.mu.Lock()
 	if e := s.epochs[epoch]; e != nil {
 		hashes = slices.Collect(maps.Keys(e.byHash))
@@ -243,8 +243,8 @@ func (s *Store) List(epoch uint64) (hashes []audit.Hash) {
 	return inOrder(hashes)
 }
 
-func inOrder(hashes []audit.Hash) []audit.Hash {
-	slices.SortFunc(hashes, func(a, b audit.Hash) int { return bytes.Compare(a[:], b[:]) })
+func inOrder(hashes []wire.Hash) []wire.Hash {
+	slices.SortFunc(hashes, func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return hashes
 }
 

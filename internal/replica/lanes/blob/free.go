@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // Free gives up some blobs early, before Drop deletes the rest of their epoch, to make room on a full disk.
@@ -12,7 +12,7 @@ import (
 // It also remembers them, so that Lacks does not ask for them to be copied back.
 //
 // Free is not durable: the next Open lists whatever is still on the disk.
-func (s *Store) Free(epoch uint64, hashes []audit.Hash) error {
+func (s *Store) Free(epoch uint64, hashes []wire.Hash) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	var errs []error
@@ -23,7 +23,7 @@ func (s *Store) Free(epoch uint64, hashes []audit.Hash) error {
 }
 
 // unlist takes blobs out of the index. It returns the packs that this has emptied, which it also takes out.
-func (s *Store) unlist(epoch uint64, hashes []audit.Hash) (emptied []string) {
+func (s *Store) unlist(epoch uint64, hashes []wire.Hash) (emptied []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
@@ -31,7 +31,7 @@ func (s *Store) unlist(epoch uint64, hashes []audit.Hash) (emptied []string) {
 		return nil
 	}
 	for _, hash := range hashes {
-		e.freed[hash], e.sum = true, audit.Hash{}
+		e.freed[hash], e.sum = true, wire.Hash{}
 		delete(e.byHash, hash)
 	}
 	listed := func(it item) bool { _, ok := e.byHash[it.hash]; return ok }
@@ -45,7 +45,7 @@ func (s *Store) unlist(epoch uint64, hashes []audit.Hash) (emptied []string) {
 }
 
 // Lacks reports whether a blob is worth copying: the store neither lists it nor has freed it.
-func (s *Store) Lacks(epoch uint64, hash audit.Hash) bool {
+func (s *Store) Lacks(epoch uint64, hash wire.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
@@ -18,7 +18,7 @@ func TestAPackIsDeletedOnceAllItsBlobsAreFreed(t *testing.T) {
 	}
 	free := func(blob []byte) (files int) {
 		hash := sha256.Sum256(blob)
-		if err := s.Free(1, []audit.Hash{hash}); err != nil || s.Has(1, hash) || s.Lacks(1, hash) {
+		if err := s.Free(1, []wire.Hash{hash}); err != nil || s.Has(1, hash) || s.Lacks(1, hash) {
 			t.Fatalf("a freed blob should be neither listed nor copied again: %v", err)
 		}
 		names, _ := d.List()

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -31,7 +31,7 @@ type pack struct {
 
 // An item says where one blob is. Only its hash and size are stored in the pack's index.
 type item struct {
-	hash   audit.Hash
+	hash   wire.Hash
 	size   uint32
 	pack   string
 	offset int64
@@ -46,7 +46,7 @@ func (p *pack) codeIndex(c *canon.Coder) {
 	})
 }
 
-func (p *pack) add(hash audit.Hash, blob []byte) {
+func (p *pack) add(hash wire.Hash, blob []byte) {
 	p.items, p.blobs = append(p.items, item{hash: hash, size: uint32(len(blob))}), append(p.blobs, blob)
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -49,7 +49,7 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 // salvage moves the intact blobs of a damaged pack to a new one, and retires the pack. The caller holds changing.
 func (s *Store) salvage(e *epochBlobs, p Pack, items []item) error {
 	var intact pack
-	var missing []audit.Hash
+	var missing []wire.Hash
 	var failures []error
 	for _, it := range items {
 		if held, ok := e.byHash[it.hash]; ok && held.pack != p.File {
@@ -77,13 +77,13 @@ func (s *Store) salvage(e *epochBlobs, p Pack, items []item) error {
 // retirePack unlists the blobs that a damaged pack could not give, and deletes the pack if that loses nothing.
 // readErr says why those blobs could not be read. It is nil if all of the pack's blobs are safe in other packs.
 // The caller holds changing.
-func (s *Store) retirePack(e *epochBlobs, file string, missing []audit.Hash, readErr error) error {
+func (s *Store) retirePack(e *epochBlobs, file string, missing []wire.Hash, readErr error) error {
 	loss, proven := disk.ProvenLoss(readErr)
 	mayReadAgain := readErr != nil && !proven
 
 	s.mu.Lock()
 	for _, hash := range missing {
-		e.sum = audit.Hash{}
+		e.sum = wire.Hash{}
 		delete(e.byHash, hash)
 	}
 	if mayReadAgain {

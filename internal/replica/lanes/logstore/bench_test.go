@@ -3,7 +3,7 @@ package logstore
 import (
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -13,7 +13,7 @@ func BenchmarkAppend(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	w := writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	w := writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 	b.ReportAllocs()
 	for b.Loop() {
 		if err := w.commit(s, 16); err != nil {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -32,7 +32,7 @@ type Report struct {
 
 // Check verifies a disk that is not in use, and changes nothing. It rehashes every record, and
 // checks that each lane's records lead to a head that its tap has signed.
-func Check(d disk.Disk, a *audit.Accord) (Report, error) {
+func Check(d disk.Disk, a *wire.Accord) (Report, error) {
 	s, problems, err := load(&overlayDisk{d, map[tileLocation][]byte{}})
 	if err != nil {
 		return Report{}, err

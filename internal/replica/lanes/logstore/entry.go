@@ -1,18 +1,18 @@
 package logstore
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 // An entry is one change to the store. The journal and the snapshot are both lists of entries,
 // and a running store changes by the same entries that a start replays.
 type entry struct {
 	kind     kind
-	lane     audit.LaneID
-	at       uint64      // in a recordsEntry, the first record's index; in a tailEntry, the tile's number
-	data     []byte      // the records, or the last partial tile
-	head     *audit.Head // in a recordsEntry or tailEntry, the lane's new head, or nil if it is unchanged
+	lane     wire.LaneID
+	at       uint64     // in a recordsEntry, the first record's index; in a tailEntry, the tile's number
+	data     []byte     // the records, or the last partial tile
+	head     *wire.Head // in a recordsEntry or tailEntry, the lane's new head, or nil if it is unchanged
 	flags    Flags
 	metadata Metadata
 }
@@ -42,7 +42,7 @@ func (e *entry) code(c *canon.Coder) {
 	case recordsEntry, tailEntry:
 		c.U64(&e.at)
 		c.Bytes(&e.data)
-		c.Require(e.kind == tailEntry || len(e.data)%audit.RecordSize == 0, "a partial record")
+		c.Require(e.kind == tailEntry || len(e.data)%wire.RecordSize == 0, "a partial record")
 		canon.Optional(c, &e.head, CodeHead)
 	case flagsEntry:
 		c.Bool(&e.flags.Fenced)
@@ -52,8 +52,8 @@ func (e *entry) code(c *canon.Coder) {
 }
 
 // CodeHead encodes or decodes a head as part of a stored format.
-func CodeHead(h *audit.Head, c *canon.Coder) {
-	c.Nested(func() []byte { return audit.Marshal(h) }, func(data []byte) error { return audit.Unmarshal(data, h) })
+func CodeHead(h *wire.Head, c *canon.Coder) {
+	c.Nested(func() []byte { return wire.Marshal(h) }, func(data []byte) error { return wire.Unmarshal(data, h) })
 }
 
 // parseEntries decodes entries that follow each other.

@@ -7,14 +7,14 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 	// One lane has records in tiles, in the snapshot and in the journal.
-	intact, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	intact, w := disktest.New(), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 	if err := Create(intact, accord); err != nil {
 		t.Fatal(err)
 	}
@@ -23,12 +23,12 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Another is in the middle of being copied, so that a start must read a tile to check its head.
-	copied := writer{lane: audit.LaneID{Tap: "tap-1", Number: 1}}
+	copied := writer{lane: wire.LaneID{Tap: "tap-1", Number: 1}}
 	if err := copied.commit(s, 10); err != nil {
 		t.Fatal(err)
 	}
 	l := s.lock(copied.lane)
-	s.change(l, &entry{kind: recordsEntry, at: 10, data: make([]byte, tile.Records*audit.RecordSize)})
+	s.change(l, &entry{kind: recordsEntry, at: 10, data: make([]byte, tile.Records*wire.RecordSize)})
 	l.mu.Unlock()
 	if err := s.Sync(); err != nil {
 		t.Fatal(err)
@@ -51,7 +51,7 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 		}
 		for _, w := range []writer{w, copied} {
 			got, err := s.ReadRange(w.head(), 0, 1000)
-			if uint64(len(got.Records)) != w.hashes.Size*audit.RecordSize {
+			if uint64(len(got.Records)) != w.hashes.Size*wire.RecordSize {
 				return fmt.Errorf("data was lost: lane %s gives %d bytes, %v", w.lane, len(got.Records), err)
 			}
 		}

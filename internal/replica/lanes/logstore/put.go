@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -26,22 +26,22 @@ var (
 // Start is needed when the receiver lacks records before From that the sender has pruned. It holds the Merkle hashes
 // that stand for all the records before From (see tile.Tree.Start), so that the receiver can go on without them.
 type RecordRange struct {
-	From    uint64       // the index of the first record
-	Records []byte       // encoded
-	Start   []byte       // the compact range at From, if the sender has pruned what the receiver lacks
-	Proof   []audit.Hash // a consistency proof from the end of Records to the head, if they stop short of it
+	From    uint64      // the index of the first record
+	Records []byte      // encoded
+	Start   []byte      // the compact range at From, if the sender has pruned what the receiver lacks
+	Proof   []wire.Hash // a consistency proof from the end of Records to the head, if they stop short of it
 }
 
 // An Outcome says what a store made of a head that it was given.
 type Outcome struct {
-	Held     bool        // the store has the head's records, and will report no lower head from now on
-	Have     uint64      // how many records the store has, which is where the sender should go on
-	Diverged bool        // the head contradicts the records in the store
-	Fork     *audit.Fork // the proof that the tap signed two histories, if there is enough to make one
+	Held     bool       // the store has the head's records, and will report no lower head from now on
+	Have     uint64     // how many records the store has, which is where the sender should go on
+	Diverged bool       // the head contradicts the records in the store
+	Fork     *wire.Fork // the proof that the tap signed two histories, if there is enough to make one
 }
 
 // Append takes a batch from the lane's writer. The caller has checked the head's signature.
-func (s *Store) Append(head *audit.Head, from uint64, records []byte) (Outcome, error) {
+func (s *Store) Append(head *wire.Head, from uint64, records []byte) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
 	if l.Fenced {
@@ -52,7 +52,7 @@ func (s *Store) Append(head *audit.Head, from uint64, records []byte) (Outcome, 
 
 // Offer takes a head from another replica, with a range of its records or with none. Unlike Append, it works
 // on a fenced lane. That is how a majority comes to hold the head at which the lane will close.
-func (s *Store) Offer(head *audit.Head, run RecordRange) (Outcome, error) {
+func (s *Store) Offer(head *wire.Head, run RecordRange) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
 	return s.put(l, head, run)
@@ -60,11 +60,11 @@ func (s *Store) Offer(head *audit.Head, run RecordRange) (Outcome, error) {
 
 // put keeps the new records in run, if they provably lead to head. It extends a copy of the
 // lane's tree, and installs the copy only after every check has passed. The caller holds l.mu.
-func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error) {
-	count := uint64(len(run.Records) / audit.RecordSize)
+func (s *Store) put(l *lane, head *wire.Head, run RecordRange) (Outcome, error) {
+	count := uint64(len(run.Records) / wire.RecordSize)
 	withinHead := run.From <= head.Size && count <= head.Size-run.From
 	switch {
-	case head.Size > tile.MaxSize || len(run.Records)%audit.RecordSize != 0 || !withinHead:
+	case head.Size > tile.MaxSize || len(run.Records)%wire.RecordSize != 0 || !withinHead:
 		return Outcome{}, ErrBadRecords
 	case head.Size == 0 || *head == l.Head:
 		return Outcome{Held: true, Have: l.tree.Size()}, nil
@@ -91,7 +91,7 @@ func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error)
 	// grow is the journal entry for those records in run that the tree does not have yet.
 	grow := entry{kind: recordsEntry, lane: l.id, at: tree.Size()}
 	if run.From <= grow.at && grow.at < run.From+count {
-		grow.data = run.Records[(grow.at-run.From)*audit.RecordSize:]
+		grow.data = run.Records[(grow.at-run.From)*wire.RecordSize:]
 		tree.Extend(grow.data)
 	}
 
@@ -105,7 +105,7 @@ func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error)
 		}
 		fits = root == head.Root
 	case len(grow.data) > 0:
-		fits = audit.CheckPrefix(tree.Size(), tree.Root(), head, run.Proof) == nil
+		fits = wire.CheckPrefix(tree.Size(), tree.Root(), head, run.Proof) == nil
 	default:
 		return Outcome{Have: l.tree.Size()}, nil
 	}
@@ -146,13 +146,13 @@ const maxOutput = 64 << 20
 // checkTotals checks that each new record's running totals, of the lane's exchanges and bytes, follow from those of the
 // record before it. If the tree has reached head, it also checks the totals in head. Without these checks,
 // one false total that a tap had signed would stop every later seal or draw.
-func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error {
+func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *wire.Head) error {
 	totals, known, err := l.totalsAt(tree, grow.at)
 	if err != nil {
 		return err
 	}
-	for data := range slices.Chunk(grow.data, audit.RecordSize) {
-		r, err := audit.ParseRecord(data)
+	for data := range slices.Chunk(grow.data, wire.RecordSize) {
+		r, err := wire.ParseRecord(data)
 		if err != nil || r.Size > maxOutput || known && r.Totals != totals.After(&r) {
 			return ErrBadRecords
 		}
@@ -172,28 +172,28 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error
 
 // totalsAt returns the running totals after the first size records. They are unknown only if the record
 // that has them is pruned, and then the replica that pruned it has checked them.
-func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known bool, err error) {
+func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ wire.Totals, known bool, err error) {
 	switch size {
 	case 0:
-		return audit.Totals{}, true, nil
+		return wire.Totals{}, true, nil
 	case l.Head.Size:
 		return l.Head.Counters.Totals, true, nil
 	case tree.Base:
-		return audit.Totals{}, false, nil
+		return wire.Totals{}, false, nil
 	}
 	data, err := tree.Range(size-1, size)
 	if err != nil {
-		return audit.Totals{}, false, err
+		return wire.Totals{}, false, err
 	}
-	r, err := audit.ParseRecord(data)
+	r, err := wire.ParseRecord(data)
 	return r.Totals, err == nil, err
 }
 
 // fork tries to prove that head contradicts the lane's own head. The proof shows that the longer history, cut back
 // to the shorter head's size, has another root than that head. It needs the records of the longer history back to
 // where the two diverge. If they are not at hand, fork returns nil.
-func (l *lane) fork(head *audit.Head, run RecordRange) *audit.Fork {
-	f, tree := &audit.Fork{Short: *head, Long: l.Head}, l.tree
+func (l *lane) fork(head *wire.Head, run RecordRange) *wire.Fork {
+	f, tree := &wire.Fork{Short: *head, Long: l.Head}, l.tree
 	var err error
 	if head.Size > l.Head.Size {
 		if run.From > tree.Size() {
@@ -208,7 +208,7 @@ func (l *lane) fork(head *audit.Head, run RecordRange) *audit.Fork {
 	if f.Root, err = tree.RootAt(f.Short.Size); err != nil || f.Root == f.Short.Root {
 		return nil
 	}
-	if f.Proof, err = tree.Consistency(f.Short.Size, f.Long.Size); err != nil || audit.CheckPrefix(f.Short.Size, f.Root, &f.Long, f.Proof) != nil {
+	if f.Proof, err = tree.Consistency(f.Short.Size, f.Long.Size); err != nil || wire.CheckPrefix(f.Short.Size, f.Root, &f.Long, f.Proof) != nil {
 		return nil
 	}
 	return f
@@ -216,7 +216,7 @@ func (l *lane) fork(head *audit.Head, run RecordRange) *audit.Fork {
 
 // Forget drops all of a lane's records, and keeps its flags. The caller must have
 // proof that one of the lane's tiles is lost, and must know that no other replica has that tile.
-func (s *Store) Forget(id audit.LaneID, proof disk.Loss) {
+func (s *Store) Forget(id wire.LaneID, proof disk.Loss) {
 	proof.Require()
 	l := s.lock(id)
 	defer l.mu.Unlock()
@@ -225,7 +225,7 @@ func (s *Store) Forget(id audit.LaneID, proof disk.Loss) {
 
 func (s *Store) forget(l *lane) {
 	empty := tile.New(s.disk, l.id)
-	s.change(l, &entry{kind: tailEntry, data: empty.Tail(), head: &audit.Head{Lane: l.id}})
+	s.change(l, &entry{kind: tailEntry, data: empty.Tail(), head: &wire.Head{Lane: l.id}})
 	// This must be durable before other records overwrite the lane's tiles.
 	// If the sync fails, put takes no records until Repair has succeeded.
 	s.Sync()
@@ -234,7 +234,7 @@ func (s *Store) forget(l *lane) {
 // ReadRange returns at most limit records towards head, for a replica that already has the records below from.
 // The range is empty if the store's own head is lower than head, or if it has pruned past head. ReadRange does not
 // check that the records lead to head's root, since the receiver does.
-func (s *Store) ReadRange(head *audit.Head, from, limit uint64) (run RecordRange, err error) {
+func (s *Store) ReadRange(head *wire.Head, from, limit uint64) (run RecordRange, err error) {
 	state, tree := s.Lane(head.Lane)
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
 		return RecordRange{}, nil

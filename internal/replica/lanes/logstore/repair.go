@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -65,7 +65,7 @@ func (s *Store) rewrite(generation uint64, checkRest func() error) error {
 }
 
 // rewriteTiles writes again the tiles of a lane that no snapshot has synced yet.
-func (s *Store) rewriteTiles(id audit.LaneID) error {
+func (s *Store) rewriteTiles(id wire.LaneID) error {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	for _, t := range l.unsynced {

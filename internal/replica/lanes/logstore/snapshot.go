@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -28,7 +28,7 @@ const (
 // that one fsync committed. See journal.go.
 type snapshot struct {
 	format     string
-	accord     audit.Hash
+	accord     wire.Hash
 	generation uint64
 	entries    []byte
 }
@@ -43,7 +43,7 @@ func (s *snapshot) code(c *canon.Coder) {
 
 // Create writes the genesis, a new cluster's empty state, on an empty disk. It is the only way for a store to
 // get Metadata.Genesis without catching up. An empty disk that is merely opened counts as one that has lost its data.
-func Create(d disk.Disk, accord audit.Hash) error {
+func Create(d disk.Disk, accord wire.Hash) error {
 	if names, err := d.List(); err != nil || len(names) > 0 {
 		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
 	}
@@ -68,11 +68,11 @@ func Create(d disk.Disk, accord audit.Hash) error {
 //
 // It preallocates journalSize bytes for each of the journal's two files. The journal's first
 // generation is derived from random, which must be a fresh random number.
-func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Store, problems []error, err error) {
+func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *Store, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
 		return nil, nil, err
 	}
-	if s.accord != accord && s.accord != (audit.Hash{}) {
+	if s.accord != accord && s.accord != (wire.Hash{}) {
 		return nil, nil, fmt.Errorf("these lanes belong to accord %s: move them away", s.accord)
 	}
 	if len(problems) > 0 {
@@ -94,7 +94,7 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 // load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.
 // The problems are proven losses. A read that fails in any other way is an error, and the start must be retried.
 func load(d disk.Disk) (s *Store, problems []error, err error) {
-	s = &Store{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}}
+	s = &Store{disk: d, lanes: map[wire.LaneID]*lane{}, retired: map[string]uint64{}}
 	snap, err := readSnapshot(d)
 	if loss, proven := disk.ProvenLoss(err); proven {
 		return s, []error{fmt.Errorf("the lanes' snapshot cannot be read: %w", loss)}, nil
@@ -127,7 +127,7 @@ func load(d disk.Disk) (s *Store, problems []error, err error) {
 		}
 		if contradicted {
 			problems = append(problems, fmt.Errorf("the records of lane %s do not lead to its head", id))
-			l.Head, l.tree = audit.Head{Lane: id}, tile.New(d, id)
+			l.Head, l.tree = wire.Head{Lane: id}, tile.New(d, id)
 		}
 	}
 	if len(journalled) == 0 && len(problems) == 0 {
@@ -291,7 +291,7 @@ func (s *Store) Sweep() error {
 	for _, last := range s.Retired() {
 		lastRetired[last.Tap] = last.Number
 	}
-	pruned := map[audit.LaneID]uint64{} // of the lanes that are not gone
+	pruned := map[wire.LaneID]uint64{} // of the lanes that are not gone
 	for _, id := range s.Lanes() {
 		if state, _ := s.Lane(id); !state.Gone() {
 			pruned[id] = state.Pruned

@@ -25,8 +25,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
@@ -46,9 +46,9 @@ type Metadata struct {
 // Flags are what has been decided about a lane. Each field only ever rises, so flags from different
 // replicas can be merged in any order.
 type Flags struct {
-	Fenced bool        // no more batches are taken from the lane's writer
-	End    *audit.Head // the head at which a seal closed the lane, or nil; never changed in place
-	Pruned uint64      // the records with a lower index have expired
+	Fenced bool       // no more batches are taken from the lane's writer
+	End    *wire.Head // the head at which a seal closed the lane, or nil; never changed in place
+	Pruned uint64     // the records with a lower index have expired
 }
 
 // Gone reports whether the lane is closed and all of its records have expired.
@@ -56,7 +56,7 @@ func (m Flags) Gone() bool { return m.End != nil && m.Pruned >= m.End.Size }
 
 // A State is what a store has of one lane.
 type State struct {
-	Head audit.Head // the highest head whose records the store holds; never beyond End
+	Head wire.Head // the highest head whose records the store holds; never beyond End
 	Flags
 }
 
@@ -64,23 +64,23 @@ type State struct {
 // Locks are taken in the order snapshotting, lane.mu, Store.mu, journal.mu.
 type Store struct {
 	disk    disk.Disk
-	accord  audit.Hash
+	accord  wire.Hash
 	journal *journal // nil while load replays the entries on the disk
 
-	openedAs audit.Hash // see OpenedAs
+	openedAs wire.Hash // see OpenedAs
 
 	snapshotting sleep.Mutex
-	written      audit.Hash // the digest of the last snapshot; guarded by snapshotting
+	written      wire.Hash // the digest of the last snapshot; guarded by snapshotting
 
 	mu       sync.Mutex
-	lanes    map[audit.LaneID]*lane
+	lanes    map[wire.LaneID]*lane
 	retired  map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
 	metadata Metadata
 }
 
 // A lane is the store's copy of one lane. Its mutex guards every field but id.
 type lane struct {
-	id audit.LaneID
+	id wire.LaneID
 
 	mu sync.Mutex
 	State
@@ -108,15 +108,15 @@ func (s *Store) Stop(why error) {
 
 // lock returns a lane with its mutex held, and creates the lane if it is new.
 // For a lane that Retire has forgotten, it returns a temporary one that is closed and empty.
-func (s *Store) lock(id audit.LaneID) *lane {
+func (s *Store) lock(id wire.LaneID) *lane {
 	s.mu.Lock()
 	l := s.lanes[id]
 	if l == nil {
-		l = &lane{id: id, State: State{Head: audit.Head{Lane: id}}, tree: tile.New(s.disk, id)}
+		l = &lane{id: id, State: State{Head: wire.Head{Lane: id}}, tree: tile.New(s.disk, id)}
 		if id.Number > s.retired[id.Tap] {
 			s.lanes[id] = l
 		} else {
-			l.Flags = Flags{Fenced: true, End: &audit.Head{Lane: id}, Pruned: tile.MaxSize}
+			l.Flags = Flags{Fenced: true, End: &wire.Head{Lane: id}, Pruned: tile.MaxSize}
 		}
 	}
 	s.mu.Unlock()
@@ -125,26 +125,26 @@ func (s *Store) lock(id audit.LaneID) *lane {
 }
 
 // Lane returns a lane's state and its tree, as they are now. A lane that the store has never heard of is added, empty.
-func (s *Store) Lane(id audit.LaneID) (State, tile.Tree) {
+func (s *Store) Lane(id wire.LaneID) (State, tile.Tree) {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	return l.State, l.tree
 }
 
 // Lanes returns, in order, the lanes that are not retired.
-func (s *Store) Lanes() []audit.LaneID {
+func (s *Store) Lanes() []wire.LaneID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(s.lanes), audit.LaneID.Compare)
+	return slices.SortedFunc(maps.Keys(s.lanes), wire.LaneID.Compare)
 }
 
 // Retired returns, in order, the last lane of each tap that Retire has forgotten. A caller that needs both
 // must call Lanes before Retired, or it may miss a lane that is retired in between.
-func (s *Store) Retired() (last []audit.LaneID) {
+func (s *Store) Retired() (last []wire.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, tap := range slices.Sorted(maps.Keys(s.retired)) {
-		last = append(last, audit.LaneID{Tap: tap, Number: s.retired[tap]})
+		last = append(last, wire.LaneID{Tap: tap, Number: s.retired[tap]})
 	}
 	return last
 }
@@ -190,14 +190,14 @@ func (s *Store) Touch() {
 
 // Retire forgets a lane and all earlier lanes of its tap, which must all be gone (see [Flags.Gone]).
 // Only the last lane's number is kept, so the store does not grow with the number of times that a tap has started.
-func (s *Store) Retire(last audit.LaneID) {
+func (s *Store) Retire(last wire.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if last.Number <= s.retired[last.Tap] {
 		return
 	}
 	s.retired[last.Tap] = last.Number
-	maps.DeleteFunc(s.lanes, func(id audit.LaneID, _ *lane) bool { return id.Tap == last.Tap && id.Number <= last.Number })
+	maps.DeleteFunc(s.lanes, func(id wire.LaneID, _ *lane) bool { return id.Tap == last.Tap && id.Number <= last.Number })
 	if s.journal != nil {
 		s.journal.add(&entry{kind: retireEntry, lane: last})
 	}
@@ -205,7 +205,7 @@ func (s *Store) Retire(last audit.LaneID) {
 
 // RaiseFlags merges m into a lane's flags, and returns the lane's state as of the same instant.
 // So when m fences the lane, no batch from the writer can have been taken after the head that is returned.
-func (s *Store) RaiseFlags(id audit.LaneID, m Flags) State {
+func (s *Store) RaiseFlags(id wire.LaneID, m Flags) State {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	if l.End != nil {
@@ -244,7 +244,7 @@ func (s *Store) apply(l *lane, e *entry) error {
 		if l.Gone() {
 			l.Head, tree = *l.End, tile.New(s.disk, l.id)
 		} else if l.End != nil && l.Head.Size >= l.End.Size && l.Head != *l.End {
-			l.Head = audit.Head{Lane: l.id} // no head may pass End, and End has yet to be checked against the records
+			l.Head = wire.Head{Lane: l.id} // no head may pass End, and End has yet to be checked against the records
 		}
 	case tailEntry:
 		var err error
@@ -262,7 +262,7 @@ func (s *Store) apply(l *lane, e *entry) error {
 
 // setTree writes the newly filled tiles of tree, and makes it the lane's tree. If head is not nil,
 // it becomes the lane's head. If a write fails, the lane is left as it was.
-func (s *Store) setTree(l *lane, tree tile.Tree, head *audit.Head) error {
+func (s *Store) setTree(l *lane, tree tile.Tree, head *wire.Head) error {
 	tree.Base = min(l.Pruned, tree.Size()) / tile.Records * tile.Records
 	saved, err := tree.Save()
 	if err != nil {

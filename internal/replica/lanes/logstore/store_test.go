@@ -11,30 +11,30 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/canon"
 	"github.com/tapseal/tapseal/core/merkle"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
-var accord = audit.Hash{1}
+var accord = wire.Hash{1}
 
 // A writer makes batches. The store leaves signatures to its caller, so they have none.
 type writer struct {
-	lane   audit.LaneID
+	lane   wire.LaneID
 	hashes merkle.CompactRange
 }
 
-func (w *writer) head() *audit.Head {
-	return &audit.Head{Lane: w.lane, Size: w.hashes.Size, Root: w.hashes.Root()}
+func (w *writer) head() *wire.Head {
+	return &wire.Head{Lane: w.lane, Size: w.hashes.Size, Root: w.hashes.Root()}
 }
 
 func (w *writer) commit(s *Store, n int) error {
-	from, records := w.hashes.Size, make([]byte, 0, n*audit.RecordSize)
+	from, records := w.hashes.Size, make([]byte, 0, n*wire.RecordSize)
 	for i := range uint64(n) {
-		records = (&audit.Record{Number: from + i}).Append(records)
+		records = (&wire.Record{Number: from + i}).Append(records)
 	}
 	w.hashes.Add(records)
 	if _, err := s.Append(w.head(), from, records); err != nil {
@@ -55,7 +55,7 @@ func open(t *testing.T, d disk.Disk) *Store {
 // TestAFailureAtEveryWrite fails each change to the disk in turn, both lost and stored, and then loses power.
 func TestAFailureAtEveryWrite(t *testing.T) {
 	for run, finished := 0, false; !finished; run++ {
-		d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		d, w := disktest.New(), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 		if err := Create(d, accord); err != nil {
 			t.Fatal(err)
 		}
@@ -99,7 +99,7 @@ func TestAppendsGoOnThroughSnapshots(t *testing.T) {
 	s, writers := open(t, d), make([]writer, 16)
 	var running sync.WaitGroup
 	for i := range writers {
-		writers[i].lane = audit.LaneID{Tap: "tap-0", Number: uint64(i + 1)}
+		writers[i].lane = wire.LaneID{Tap: "tap-0", Number: uint64(i + 1)}
 		running.Go(func() {
 			for n := range 100 {
 				if err := writers[i].commit(s, n); err != nil {
@@ -123,7 +123,7 @@ func TestAppendsGoOnThroughSnapshots(t *testing.T) {
 }
 
 func TestMemoryDoesNotGrowWithALane(t *testing.T) {
-	s, w := open(t, disk.Folder(t.TempDir())), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	s, w := open(t, disk.Folder(t.TempDir())), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 	heapAfter := func(groups int) int64 {
 		for range groups {
 			if err := w.commit(s, 10000); err != nil {
@@ -153,18 +153,18 @@ func TestCreatingIsNotOpening(t *testing.T) {
 	if Create(d, accord) == nil {
 		t.Error("a disk that is in use was created again")
 	}
-	if _, _, err := Open(d, audit.Hash{2}, 1, 1); err == nil {
+	if _, _, err := Open(d, wire.Hash{2}, 1, 1); err == nil {
 		t.Error("another accord's disk was opened")
 	}
 }
 
 // FuzzEntries stands for a journal or snapshot whose checksums are right and whose content is anything.
 func FuzzEntries(f *testing.F) {
-	id, empty := audit.LaneID{Tap: "tap-0", Number: 1}, tile.New(nil, audit.LaneID{})
+	id, empty := wire.LaneID{Tap: "tap-0", Number: 1}, tile.New(nil, wire.LaneID{})
 	for _, e := range []entry{
-		{kind: recordsEntry, lane: id, data: make([]byte, audit.RecordSize), head: &audit.Head{Lane: id, Size: 1}},
+		{kind: recordsEntry, lane: id, data: make([]byte, wire.RecordSize), head: &wire.Head{Lane: id, Size: 1}},
 		{kind: tailEntry, lane: id, at: 3, data: empty.Tail()},
-		{kind: flagsEntry, lane: id, flags: Flags{true, &audit.Head{Lane: id}, 9}},
+		{kind: flagsEntry, lane: id, flags: Flags{true, &wire.Head{Lane: id}, 9}},
 		{kind: retireEntry, lane: id},
 		{kind: metadataEntry, metadata: Metadata{true, []uint64{1, 2, 3}, 4}},
 	} {
@@ -191,24 +191,24 @@ func FuzzEntries(f *testing.F) {
 // FuzzBatches is a writer that has its tap's key, and so can give any records a root that fits.
 // Whatever the store keeps of them, every sample of its head must have a record.
 func FuzzBatches(f *testing.F) {
-	group := audit.Record{Kind: audit.FrameRecord, Size: 5, Totals: audit.Totals{Bytes: 5}}
-	exchange := audit.Record{Kind: audit.ExchangeRecord, Size: 5, Totals: audit.Totals{Exchanges: 1, Bytes: 5}}
+	group := wire.Record{Kind: wire.FrameRecord, Size: 5, Totals: wire.Totals{Bytes: 5}}
+	exchange := wire.Record{Kind: wire.ExchangeRecord, Size: 5, Totals: wire.Totals{Exchanges: 1, Bytes: 5}}
 	f.Add(exchange.Append(group.Append(nil)), uint64(0), uint64(1), uint64(5))
 	f.Add(exchange.Append(group.Append(nil)), uint64(2), uint64(1), uint64(6))
 	f.Fuzz(func(t *testing.T, records []byte, from, exchanges, bytes uint64) {
-		s, w := open(t, disktest.New()), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		s, w := open(t, disktest.New()), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 		if err := w.commit(s, int(from%4)); err != nil {
 			t.Fatal(err)
 		}
-		w.hashes.Add(records[:len(records)/audit.RecordSize*audit.RecordSize])
+		w.hashes.Add(records[:len(records)/wire.RecordSize*wire.RecordSize])
 		head := w.head()
-		head.Counters.Totals = audit.Totals{Exchanges: exchanges, Bytes: bytes}
+		head.Counters.Totals = wire.Totals{Exchanges: exchanges, Bytes: bytes}
 		s.Append(head, from, records)
 		state, tree := s.Lane(w.lane)
-		var totals audit.Totals
+		var totals wire.Totals
 		for i := range state.Head.Size {
 			data, _ := tree.Range(i, i+1)
-			r, err := audit.ParseRecord(data)
+			r, err := wire.ParseRecord(data)
 			totals = totals.After(&r)
 			if err != nil || r.Totals != totals {
 				t.Fatalf("record %d was kept, and counts falsely", i)
@@ -240,7 +240,7 @@ func (m hookedDisk) Open(file string, mode disk.Mode) (disk.File, error) {
 func (m hookedDisk) Remove(file string) error { return cmp.Or(m.before(file), m.Disk.Remove(file)) }
 
 func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
-	d, w := &hookedDisk{disktest.New(), func(string) error { return nil }}, writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	d, w := &hookedDisk{disktest.New(), func(string) error { return nil }}, writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 	s := open(t, d)
 	if err := w.commit(s, tile.Records+1); err != nil {
 		t.Fatal(err)
@@ -255,7 +255,7 @@ func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
 
 func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
 	for _, unopened := range []string{snapshotFile, "journal"} {
-		d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		d, w := disktest.New(), writer{lane: wire.LaneID{Tap: "tap-0", Number: 1}}
 		if err := w.commit(open(t, d), 2*tile.Records); err != nil {
 			t.Fatal(err)
 		}

@@ -8,16 +8,16 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
 // savedTree returns a tree of three full tiles, and its records.
 func savedTree(d disk.Disk) (tree Tree, records []byte, err error) {
-	tree = New(d, audit.LaneID{Tap: "tap-0", Number: 1})
+	tree = New(d, wire.LaneID{Tap: "tap-0", Number: 1})
 	for i := range uint64(3 * Records) {
-		records = (&audit.Record{Number: i}).Append(records)
+		records = (&wire.Record{Number: i}).Append(records)
 	}
 	tree.Extend(records)
 	saved, err := tree.Save()
@@ -73,7 +73,7 @@ func TestAFailureAtEveryWriteLeavesEachTileRightOrDamaged(t *testing.T) {
 		for n := range uint64(3) {
 			got, readErr := tree.Range(n*Records, (n+1)*Records)
 			_, proven := disk.ProvenLoss(readErr)
-			right := bytes.Equal(got, records[n*Records*audit.RecordSize:][:Records*audit.RecordSize])
+			right := bytes.Equal(got, records[n*Records*wire.RecordSize:][:Records*wire.RecordSize])
 			if !right && (err == nil || !proven) {
 				return fmt.Errorf("the writes gave %v, and tile %d gives %v", err, n, readErr)
 			}

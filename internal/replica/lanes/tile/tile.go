@@ -10,8 +10,8 @@
 package tile
 
 import (
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	// MaxSize bounds a lane's records. It allows ten months at 40,000 records a second through one tap.
 	MaxSize = 1<<levels - 1
 
-	headerBytes = (levels - height) * len(audit.Hash{})
+	headerBytes = (levels - height) * len(wire.Hash{})
 )
 
 // newTile returns a tile with no records yet, that is, only a header. The tile follows the records that r covers,
@@ -48,6 +48,6 @@ func rangeAfter(n uint64, tile []byte) merkle.CompactRange {
 }
 
 // headerHash returns the hash that a tile's header holds for the given level of the tree.
-func headerHash(tile []byte, level int) audit.Hash {
-	return audit.Hash(tile[(level-height)*len(audit.Hash{}):])
+func headerHash(tile []byte, level int) wire.Hash {
+	return wire.Hash(tile[(level-height)*len(wire.Hash{}):])
 }

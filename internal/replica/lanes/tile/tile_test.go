@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/test/support/disktest"
 )
 
@@ -19,17 +19,17 @@ func must[T any](v T, err error) T {
 }
 
 // TestATreeAgreesWithOneHeldWhole grows, saves, prunes and resumes a tree at random,
-// and compares every kind of answer with those of the naive audit.Tree.
+// and compares every kind of answer with those of the naive wire.Tree.
 func TestATreeAgreesWithOneHeldWhole(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	tree := New(disktest.New(), audit.LaneID{Tap: "tap-0", Number: 1})
+	tree := New(disktest.New(), wire.LaneID{Tap: "tap-0", Number: 1})
 	var all []byte
-	var leaves []audit.Hash
+	var leaves []wire.Hash
 	for len(leaves) < 2*PerFile*Records {
 		had := len(all)
 		for range []int{1, 3, 100, 1500, Records - len(leaves)%Records}[r.IntN(5)] {
-			record := audit.Record{Number: uint64(len(leaves)), Frame: r.Uint64()}
-			all, leaves = record.Append(all), append(leaves, audit.LeafHash(record.Append(nil)))
+			record := wire.Record{Number: uint64(len(leaves)), Frame: r.Uint64()}
+			all, leaves = record.Append(all), append(leaves, wire.LeafHash(record.Append(nil)))
 		}
 		tree.Extend(all[had:])
 		if r.IntN(2) == 0 {
@@ -43,21 +43,21 @@ func TestATreeAgreesWithOneHeldWhole(t *testing.T) {
 			continue
 		}
 		size := tree.Size() - r.Uint64N(min(tree.Size()-tree.Base, []uint64{1, 300, MaxSize}[r.IntN(3)]))
-		whole := audit.NewTree(slices.Clone(leaves[:size]))
+		whole := wire.NewTree(slices.Clone(leaves[:size]))
 		if prefix := must(tree.Prefix(size)); must(tree.RootAt(size)) != whole.Root() || prefix.Root() != whole.Root() {
 			t.Fatalf("the root at %d of %d is wrong", size, tree.Size())
 		}
-		if err := audit.CheckPrefix(size, whole.Root(), &audit.Head{Size: tree.Size(), Root: tree.Root()}, must(tree.Consistency(size, tree.Size()))); err != nil {
+		if err := wire.CheckPrefix(size, whole.Root(), &wire.Head{Size: tree.Size(), Root: tree.Root()}, must(tree.Consistency(size, tree.Size()))); err != nil {
 			t.Fatalf("from %d to %d: %v", size, tree.Size(), err)
 		}
 		for _, index := range []uint64{tree.Base, size - 1, tree.Base + r.Uint64N(size-tree.Base)} {
 			if !slices.Equal(must(tree.Path(index, size)), whole.AppendPath(nil, int(index))) {
 				t.Fatalf("the path of %d at %d of %d is wrong", index, size, tree.Size())
 			}
-			if found := must(tree.Search(size, func(r *audit.Record) bool { return r.Number >= index })); found != index {
+			if found := must(tree.Search(size, func(r *wire.Record) bool { return r.Number >= index })); found != index {
 				t.Fatalf("a search for %d finds %d", index, found)
 			}
-			if !bytes.Equal(must(tree.Range(index, size)), all[index*audit.RecordSize:size*audit.RecordSize]) {
+			if !bytes.Equal(must(tree.Range(index, size)), all[index*wire.RecordSize:size*wire.RecordSize]) {
 				t.Fatalf("the records from %d to %d are wrong", index, size)
 			}
 		}
@@ -69,8 +69,8 @@ func TestATreeAgreesWithOneHeldWhole(t *testing.T) {
 
 func TestEveryByteOfATileIsChecked(t *testing.T) {
 	d := disktest.New()
-	tree := New(d, audit.LaneID{Tap: "tap-0", Number: 1})
-	tree.Extend(make([]byte, Records*audit.RecordSize))
+	tree := New(d, wire.LaneID{Tap: "tap-0", Number: 1})
+	tree.Extend(make([]byte, Records*wire.RecordSize))
 	file, good := must(tree.Save())[0].File, must(tree.Tile(0))
 	for i := range Bytes {
 		d.Flip(file, 8*i+i%8)

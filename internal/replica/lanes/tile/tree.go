@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/core/merkle"
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
@@ -19,7 +19,7 @@ import (
 // partial one is called the tail, and the caller must store it (see Tree.Tail).
 
 const (
-	fullBytes = headerBytes + Records*audit.RecordSize // of a full tile, without its checksum
+	fullBytes = headerBytes + Records*wire.RecordSize // of a full tile, without its checksum
 
 	// Bytes is the size of a stored tile, which ends with a checksum.
 	Bytes = fullBytes + 4
@@ -36,7 +36,7 @@ var ErrPruned = errors.New("the record is past the receipt window")
 // on an unreadable part of the disk. Find it in an error with errors.As. It does not prove that the tile
 // is lost: for that, pass the same error to disk.ProvenLoss.
 type Damage struct {
-	Lane audit.LaneID
+	Lane wire.LaneID
 	Tile uint64
 }
 
@@ -58,20 +58,20 @@ type Tree struct {
 	Base uint64 // the first record kept, at the start of a tile
 
 	disk    disk.Disk
-	lane    audit.LaneID
+	lane    wire.LaneID
 	compact merkle.CompactRange
 	unsaved [][]byte // the full tiles just before the tail that are not on disk yet
 	tail    []byte   // the last tile, which is never full; nil in an empty tree
 }
 
 // New returns an empty tree.
-func New(d disk.Disk, lane audit.LaneID) Tree { return Tree{disk: d, lane: lane} }
+func New(d disk.Disk, lane wire.LaneID) Tree { return Tree{disk: d, lane: lane} }
 
 // Size returns the number of records ever added.
 func (t *Tree) Size() uint64 { return t.compact.Size }
 
 // Root returns the root at Size.
-func (t *Tree) Root() audit.Hash { return t.compact.Root() }
+func (t *Tree) Root() wire.Hash { return t.compact.Root() }
 
 // Full returns the numbers of the full tiles, as the half-open range [first, end).
 func (t *Tree) Full() (first, end uint64) { return t.Base / Records, t.Size() / Records }
@@ -88,7 +88,7 @@ func (t *Tree) Tail() []byte {
 // It reads nothing from the disk, and does not change t.
 func (t *Tree) Resume(n uint64, tail []byte) (Tree, error) {
 	records := len(tail) - headerBytes
-	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%audit.RecordSize != 0 {
+	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%wire.RecordSize != 0 {
 		return Tree{}, errors.New("not a partial tile")
 	}
 	return Tree{Base: min(t.Base, n*Records), disk: t.disk, lane: t.lane, compact: rangeAfter(n, tail), tail: slices.Clone(tail)}, nil
@@ -100,7 +100,7 @@ func (t *Tree) Prefix(size uint64) (Tree, error) {
 	if err != nil {
 		return Tree{}, err
 	}
-	return t.Resume(size/Records, tile[:headerBytes+int(size%Records)*audit.RecordSize])
+	return t.Resume(size/Records, tile[:headerBytes+int(size%Records)*wire.RecordSize])
 }
 
 // Extend adds encoded records, in memory.
@@ -138,14 +138,14 @@ func (t *Tree) Save() (saved []Saved, err error) {
 }
 
 // Span returns the lane to which a file of tiles belongs, and the index after the last record that it can hold.
-func Span(file string) (lane audit.LaneID, end uint64, ok bool) {
+func Span(file string) (lane wire.LaneID, end uint64, ok bool) {
 	m := fileName.FindStringSubmatch(file)
 	if m == nil {
 		return lane, 0, false
 	}
 	number, _ := strconv.ParseUint(m[2], 10, 64)
 	fileNumber, _ := strconv.ParseUint(m[3], 10, 64)
-	return audit.LaneID{Tap: m[1], Number: number}, (fileNumber + 1) * PerFile * Records, true
+	return wire.LaneID{Tap: m[1], Number: number}, (fileNumber + 1) * PerFile * Records, true
 }
 
 // A file of tiles is named after its tap, its lane's number and its own number, as in tap-0.1.00000000.tiles.
@@ -219,14 +219,14 @@ func (t *Tree) Start() ([]byte, error) {
 
 // Range returns the encoded records in [from, to). The caller must not pass a to above Size.
 func (t *Tree) Range(from, to uint64) ([]byte, error) {
-	records := make([]byte, 0, (to-from)*audit.RecordSize)
+	records := make([]byte, 0, (to-from)*wire.RecordSize)
 	for from < to {
 		tile, err := t.read(from / Records)
 		if err != nil {
 			return nil, err
 		}
 		n := min(to-from, Records-from%Records)
-		records = append(records, tile[headerBytes:][from%Records*audit.RecordSize:][:n*audit.RecordSize]...)
+		records = append(records, tile[headerBytes:][from%Records*wire.RecordSize:][:n*wire.RecordSize]...)
 		from += n
 	}
 	return records, nil

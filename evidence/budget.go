@@ -1,0 +1,141 @@
+package evidence
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file has the findings that follow from one epoch's own evidence, with no replica's word: budgets from two
+// seals, and dissent and laziness from the votes.
+
+// BudgetFindings returns a finding for each budget that a link exceeded in the epoch. previous is the epoch before, or nil for the
+// first. Both must have been verified, and the one must follow the other.
+//
+// The policy has budgets for each link and epoch: for the number of lanes that ended, and for the number and size of the
+// requests that the operator refused and of the answers that it cut short. The time for which the tap turned requests
+// away, for want of a gateway, may be as long as the gaps. What a client or the tap ended is left out, and so is what the
+// operator blames on the input, since any client can cause those at will. A release schedule adds a budget for the
+// operator's own stalls and cuts, which can be signals.
+//
+// A lane with no records is no restart, because a lying replica can get a tap to claim lanes that it never uses.
+func BudgetFindings(p *wire.Published, a *wire.Accord, previous *wire.Published) (found []*Finding) {
+	type usage struct {
+		unserved                       time.Duration
+		restarts                       uint64
+		unanswered                     [wire.Parties]uint64 // bytes of requests, by who ended them
+		refused, aborted, abortedBytes uint64               // by the operator
+	}
+	seals, used := []wire.Published{*p}, map[string]usage{}
+	var before *wire.Seal
+	if previous != nil {
+		seals, before = []wire.Published{*previous, *p}, &previous.Seal
+	}
+	for _, e := range p.Seal.Cut {
+		u, from, to := used[e.Head.Lane.Tap], new(wire.Counters), &e.Head.Counters
+		if before != nil && before.Entry(e.Head.Lane) != nil {
+			from = &before.Entry(e.Head.Lane).Head.Counters
+		}
+		if e.Closed && e.Head.Size > 0 && !a.RetiredBy(e.Head.Lane.Tap, p.Seal.Epoch) { // A retired tap was meant to stop.
+			u.restarts++
+		}
+		for by := range wire.Parties {
+			u.unanswered[by] += Growth(from.Unanswered[by], to.Unanswered[by])
+		}
+		u.refused += Growth(from.Refused[wire.ByOperator], to.Refused[wire.ByOperator])
+		u.aborted += Growth(from.CutShort[wire.ByOperator], to.CutShort[wire.ByOperator])
+		u.abortedBytes += Growth(from.AbortedBytes, to.AbortedBytes)
+		u.unserved = SaturatingAdd(u.unserved, max(0, to.Unserved-from.Unserved))
+		used[e.Head.Lane.Tap] = u
+	}
+	policy, signalled := a.At(p.Seal.Epoch).Policy, OwnBits(&p.Seal, before)
+	for _, tap := range slices.Sorted(maps.Keys(used)) {
+		u := used[tap]
+		find := func(f Finding) { found = append(found, f.inEpoch(tap, seals)) }
+		if u.restarts > uint64(policy.RestartBudget) {
+			find(Finding{Cause: RestartsOverBudget, Count: u.restarts})
+		}
+		if u.refused > policy.RefusalBudget || u.unanswered[wire.ByOperator] > policy.UnansweredBudget || u.unserved > policy.GapBudget.Duration {
+			find(Finding{Cause: InputOverBudget, Length: u.unserved, Count: u.refused, Unanswered: u.unanswered})
+		}
+		if u.aborted > policy.AbortBudget || u.abortedBytes > policy.UnansweredBudget {
+			find(Finding{Cause: AbortsOverBudget, Count: u.aborted, Unanswered: [wire.Parties]uint64{wire.ByOperator: u.abortedBytes}})
+		}
+		if signalled[tap] > policy.Schedule.Budget {
+			find(Finding{Cause: SignallingOverBudget, Count: signalled[tap]})
+		}
+	}
+	return found
+}
+
+// Findings returns those of the bundle's seal, and one for each checker that was outvoted or skipped a replay, with the first
+// challenge that shows it. The bundle must have been verified.
+func (b *Bundle) Findings(a *wire.Accord) []*Finding {
+	found := BudgetFindings(&b.Published, a, b.Previous)
+	for i := range b.Challenges {
+		for _, f := range voteFindings(&b.Published, b.Challenges[i].Votes) {
+			if !slices.ContainsFunc(found, func(earlier *Finding) bool { return earlier.Topic() == f.Topic() }) {
+				found = append(found, f)
+			}
+		}
+	}
+	return found
+}
+
+// voteFindings returns what the votes on one of the epoch's challenges show against a checker. They must be in the order of
+// their signers' names.
+func voteFindings(p *wire.Published, votes []Vote) (found []*Finding) {
+	verdict := Verdict(votes)
+	for _, v := range votes {
+		if verdict != Undecided && v.Reason != verdict {
+			found = append(found, Finding{Cause: Dissented, Votes: votes}.inEpoch(v.Signer, []wire.Published{*p}))
+		}
+	}
+	for _, checker := range LazyVoters(votes) {
+		found = append(found, Finding{Cause: SkippedReplay, Votes: votes}.inEpoch(checker, []wire.Published{*p}))
+	}
+	return found
+}
+
+// inEpoch completes a finding about the epoch of the last of the seals.
+func (f Finding) inEpoch(subject string, seals []wire.Published) *Finding {
+	seal := &seals[len(seals)-1].Seal
+	f.Subject, f.Epoch, f.Time, f.Seals = subject, seal.Epoch, time.UnixMilli(int64(seal.UnixMilli)).UTC(), seals
+	return &f
+}
+
+// verifyInEpoch checks the seals and votes of a finding, and returns all the findings that they give.
+func (f *Finding) verifyInEpoch(a *wire.Accord) ([]*Finding, error) {
+	if len(f.Seals) == 0 {
+		return nil, errors.New("it lacks its epoch's seal")
+	}
+	for i := range f.Seals {
+		if err := f.Seals[i].Verify(a); err != nil {
+			return nil, err
+		}
+	}
+	p := &f.Seals[len(f.Seals)-1]
+	for i, v := range f.Votes {
+		if v.Epoch != p.Seal.Epoch || v.Index != f.Votes[0].Index || v.Blob != f.Votes[0].Blob {
+			return nil, errors.New("the votes are on different challenges or reveals")
+		}
+		if i > 0 && f.Votes[i-1].Signer >= v.Signer {
+			return nil, errors.New("the votes are repeated or out of order")
+		}
+		if err := v.Verify(a); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case len(f.Votes) > 0:
+		return voteFindings(p, f.Votes), nil
+	case p.Seal.Epoch == 1:
+		return BudgetFindings(p, a, nil), nil
+	case p.Seal.Previous != f.Seals[0].Seal.Root():
+		return nil, errors.New("it lacks the seal before its epoch's")
+	}
+	return BudgetFindings(p, a, &f.Seals[0]), nil
+}

@@ -1,0 +1,96 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// A Bundle is all the evidence for one epoch, in a form that can be verified offline.
+//
+// Each part carries its own signatures or proofs, so no verdict depends on the replica that assembled
+// the bundle. That replica also signs the whole, so that nobody can later remove a part unnoticed, such
+// as a third vote that no verdict needs.
+type Bundle struct {
+	Amendments []wire.Amendment // all that were known when the bundle was assembled
+	Previous   *wire.Published  // the previous epoch's seal; nil for the first epoch
+	Published  wire.Published
+	Draw       wire.Draw
+	Challenges []Challenge // one for each sample, in order
+	wire.Signed
+}
+
+func (*Bundle) Kind() string { return "bundle" }
+
+// bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
+const bundleVersion = 3
+
+func (b *Bundle) Body(c *canon.Coder) {
+	version := uint8(bundleVersion)
+	c.U8(&version)
+	c.Require(version == bundleVersion, fmt.Sprintf("a bundle of format version %d, which only a release of that version can verify", version))
+	canon.List(c, &b.Amendments, wire.CodeSigned)
+	canon.Optional(c, &b.Previous, (*wire.Published).Code)
+	b.Published.Code(c)
+	wire.CodeSigned(&b.Draw, c)
+	canon.List(c, &b.Challenges, (*Challenge).code)
+}
+
+// Verify checks every part of the bundle, and that every challenge has a verdict. A nil error means
+// that the evidence is sound, and not that the verdicts are matches: use [Bundle.Count] for those.
+//
+// The accord's first terms are enough, because the bundle carries the amendments that it needs. But
+// pass the latest accord if you have it. A forger who holds a retired key could leave out the amendment
+// that retired it.
+func (b *Bundle) Verify(a *wire.Accord) error { return b.verify(a, true) }
+
+// VerifySoFar is like [Bundle.Verify], but allows challenges that have no verdict yet.
+func (b *Bundle) VerifySoFar(a *wire.Accord) error { return b.verify(a, false) }
+
+func (b *Bundle) verify(a *wire.Accord, needVerdicts bool) error {
+	a, err := a.Merge(b.Amendments)
+	if err != nil {
+		return err
+	}
+	for i := 1; i < len(b.Amendments); i++ { // Replicas keep the archived bundle, and repeats could make it too large to fetch.
+		if b.Amendments[i].Number <= b.Amendments[i-1].Number {
+			return errors.New("the amendments are repeated or out of order")
+		}
+	}
+	seal := &b.Published.Seal
+	if err := b.Published.Verify(a); err != nil {
+		return fmt.Errorf("the root: %w", err)
+	}
+	if err := b.verifyLink(a); err != nil {
+		return fmt.Errorf("the link to the previous root: %w", err)
+	}
+	samples, err := b.Draw.Samples(a, seal)
+	if err = errors.Join(err, a.CheckSigned(&b.Draw, seal.Epoch, wire.Replica)); err != nil {
+		return fmt.Errorf("the draw: %w", err)
+	}
+	if len(b.Challenges) != len(samples) {
+		return fmt.Errorf("the draw has %d samples, but the bundle has %d challenges", len(samples), len(b.Challenges))
+	}
+	for i, sample := range samples {
+		if err := b.Challenges[i].Verify(a, seal, sample); err != nil {
+			return fmt.Errorf("challenge %d: %w", i, err)
+		}
+		if needVerdicts && b.Challenges[i].Verdict() == Undecided {
+			return fmt.Errorf("challenge %d: no two votes agree", i)
+		}
+	}
+	return a.CheckSigned(b, seal.Epoch, wire.Replica)
+}
+
+// verifyLink checks that the bundle's seal continues from the previous epoch's seal.
+func (b *Bundle) verifyLink(a *wire.Accord) error {
+	if b.Previous == nil {
+		return CheckFollows(&b.Published.Seal, nil)
+	}
+	if err := b.Previous.Verify(a); err != nil {
+		return err
+	}
+	return CheckFollows(&b.Published.Seal, &b.Previous.Seal)
+}

@@ -1,0 +1,179 @@
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// CheckAmendedInTime checks the amendments that s names, and that prev did not. Each must leave the notice that
+// [EarliestEpoch] asks for. s must have been verified. prev is the seal before, or nil.
+func CheckAmendedInTime(a *wire.Accord, prev, s *wire.Seal) error {
+	before := a.ID()
+	if prev != nil {
+		before = prev.Version
+	}
+	for a.Version() != s.Version && a.Previous() != nil {
+		a = a.Previous()
+	}
+	for ; a.Version() != before; a = a.Previous() {
+		m := a.LastAmendment()
+		if m == nil {
+			return fmt.Errorf("epoch %d drops an amendment that the epoch before had", s.Epoch)
+		}
+		if m.From < EarliestEpoch(s.Epoch-1) {
+			return fmt.Errorf("amendment %d came too late to apply from epoch %d", m.Number, m.From)
+		}
+	}
+	return nil
+}
+
+// CheckChange returns an error if no amendment may replace a's terms with t. Both parties check this before they sign, and
+// so does the ledger. It asks more than [wire.Accord.Amend], which checks only what the evidence rests on.
+func CheckChange(a *wire.Accord, t wire.Terms) error {
+	next, err := a.WithTerms(t)
+	if err != nil {
+		return err
+	}
+	if t.Name != a.Name || t.Nonce != a.Nonce {
+		return errors.New("an amendment may not change the accord's name or nonce: start from the file that \"tapseal accord terms\" writes")
+	}
+	if !slices.Equal(a.Names(wire.Office), next.Names(wire.Office)) {
+		return errors.New("an amendment may replace the office's key or host, but not rename it")
+	}
+	if (t.OpeningKey == a.OpeningKey) != (t.CheckersDrawKey == a.CheckersDrawKey) {
+		return errors.New("opening_key and checkers_draw_key come from one secret, so change both or neither: they are key and draw in opening.pub")
+	}
+	if vaults := a.Displaced(t, wire.Vault); len(vaults) > 1 {
+		return fmt.Errorf("an amendment may retire, move or replace the key of only one vault, so that the others can reveal meanwhile: make one each for %s", ListNames(vaults))
+	}
+	if err := checkShortened(&a.Policy, &t.Policy); err != nil {
+		return err
+	}
+	for _, n := range t.Nodes {
+		if err := checkHistory(a, n); err != nil {
+			return err
+		}
+	}
+	for _, old := range a.Nodes {
+		_, kept := next.Node(old.Name)
+		taken := func(n wire.Node) bool { return n.Addr == old.Addr || n.Public == old.Public }
+		if !kept && old.Role == wire.Tap && slices.ContainsFunc(t.Nodes, taken) {
+			return fmt.Errorf("%s must record until it is retired, so no other node may take its addresses yet: to change its box, keep its name and replace its key", old.Name)
+		}
+	}
+	return nil
+}
+
+// checkShortened refuses to shorten a time below what the nodes' own timers allow, as a slip of "ms" for "m" would. Healthy
+// nodes would be reported as late, or would be too busy to take the amendment that mends it.
+func checkShortened(was, is *wire.Policy) error {
+	for _, d := range []struct {
+		name    string
+		was, is wire.Duration
+		least   time.Duration
+	}{
+		{"epoch", was.Epoch, is.Epoch, 200 * time.Millisecond},
+		{"deadline", was.Deadline, is.Deadline, wire.StandbyWithin},
+		{"overdue", was.Overdue, is.Overdue, time.Second},
+		{"silence", was.Silence, is.Silence, time.Second},
+		{"probe", was.Probe, is.Probe, 100 * time.Millisecond},
+	} {
+		if d.is.Duration < min(d.was.Duration, d.least) {
+			return fmt.Errorf("an amendment may not shorten %s to less than %v, which even healthy nodes could not keep to: check the unit of %v", d.name, d.least, d.is.Duration)
+		}
+	}
+	return nil
+}
+
+// checkHistory refuses an entry that would give a name another role, or put a key back in use. Statements are verified by
+// their signer's name, and a key may have been replaced because it was stolen.
+func checkHistory(a *wire.Accord, n wire.Node) error {
+	last, known := a.LastListed(n.Name)
+	if known && last.Role != n.Role {
+		return fmt.Errorf("%s has been a %s, and cannot become a %s: give the new node a new name", n.Name, last.Role, n.Role)
+	}
+	for terms := a; terms != nil && n.Key != last.Key; terms = terms.Previous() {
+		if holder, used := terms.NodeWithKey(n.Key); used {
+			return fmt.Errorf("the key given for %s has been used before, by %s: make a new one with \"tapseal keys new\"", n.Name, holder.Name)
+		}
+	}
+	return nil
+}
+
+// EarliestEpoch returns the first epoch from which an amendment may apply, given the last sealed epoch. It is never the open
+// one, so that nothing can be declared after it was done.
+func EarliestEpoch(sealed uint64) uint64 { return sealed + 2 }
+
+// HasDeclared reports whether a name stands for a profile under a's terms or any earlier ones.
+//
+// It is what a checker asks of an answer, because an answer can outlast the terms under which it began. That gives the
+// operator no choice of profile: the tap names one when it admits the request, and records no answer from another.
+func HasDeclared(a *wire.Accord, name string, profile wire.Hash) bool {
+	for a != nil && !a.Declares(name, profile) {
+		a = a.Previous()
+	}
+	return a != nil
+}
+
+// LeastLength returns how long an epoch must last, if its seal names these terms and closes so many lanes.
+func LeastLength(a *wire.Accord, epoch uint64, closes int) time.Duration {
+	usual := a.At(epoch).Policy.Epoch.Duration
+	if closes < wire.CrowdedLanes {
+		return usual
+	}
+	// A retired vault stays for some epochs, which give the answers that it holds time to end.
+	for _, r := range a.Retirements() {
+		if r.Role == wire.Vault && r.From <= epoch && epoch <= r.LastHeld {
+			return usual
+		}
+	}
+	return min(usual, wire.ShortestEpoch)
+}
+
+// Premature reports whether the seal ends its epoch before its [LeastLength].
+func Premature(s *wire.Seal, a *wire.Accord) bool {
+	for a.Version() != s.Version && a.Previous() != nil {
+		a = a.Previous()
+	}
+	return s.Length < LeastLength(a, s.Epoch, s.Closes())
+}
+
+// CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
+// terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
+// are also a's.
+func CheckSuccessor(a *wire.Accord, successor *wire.Accord, l *wire.Loss) error {
+	if l.Predecessor != a.ID() {
+		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.ID())
+	}
+	terms := successor.Terms
+	terms.Nonce = a.Nonce
+	if !bytes.Equal(canon.Encode(terms.Code), canon.Encode(a.Terms.Code)) {
+		return errors.New("the successor's terms are not those of this accord: one of the two copies may lack an amendment")
+	}
+	if successor.Nonce == a.Nonce || successor.ID() == a.ID() {
+		return errors.New("the successor needs a new nonce")
+	}
+	return nil
+}
+
+// ListNames formats node names for a sentence, without duplicates, as in "a, b and c" or "a, b, c and 5
+// others".
+func ListNames(names []string) string {
+	const shown = 3
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	switch n := len(names); {
+	case n == 1:
+		return names[0]
+	case n <= shown+1:
+		return strings.Join(names[:n-1], ", ") + " and " + names[n-1]
+	default:
+		return fmt.Sprintf("%s and %d others", strings.Join(names[:shown], ", "), n-shown)
+	}
+}

@@ -1,0 +1,276 @@
+package evidence
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file has the facts that replicas sign when something goes wrong, and [Findings], by which each reader works out
+// what they amount to. The replicas do not agree on these facts, and one replica's word shows nothing.
+
+// A Measurement is what one replica saw of a topic by its own clocks: when it began, and for how long the next move was
+// the subject's. The replica signs a fuller version while the wait goes on. A measurement of a topic that
+// needs an [Exhibit] only says when the replica first held that exhibit.
+type Measurement struct {
+	Topic
+	Epoch  uint64    // the topic's own epoch, or for a lane, the epoch that was open when the replica first signed
+	Time   time.Time // by the replica's wall clock; no verdict depends on it
+	Length time.Duration
+	Count  uint64
+	wire.Signed
+}
+
+func (*Measurement) Kind() string  { return "measurement" }
+func (m *Measurement) Key() string { return "measurement/" + m.Topic.String() }
+
+func (m *Measurement) Body(c *canon.Coder) {
+	m.Topic.code(c)
+	c.U64(&m.Epoch)
+	codeTime(c, &m.Time)
+	wire.CodeDuration(c, &m.Length)
+	c.U64(&m.Count)
+}
+
+func (m *Measurement) Verify(a *wire.Accord) error {
+	if causes[m.Cause].basis == fromEpoch || strings.Contains(m.Subject, "/") || m.Epoch == 0 || !m.Cause.isAboutLane() && m.Epoch != m.Number {
+		return fmt.Errorf("%s cannot be measured in epoch %d", m.Topic, m.Epoch)
+	}
+	if m.Cause.isAboutLane() { // The signer chose the epoch. Were it to choose the key too, an amendment could make m invalid.
+		return a.CheckSigned(m, wire.AnyEpoch, wire.Replica)
+	}
+	return a.CheckSigned(m, m.Epoch, wire.Replica)
+}
+
+// figures has an order for each figure of a measurement. The first is the longest, the largest, or the earliest.
+var figures = [...]func(x, y Measurement) int{
+	func(x, y Measurement) int { return cmp.Compare(y.Length, x.Length) },
+	func(x, y Measurement) int { return cmp.Compare(y.Count, x.Count) },
+	func(x, y Measurement) int { return cmp.Compare(x.Epoch, y.Epoch) },
+	func(x, y Measurement) int { return x.Time.Compare(y.Time) },
+}
+
+// compareMeasurements is a total order: by signer, and then by each figure in turn.
+func compareMeasurements(x, y Measurement) int {
+	order := strings.Compare(x.Signer, y.Signer)
+	for _, figure := range figures {
+		order = cmp.Or(order, figure(x, y))
+	}
+	return cmp.Or(order, bytes.Compare(x.Signature[:], y.Signature[:]))
+}
+
+// firstOfEach returns each signer's first measurement by one figure, ordered by that figure.
+func firstOfEach(all []Measurement, figure func(x, y Measurement) int) (first []Measurement) {
+	for _, m := range slices.SortedFunc(slices.Values(all), func(x, y Measurement) int { return cmp.Or(figure(x, y), compareMeasurements(x, y)) }) {
+		if !slices.ContainsFunc(first, func(f Measurement) bool { return f.Signer == m.Signer }) {
+			first = append(first, m)
+		}
+	}
+	return first
+}
+
+// An Incident is what the replicas have measured of one topic. They keep it and pass it on as one fact, which has the key of
+// its measurements, and no signature but theirs.
+//
+// It has each signer's first measurement by each figure, so that nobody can take back one figure by raising another. An honest
+// replica's latest measurement is its first by all four.
+type Incident struct {
+	Measurement
+	Others []Measurement
+}
+
+func (*Incident) Kind() string { return "incident" }
+
+func (in *Incident) Body(c *canon.Coder) {
+	canon.List(c, &in.Others, wire.CodeSigned)
+	in.Measurement.Body(c)
+}
+
+func (in *Incident) Verify(a *wire.Accord) error {
+	if len(in.Others) >= len(figures)*len(a.Names(wire.Replica)) {
+		return fmt.Errorf("%s has too many measurements", in.Topic)
+	}
+	for _, m := range in.Measurements() {
+		if m.Topic != in.Topic {
+			return fmt.Errorf("%s has a measurement of %s", in.Topic, m.Topic)
+		}
+		if err := m.Verify(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IncidentOf returns a fact that is an incident or a measurement as an incident, and nil for any other.
+func IncidentOf(f wire.Fact) *Incident {
+	if m, ok := f.(*Measurement); ok {
+		return &Incident{Measurement: *m}
+	}
+	in, _ := f.(*Incident)
+	return in
+}
+
+// Measurements returns all of the incident's. A nil incident has none.
+func (in *Incident) Measurements() []Measurement {
+	if in == nil {
+		return nil
+	}
+	return append([]Measurement{in.Measurement}, in.Others...)
+}
+
+// Corroborated reports whether two replicas have measured the topic, of which at least one is honest.
+func (in *Incident) Corroborated() bool {
+	return in != nil && slices.ContainsFunc(in.Others, func(m Measurement) bool { return m.Signer != in.Signer })
+}
+
+// With returns the union of in, which may be nil, and another incident of the same topic. That is in itself if the other
+// adds nothing. The order of the unions makes no difference.
+func (in *Incident) With(other *Incident) *Incident {
+	var kept []Measurement
+	for _, figure := range figures {
+		kept = append(kept, firstOfEach(append(in.Measurements(), other.Measurements()...), figure)...)
+	}
+	same := func(x, y Measurement) bool { return compareMeasurements(x, y) == 0 }
+	slices.SortFunc(kept, compareMeasurements)
+	kept = slices.CompactFunc(kept, same)
+	if slices.EqualFunc(kept, in.Measurements(), same) {
+		return in
+	}
+	return &Incident{kept[0], kept[1:]}
+}
+
+// An Exhibit is proof of misbehaviour, made of other nodes' signed statements. The topic's cause says which fields are
+// set. The replica that put it together signs it, but nothing rests on that signature.
+type Exhibit struct {
+	Topic
+	Probes       []Probe
+	NonInclusion *NonInclusionProof
+	Fork         *wire.Fork
+	wire.Signed
+}
+
+func (*Exhibit) Kind() string  { return "exhibit" }
+func (e *Exhibit) Key() string { return "exhibit/" + e.Topic.String() }
+
+func (e *Exhibit) Body(c *canon.Coder) {
+	e.Topic.code(c)
+	switch e.Cause {
+	case Bypassed, BypassUnproven:
+		canon.List(c, &e.Probes, wire.CodeSigned)
+	case ReceiptMissing, ReceiptUnproven:
+		canon.Optional(c, &e.NonInclusion, (*NonInclusionProof).code)
+	case LaneForked:
+		canon.Optional(c, &e.Fork, (*wire.Fork).Code)
+	}
+}
+
+// Verify checks that the statements prove what the topic says.
+func (e *Exhibit) Verify(a *wire.Accord) error {
+	if err := e.checkProof(a); err != nil {
+		return fmt.Errorf("%s: %w", e.Topic, err)
+	}
+	return a.CheckSigned(e, wire.AnyEpoch, wire.Replica)
+}
+
+func (e *Exhibit) checkProof(a *wire.Accord) error {
+	lane := wire.LaneID{Tap: e.Subject, Number: e.Number}
+	switch e.Cause {
+	case Bypassed:
+		return checkBypass(a, lane, e.Probes, ProbeBypass)
+	case BypassUnproven:
+		return checkBypass(a, lane, e.Probes, ProbeUnproven)
+	case ReceiptMissing, ReceiptUnproven:
+		if e.NonInclusion == nil || e.NonInclusion.Release.Lane != lane {
+			return errors.New("a missing receipt needs a release from its lane")
+		}
+		if err := e.NonInclusion.Verify(a); err != nil {
+			return err
+		}
+		if proved := e.NonInclusion.Cause(a); proved != e.Cause {
+			return fmt.Errorf("the evidence is for a finding of %s", proved)
+		}
+		return nil
+	case LaneForked:
+		if e.Fork == nil || e.Fork.Short.Lane != lane {
+			return errors.New("a fork needs two heads of its lane")
+		}
+		return e.Fork.Verify(a)
+	}
+	return errors.New("no exhibit can prove that")
+}
+
+// Incidents is a set of verified incidents and exhibits. Nothing ever leaves it. The zero value is empty, and a
+// value is never changed, so copies can be shared.
+type Incidents struct{ byKey map[string]wire.Fact }
+
+// With returns the union of the set and some more verified facts, of which it takes only measurements, incidents and exhibits.
+func (in Incidents) With(facts ...wire.Fact) Incidents {
+	if len(facts) == 0 {
+		return in
+	}
+	union := Incidents{make(map[string]wire.Fact, len(in.byKey)+len(facts))}
+	maps.Copy(union.byKey, in.byKey)
+	for _, f := range facts {
+		held := union.byKey[f.Key()]
+		if more := IncidentOf(f); more != nil {
+			union.byKey[f.Key()] = IncidentOf(held).With(more)
+		} else if _, isExhibit := f.(*Exhibit); isExhibit && held == nil {
+			union.byKey[f.Key()] = f
+		}
+	}
+	return union
+}
+
+// Get returns the incident or the exhibit that has a key, or nil. It is the same value in any union that adds nothing to it.
+func (in Incidents) Get(key string) wire.Fact { return in.byKey[key] }
+
+// Findings returns every finding that the incidents and the epochs give, oldest first. The epochs may be any
+// that the reader has verified, and each brings its own [Summary.Findings].
+//
+// A topic becomes a finding once two replicas have measured it, and it has an exhibit if it needs one. Each of the finding's
+// figures is the second highest that a replica has given, and its date the second earliest. So one liar can neither make a
+// finding, nor charge anybody more than an honest replica did, nor less than two did. More facts never remove a finding,
+// but they can raise its figures and make its date earlier.
+func Findings(in Incidents, epochs []*Summary) (found []*Finding) {
+	for _, f := range in.byKey {
+		incident := IncidentOf(f)
+		if !incident.Corroborated() {
+			continue
+		}
+		exhibit, _ := in.byKey[(&Exhibit{Topic: incident.Topic}).Key()].(*Exhibit)
+		if exhibit != nil || causes[incident.Cause].basis != fromExhibit {
+			found = append(found, combine(incident.Measurements(), exhibit))
+		}
+	}
+	for _, e := range epochs {
+		found = append(found, e.Findings...)
+	}
+	slices.SortFunc(found, func(x, y *Finding) int {
+		return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Number(), y.Number()), strings.Compare(x.Key(), y.Key()))
+	})
+	return slices.CompactFunc(found, func(x, y *Finding) bool { return x.Topic() == y.Topic() })
+}
+
+// combine returns the finding that two or more replicas' measurements of one topic give.
+func combine(own []Measurement, exhibit *Exhibit) *Finding {
+	var second [len(figures)]Measurement
+	for i, figure := range figures {
+		second[i] = firstOfEach(own, figure)[1]
+	}
+	f := &Finding{
+		Cause: own[0].Cause, Subject: own[0].Subject, Measurements: own, Exhibit: exhibit,
+		Length: second[0].Length, Count: second[1].Count, Epoch: second[2].Epoch, Time: second[3].Time,
+	}
+	if f.Cause.isAboutLane() {
+		f.Lane = own[0].Number
+	}
+	return f
+}

@@ -1,0 +1,46 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// VerifyReleaseIn is like Verify, but refuses a tap's key that an amendment had retired by the given epoch.
+// Otherwise whoever stole such a key could go on signing releases that are in no lane, and each would be
+// taken as proof that the operator concealed traffic.
+func VerifyReleaseIn(r *wire.Release, a *wire.Accord, epoch uint64) error {
+	if err := a.CheckSigned(r, epoch, wire.Tap); err != nil {
+		return fmt.Errorf("%w, with a key that is in force in epoch %d", err, epoch)
+	}
+	return r.Verify(a)
+}
+
+// ParseReceipt decodes a receipt, which it does not verify.
+func ParseReceipt(text string) (*wire.Receipt, error) {
+	if strings.HasPrefix(text, "ts1.") {
+		return nil, fmt.Errorf("%w: a receipt of format version 1, which only a release of that version can check", canon.ErrMalformed)
+	}
+	rest, ok := strings.CutPrefix(text, wire.ReceiptPrefix)
+	data, err := wire.ReceiptEncoding.DecodeString(rest)
+	if !ok || err != nil || wire.ReceiptEncoding.EncodedLen(len(data)) != len(rest) {
+		return nil, fmt.Errorf("%w: not a receipt", canon.ErrMalformed)
+	}
+	r := new(wire.Receipt)
+	return r, canon.Decode(data, r.Code)
+}
+
+// CheckReceipt checks that the released frame includes an exchange with the given text hash. A client
+// computes that hash from its request and the answer, with TextHash in package link.
+func CheckReceipt(r *wire.Receipt, text wire.Hash) error {
+	if r.Leaf >= r.Release.Pieces {
+		return errors.New("the receipt is for no piece of its frame")
+	}
+	if err := wire.CheckPath(wire.Digest(text, r.Metadata), uint64(r.Leaf), uint64(r.Release.Pieces)+1, r.Path, r.Release.Root); err != nil {
+		return fmt.Errorf("the receipt is not for this request and response: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,373 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// Verdicts counts challenges by how they ended. Missed counts those whose outcome is [RevealMissed].
+type Verdicts struct {
+	Challenges, Match, Mismatch, Missed uint32
+}
+
+// Pending returns how many challenges have no verdict yet.
+func (v Verdicts) Pending() uint32 { return v.Challenges - v.Match - v.Mismatch - v.Missed }
+
+// count adds one challenge.
+func (v *Verdicts) count(o Outcome) {
+	v.Challenges++
+	switch o {
+	case Match:
+		v.Match++
+	case Mismatch:
+		v.Mismatch++
+	case RevealMissed:
+		v.Missed++
+	}
+}
+
+func (v *Verdicts) code(c *canon.Coder) {
+	c.U32(&v.Challenges)
+	c.U32(&v.Match)
+	c.U32(&v.Mismatch)
+	c.U32(&v.Missed)
+	c.Require(uint64(v.Match)+uint64(v.Mismatch)+uint64(v.Missed) <= uint64(v.Challenges), "more verdicts than challenges")
+}
+
+// Participation counts one checker's votes in an epoch.
+type Participation struct {
+	Checker  string
+	Votes    uint32
+	Dissents uint32 // votes that differ from the verdict
+}
+
+// Unfinished counts the answers that had output but no record when an epoch was sealed. Their bytes are in the draw, but
+// no sample by request can fall on them.
+type Unfinished struct {
+	Unended uint64 // in lanes that the epoch closed; these will never have a record
+	Open    uint64 // in the other lanes, whichever epoch they began in
+}
+
+// UnfinishedAt returns the answers that had begun at the cut, and had not ended.
+func UnfinishedAt(s *wire.Seal) (u Unfinished) {
+	for i := range s.Cut {
+		e := &s.Cut[i]
+		n := Growth(e.Head.Counters.Exchanges, e.Head.Counters.Begun)
+		if e.Closed {
+			u.Unended += n
+		} else {
+			u.Open += n
+		}
+	}
+	return u
+}
+
+// Service says what clients got in an epoch, and what idle work earned, from the taps' [wire.Counters].
+type Service struct {
+	Delivered uint64               // bytes of output, without padding
+	Refused   [wire.Parties]uint64 // requests that got no output, by who ended them
+	CutShort  [wire.Parties]uint64 // answers that were not complete, likewise
+
+	OverAge    uint64               // how many of the refused and the cut short ran until Policy.MaxAge
+	TurnedAway [wire.Parties]uint64 // requests that the taps refused themselves
+	Unserved   time.Duration        // for how long that was the operator's doing, added up over the links
+
+	IdleCredit uint64 // the rest of the epoch's credit is that of answers
+
+	Choices     wire.Choices // zero unless the accord sets a [wire.Schedule]
+	MostOwnBits uint64       // the highest [wire.Choices.OwnBits] of any one link
+}
+
+// ServiceOf returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
+func ServiceOf(s *wire.Seal, prev *wire.Seal) (v Service) {
+	for i := range s.Cut {
+		from, to := new(wire.Counters), &s.Cut[i].Head.Counters
+		if prev != nil && prev.Entry(s.Cut[i].Head.Lane) != nil {
+			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
+		}
+		v.Delivered += Growth(from.Delivered, to.Delivered)
+		v.IdleCredit += min(Growth(from.IdleCredit, to.IdleCredit), s.Cut[i].Added().Credit)
+		addGrowth(&v.Choices, from.Choices, to.Choices)
+		if s.Cut[i].Closed && to.Choices != (wire.Choices{}) { // the operator can choose the tick at which a tap loses its power
+			addGrowth(&v.Choices, wire.Choices{}, wire.Choices{Errors: 1})
+		}
+		v.OverAge += Growth(from.OverAge, to.OverAge)
+		v.Unserved = SaturatingAdd(v.Unserved, max(0, to.Unserved-from.Unserved))
+		for by := range wire.Parties {
+			v.TurnedAway[by] += Growth(from.TurnedAway[by], to.TurnedAway[by])
+			v.Refused[by] += Growth(from.Refused[by], to.Refused[by])
+			v.CutShort[by] += Growth(from.CutShort[by], to.CutShort[by])
+		}
+	}
+	for _, bits := range OwnBits(s, prev) {
+		v.MostOwnBits = max(v.MostOwnBits, bits)
+	}
+	return v
+}
+
+// A Summary is a published epoch's root, with one replica's count of its verdicts.
+//
+// The cosignatures prove the root. Everything else is only as trustworthy as the replica that signed
+// the summary. Before acting on the counts, fetch the epoch's bundle and recount them from the signed
+// votes with [Bundle.Count].
+//
+// The ledger keeps the summary of each archived epoch for ever. For a newer epoch, a replica signs one
+// on request.
+type Summary struct {
+	Epoch        uint64
+	Root         wire.Hash
+	Previous     wire.Hash
+	Earlier      wire.CompactRange // the seal's, which leads from Root to what was cosigned
+	Cosignatures []wire.Cosignature
+	Time         time.Time // of the seal: the median of the replicas' wall clocks; no verdict depends on it
+	Length       time.Duration
+	Totals       wire.Totals
+	Unfinished   Unfinished
+	Service      Service // a reader knows it only once the epoch is drawn
+
+	Drawn         bool
+	Reveals       uint32 // challenges that have been revealed or have missed their deadline
+	ByRequest     Verdicts
+	ByByte        Verdicts
+	ByCredit      Verdicts
+	Participation []Participation // in the accord's order of checkers
+
+	Bundle wire.Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
+	wire.Signed
+
+	// Findings is neither encoded nor signed. A reader sets it to those that the epoch's own evidence gives.
+	Findings []*Finding
+
+	// Unverified is neither encoded nor signed. A reader sets it if it could not get the epoch's seal. Time, Length and
+	// Totals are then one replica's word, which may be shown, but must not decide what a period includes.
+	Unverified bool
+
+	// Elapsed and Skew are neither encoded nor signed, and are zero unless a reader has set them with [standing.TimeEpochs].
+	// Elapsed is the real time since the seal before, outages included. Skew is what must be added to Time to get the
+	// seal's date by the reader's clock. It is set only where lateness matters: for the last epoch, and for any not closed.
+	Elapsed, Skew time.Duration
+}
+
+func (*Summary) Kind() string  { return "summary" }
+func (s *Summary) Key() string { return fmt.Sprintf("archive/%010d", s.Epoch) }
+
+func (s *Summary) Body(c *canon.Coder) {
+	c.U64(&s.Epoch)
+	s.Root.Code(c)
+	s.Previous.Code(c)
+	s.Earlier.Code(c)
+	// Summaries are kept for ever, so a cosignature's body is left out. It follows from the fields above.
+	canon.List(c, &s.Cosignatures, func(co *wire.Cosignature, c *canon.Coder) {
+		c.Name(&co.Signer)
+		c.Fixed(co.Signature[:])
+		if c.Reading() {
+			co.Epoch, co.LogRoot = s.Epoch, s.LogRoot()
+		}
+	})
+	codeTime(c, &s.Time)
+	wire.CodeDuration(c, &s.Length)
+	s.Totals.Code(c)
+	codeCount(c, &s.Unfinished.Unended)
+	codeCount(c, &s.Unfinished.Open)
+	codeCount(c, &s.Service.Delivered)
+	for _, counts := range [...]*[wire.Parties]uint64{&s.Service.Refused, &s.Service.CutShort} {
+		for i := range counts {
+			codeCount(c, &counts[i])
+		}
+	}
+	codeCount(c, &s.Service.OverAge)
+	for i := range s.Service.TurnedAway {
+		codeCount(c, &s.Service.TurnedAway[i])
+	}
+	wire.CodeDuration(c, &s.Service.Unserved)
+	if s.Totals.Credit > 0 {
+		codeCount(c, &s.Service.IdleCredit)
+	}
+	s.Service.Choices.Code(c)
+	if s.Service.Choices != (wire.Choices{}) {
+		c.U64(&s.Service.MostOwnBits)
+	}
+	c.Bool(&s.Drawn)
+	c.U32(&s.Reveals)
+	s.ByRequest.code(c)
+	s.ByByte.code(c)
+	s.ByCredit.code(c)
+	canon.List(c, &s.Participation, func(t *Participation, c *canon.Coder) {
+		c.Name(&t.Checker)
+		c.U32(&t.Votes)
+		c.U32(&t.Dissents)
+	})
+	s.Bundle.Code(c)
+}
+
+// codeCount encodes or decodes a number that is usually small: a byte that gives its length, and then its big-endian bytes
+// with no leading zeros. A summary has many of these, and is kept for ever.
+func codeCount(c *canon.Coder, n *uint64) {
+	var digits [8]byte
+	binary.BigEndian.PutUint64(digits[:], *n)
+	length := uint8((bits.Len64(*n) + 7) / 8)
+	c.U8(&length)
+	c.Require(length <= 8, "a count is too long")
+	start := 8 - min(length, 8)
+	c.Fixed(digits[start:])
+	c.Require(length == 0 || digits[start] != 0, "a count has a leading zero")
+	if c.Reading() {
+		clear(digits[:start])
+		*n = binary.BigEndian.Uint64(digits[:])
+	}
+}
+
+// codeTime encodes or decodes a time as a signed number of milliseconds since 1970.
+func codeTime(c *canon.Coder, t *time.Time) {
+	ms := t.UnixMilli()
+	canon.I64(c, &ms)
+	if c.Reading() {
+		*t = time.UnixMilli(ms).UTC()
+	}
+}
+
+// SummaryOf returns the unsigned summary of a published epoch that has not been drawn.
+func SummaryOf(p *wire.Published) *Summary {
+	return &Summary{
+		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
+		Time: time.UnixMilli(int64(p.Seal.UnixMilli)).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+		Unfinished: UnfinishedAt(&p.Seal),
+	}
+}
+
+// Count returns an unsigned summary of the bundle's epoch, with the verdicts
+// counted from the checkers' votes, and its findings. The bundle must have been verified.
+func (b *Bundle) Count(a *wire.Accord) *Summary {
+	s := SummaryOf(&b.Published)
+	var prev *wire.Seal
+	if b.Previous != nil {
+		prev = &b.Previous.Seal
+	}
+	s.Drawn, s.Service, s.Findings = true, ServiceOf(&b.Published.Seal, prev), b.Findings(a)
+	for _, name := range a.At(s.Epoch).Names(wire.Checker) {
+		s.Participation = append(s.Participation, Participation{Checker: name})
+	}
+	bases := b.Published.Seal.Bases(a)
+	for i := range b.Challenges {
+		ch := &b.Challenges[i]
+		verdict := ch.Verdict()
+		s.By(bases[i]).count(verdict.Outcome())
+		if ch.Reveal != nil {
+			s.Reveals++
+		}
+		for _, vote := range ch.Votes {
+			at := slices.IndexFunc(s.Participation, func(t Participation) bool { return t.Checker == vote.Signer })
+			if at < 0 {
+				continue
+			}
+			s.Participation[at].Votes++
+			if verdict != Undecided && vote.Reason != verdict {
+				s.Participation[at].Dissents++
+			}
+		}
+	}
+	return s
+}
+
+// By returns the verdicts of the challenges that were drawn on one basis.
+func (s *Summary) By(b wire.Basis) *Verdicts {
+	return [...]*Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit}[b]
+}
+
+// Verdicts adds up the challenges that were drawn on every basis.
+func (s *Summary) Verdicts() (sum Verdicts) {
+	for _, v := range []Verdicts{s.ByRequest, s.ByByte, s.ByCredit} {
+		sum = Verdicts{sum.Challenges + v.Challenges, sum.Match + v.Match, sum.Mismatch + v.Mismatch, sum.Missed + v.Missed}
+	}
+	return sum
+}
+
+// Failures returns how many of the epoch's verdicts are mismatches or missed reveals.
+func (s *Summary) Failures() uint32 { return s.Verdicts().Mismatch + s.Verdicts().Missed }
+
+// Facts returns the number of the epoch's facts: its draw, reveals and votes. For any one epoch, the true number never falls.
+func (s *Summary) Facts() uint64 {
+	if !s.Drawn {
+		return 0
+	}
+	facts := 1 + uint64(s.Reveals)
+	for _, p := range s.Participation {
+		facts += uint64(p.Votes)
+	}
+	return facts
+}
+
+// Closed reports whether every challenge has a verdict.
+func (s *Summary) Closed() bool { return s.Drawn && s.Verdicts().Pending() == 0 }
+
+// Archived reports whether the epoch's bundle is final, and has replaced its draw, reveals and votes in
+// the ledger.
+func (s *Summary) Archived() bool { return s.Bundle != wire.Hash{} }
+
+// State returns "sealed", "drawn" or "closed".
+func (s *Summary) State() string {
+	switch {
+	case s.Closed():
+		return "closed"
+	case s.Drawn:
+		return "drawn"
+	}
+	return "sealed"
+}
+
+// Verify checks the cosignatures and the replica's signature. It cannot check the counts.
+func (s *Summary) Verify(a *wire.Accord) error {
+	if err := s.Earlier.CheckPrecedes(s.Epoch); err != nil {
+		return err
+	}
+	if err := a.CheckCosigned(s.Epoch, s.LogRoot(), s.Cosignatures); err != nil {
+		return err
+	}
+	return a.CheckSigned(s, s.Epoch, wire.Replica)
+}
+
+// LogRoot returns the same hash as [wire.Seal.LogRoot].
+func (s *Summary) LogRoot() wire.Hash { return s.Earlier.LogRoot(s.Root) }
+
+// Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
+// less likely to be drawn than the parties agreed.
+func (s *Summary) Diluted(a *wire.Accord) bool {
+	p := a.At(s.Epoch).Policy
+	return p.DeclaresVolume() && p.ForVolume(s.Totals) > p.ForLength(p.MaxSamples, s.Length)
+}
+
+// addGrowth adds what a lane counted between two of its heads. It saturates, so that an overflow cannot lower a bound.
+func addGrowth(n *wire.Choices, from, to wire.Choices) {
+	before, after := from.Counts(), to.Counts()
+	for i, sum := range n.Counts() {
+		*sum += min(Growth(*before[i], *after[i]), math.MaxUint64-*sum)
+	}
+}
+
+// SaturatingAdd adds two durations that are not negative, and returns the largest duration if the sum
+// overflows.
+func SaturatingAdd(a, b time.Duration) time.Duration { return a + min(b, math.MaxInt64-a) }
+
+// Growth returns to - from, or 0 if that would be negative, which it never is for an honest tap's counters.
+func Growth(from, to uint64) uint64 { return to - min(from, to) }
+
+// OwnBits returns, for each link, how much [wire.Choices.OwnBits] grew between prev, the seal before s, and s. For the
+// first epoch, pass nil.
+func OwnBits(s *wire.Seal, prev *wire.Seal) map[string]uint64 {
+	bits := map[string]uint64{}
+	for i := range s.Cut {
+		head, from := &s.Cut[i].Head, uint64(0)
+		if prev != nil && prev.Entry(head.Lane) != nil {
+			from = prev.Entry(head.Lane).Head.Counters.Choices.OwnBits
+		}
+		bits[head.Lane.Tap] += Growth(from, head.Counters.Choices.OwnBits)
+	}
+	return bits
+}

@@ -1,0 +1,195 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
+// operator hands a tap an opening, which is the sampled exchange's text and metadata, and the tap posts it encrypted
+// to the checkers. A [wire.Reveal] records that, or that the operator was too late. Each checker then runs the model
+// again and casts a [Vote], and two equal votes are the [Verdict].
+
+// An Outcome is how a challenge ends.
+type Outcome uint8
+
+const (
+	Pending Outcome = iota
+	Match
+	Mismatch
+	RevealMissed
+)
+
+func (o Outcome) String() string {
+	return [...]string{"pending", "match", "mismatch", "reveal-missed"}[o]
+}
+
+// A Reason is what a checker found when it judged a challenge. It is a code and not free text, so that
+// a vote cannot leak users' text.
+type Reason uint8
+
+const (
+	Undecided          Reason = iota // there is no verdict yet; never the reason of a vote
+	Replayed                         // the replay gave the committed text and metadata
+	TextDiffers                      // the replay gave different text, or another ending or token counts
+	MetadataDiffers                  // the text is the same, but the engine's state differs
+	UndeclaredModel                  // the answer names a profile that the accord has not yet declared for the requested model
+	ImpossibleMetadata               // no run of the model could have had the committed metadata, or answered the request at all
+	DeadlinePassed                   // the operator posted no opening in time
+	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does
+	WorkDiffers                      // the drawn unit of idle work has another result than the committed one
+)
+
+var reasons = [...]struct {
+	name    string
+	outcome Outcome
+}{
+	Undecided:          {"", Pending},
+	Replayed:           {"replayed", Match},
+	TextDiffers:        {"text-differs", Mismatch},
+	MetadataDiffers:    {"state-differs", Mismatch},
+	UndeclaredModel:    {"undeclared-model", Mismatch},
+	ImpossibleMetadata: {"impossible-metadata", Mismatch},
+	DeadlinePassed:     {"deadline-passed", RevealMissed},
+	BadOpening:         {"bad-opening", RevealMissed},
+	WorkDiffers:        {"work-differs", Mismatch},
+}
+
+func (r Reason) String() string { return reasons[r].name }
+
+// Outcome returns the outcome that follows from r.
+func (r Reason) Outcome() Outcome { return reasons[r].outcome }
+
+// A Vote is one checker's judgement of one challenge. The ledger takes only one from each checker.
+type Vote struct {
+	Epoch  uint64
+	Index  uint32
+	Blob   wire.Hash // the same as the reveal's, to show which opening was judged
+	Reason Reason
+	Model  uint16 // which model the exchange asked for, as [ModelNumber] gives it, or 0; it never affects a verdict
+	Tags   Tags   // show that the checker really replayed; see [LazyVoters]
+	wire.Signed
+}
+
+func (*Vote) Kind() string                  { return "vote" }
+func (v *Vote) Verify(a *wire.Accord) error { return a.CheckSigned(v, v.Epoch, wire.Checker) }
+
+func (v *Vote) Key() string {
+	return fmt.Sprintf("%svote/%08d/%s", wire.EpochPrefix(v.Epoch), v.Index, v.Signer)
+}
+
+func (v *Vote) Body(c *canon.Coder) {
+	c.U64(&v.Epoch)
+	c.U32(&v.Index)
+	v.Blob.Code(c)
+	reason := uint8(v.Reason)
+	if v.Model != 0 {
+		reason |= namesModel
+	}
+	c.U8(&reason)
+	if c.Reading() {
+		v.Reason, v.Model = Reason(reason&^namesModel), 0
+		c.Require(v.Reason <= WorkDiffers, "unknown code")
+	}
+	c.Require(v.Reason != Undecided, "a vote needs a reason")
+	if reason&namesModel != 0 {
+		c.U16(&v.Model)
+		c.Require(v.Model != 0, "models are numbered from 1")
+	}
+	v.Tags.code(c)
+}
+
+// namesModel is set in the byte of a vote's reason if a model's number follows.
+const namesModel = 0x80
+
+// ModelNumber returns the position of the named model in these terms, from 1, or 0 if they do not declare it. A vote
+// has this number and not the name, so that it cannot repeat anything that a client wrote.
+func ModelNumber(a *wire.Accord, name string) uint16 {
+	number := slices.IndexFunc(a.Models, func(m wire.Model) bool { return m.Name == name }) + 1
+	if number > math.MaxUint16 {
+		return 0
+	}
+	return uint16(number)
+}
+
+// Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
+// The votes must all be on one challenge. There are three checkers and each votes once, so a further
+// vote can never change a verdict.
+func Verdict(votes []Vote) Reason {
+	for i, v := range votes {
+		for _, w := range votes[:i] {
+			if v.Reason == w.Reason && v.Signer != w.Signer {
+				return v.Reason
+			}
+		}
+	}
+	return Undecided
+}
+
+// A Challenge is what is known so far about one sample.
+type Challenge struct {
+	Proof  wire.Proof
+	Reveal *wire.Reveal // nil until the operator answers or the deadline passes
+	Votes  []Vote       // in the order of their signers' names
+}
+
+func (ch *Challenge) code(c *canon.Coder) {
+	ch.Proof.Code(c)
+	canon.Optional(c, &ch.Reveal, wire.CodeSigned)
+	canon.List(c, &ch.Votes, wire.CodeSigned)
+}
+
+// Verdict returns the challenge's verdict, or Undecided.
+func (ch *Challenge) Verdict() Reason { return Verdict(ch.Votes) }
+
+// Model returns the name of the declared model that the sampled exchange asked for, if two checkers agree on one, and
+// otherwise "". The challenge must have been verified.
+func (ch *Challenge) Model(a *wire.Accord) string {
+	for i, v := range ch.Votes {
+		models := a.At(v.Epoch).Models
+		seconded := slices.ContainsFunc(ch.Votes[:i], func(w Vote) bool { return w.Model == v.Model })
+		if seconded && v.Model != 0 && int(v.Model) <= len(models) {
+			return models[v.Model-1].Name
+		}
+	}
+	return ""
+}
+
+// Idle reports whether the sample fell in idle work, and not in an answer.
+func (ch *Challenge) Idle() bool { return ch.Proof.Record.Finish == wire.Worked }
+
+// Verify checks that the proof, the reveal and the votes are all valid, and all about the sample.
+func (ch *Challenge) Verify(a *wire.Accord, s *wire.Seal, sample wire.Sample) error {
+	if err := ch.Proof.Check(s, sample); err != nil {
+		return err
+	}
+	if ch.Reveal == nil {
+		if len(ch.Votes) > 0 {
+			return errors.New("it has votes but no reveal")
+		}
+		return nil
+	}
+	if ch.Reveal.Epoch != sample.Epoch || ch.Reveal.Index != sample.Index {
+		return errors.New("the reveal is for another challenge")
+	}
+	if err := ch.Reveal.Verify(a); err != nil {
+		return err
+	}
+	for i, v := range ch.Votes {
+		if v.Epoch != sample.Epoch || v.Index != sample.Index || v.Blob != ch.Reveal.Blob {
+			return fmt.Errorf("the vote of %s is for another challenge or reveal", v.Signer)
+		}
+		if i > 0 && ch.Votes[i-1].Signer >= v.Signer {
+			return errors.New("its votes are repeated or out of order")
+		}
+		if err := v.Verify(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}

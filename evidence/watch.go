@@ -1,0 +1,131 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// This file defines the two statements from which coverage.go works out whether the links were recorded:
+// a replica's [Watch] and a checker's [ProbeReport].
+
+// A Watch is one replica's signed statement about an unbroken stretch of time. It says that ledger time
+// kept advancing, and that signed records kept arriving from every tap except those in Silent. All
+// replicas agree on ledger time, but it stands still while they cannot write. So a watch pairs ledger
+// time with the replica's own clocks, from which a reader can work out real time (timeline.go).
+//
+// A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent or Heard
+// changes, at each seal, and after any interruption. Time that is not covered by a majority's watches
+// counts as not recorded.
+type Watch struct {
+	Epoch      uint64        // the open epoch, whose terms say which taps the watch is about
+	From, To   time.Duration // ledger time
+	Length     time.Duration // from From to To, by the replica's monotonic clock
+	Start, End time.Time     // From and To, by the replica's wall clock
+	Silent     []string      // in the accord's order
+	Heard      []string      // those of Silent that kept calling, and so were not away but could not commit
+	wire.Signed
+}
+
+func (*Watch) Kind() string { return "watch" }
+
+// Key returns the watch's key, which all versions of one watch share.
+func (w *Watch) Key() string { return fmt.Sprintf("watch/%s/%019d", w.Signer, w.From) }
+
+func (w *Watch) Body(c *canon.Coder) {
+	c.U64(&w.Epoch)
+	wire.CodeDuration(c, &w.From)
+	wire.CodeDuration(c, &w.To)
+	wire.CodeDuration(c, &w.Length)
+	codeTime(c, &w.Start)
+	codeTime(c, &w.End)
+	canon.List(c, &w.Silent, func(tap *string, c *canon.Coder) { c.Name(tap) })
+	canon.List(c, &w.Heard, func(tap *string, c *canon.Coder) { c.Name(tap) })
+}
+
+func (w *Watch) Verify(a *wire.Accord) error {
+	if w.Epoch == 0 || w.To <= w.From {
+		return errors.New("a watch needs an epoch, and must end after it starts")
+	}
+	return a.CheckSigned(w, wire.AnyEpoch, wire.Replica)
+}
+
+// A ProbeReport is one checker process's count of the probes that it sent while it believed a given
+// epoch to be open. The checker replaces the report as the counts grow, and the replicas keep the last
+// version. A report is complete once the same process has made one for a later epoch.
+type ProbeReport struct {
+	Epoch   uint64
+	Run     uint64 // random for each process, so that a restart adds to the counts and does not replace them
+	Version uint32 // rises with each rewrite
+
+	Delivered uint32        // probes that connected to any link, and so may have been recorded as exchanges
+	Links     []LinkProbes  // one for each tap of the epoch's terms, in their order
+	Failures  []LinkFailure // only for links that had any
+	wire.Signed
+}
+
+// LinkProbes counts the probes of one link. A probe that failed while the replicas were not hearing
+// from the tap is left out, because the link's gap explains the failure. Both counts stop rising once
+// Sent is 65,535.
+type LinkProbes struct {
+	Sent, Receipted uint16
+}
+
+// A LinkFailure says that most of a checker's probes of a link got no receipt, although the replicas were
+// hearing from the link's tap. The checker could not have seen a bypass of that link meanwhile.
+type LinkFailure struct {
+	Tap     string
+	Length  time.Duration // of the longest such failure, in full even if it began in an earlier epoch
+	Ongoing bool          // the probes were still failing when the report was made
+}
+
+func (*ProbeReport) Kind() string { return "probe-report" }
+func (r *ProbeReport) Key() string {
+	return fmt.Sprintf("probes/%s/%010d/%016x", r.Signer, r.Epoch, r.Run)
+}
+
+func (r *ProbeReport) Body(c *canon.Coder) {
+	c.U64(&r.Epoch)
+	c.U64(&r.Run)
+	c.U32(&r.Version)
+	c.U32(&r.Delivered)
+	canon.List(c, &r.Links, func(l *LinkProbes, c *canon.Coder) {
+		c.U16(&l.Sent)
+		c.U16(&l.Receipted)
+		c.Require(l.Receipted <= l.Sent, "more receipts than probes")
+	})
+	canon.List(c, &r.Failures, func(f *LinkFailure, c *canon.Coder) {
+		c.Name(&f.Tap)
+		wire.CodeDuration(c, &f.Length)
+		c.Bool(&f.Ongoing)
+	})
+}
+
+func (r *ProbeReport) Verify(a *wire.Accord) error {
+	taps := a.At(r.Epoch).Names(wire.Tap)
+	if r.Epoch == 0 || len(r.Links) != len(taps) {
+		return fmt.Errorf("the probe report needs an epoch, and counts for each of its %d links", len(taps))
+	}
+	for _, f := range r.Failures {
+		i := slices.Index(taps, f.Tap)
+		if i < 0 {
+			return errors.New("the probe report's failures must name taps of its epoch, in order")
+		}
+		taps = taps[i+1:]
+	}
+	return a.CheckSigned(r, r.Epoch, wire.Checker)
+}
+
+// Failure returns what the report says about a link's failing probes, which is zero if there were none.
+func (r *ProbeReport) Failure(tap string) LinkFailure {
+	for _, f := range r.Failures {
+		if f.Tap == tap {
+			return f
+		}
+	}
+	return LinkFailure{}
+}

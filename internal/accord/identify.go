@@ -1,0 +1,95 @@
+package accord
+
+import (
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	vrf "filippo.io/mostly-harmless/vrf-r255"
+
+	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
+)
+
+// Identify returns the accord's node whose key is in s. It fails unless s has every secret that the
+// node's role needs. A replayer goes by its checker's name.
+func Identify(s config.Secrets, a *wire.Accord) (wire.Node, error) {
+	if s.IsReplayer() {
+		return identifyReplayer(s, a)
+	}
+	n, err := s.Node(a)
+	if err != nil {
+		return n, err
+	}
+	switch n.Role {
+	case wire.Gateway, wire.Vault:
+		if s.Retention == (wire.Key{}) {
+			return n, fmt.Errorf("%s lacks the operator's retention key", n.Name)
+		}
+	case wire.Office:
+		if publicDrawKey(SecretsAt(s, a).Draw) != a.DrawKey {
+			return n, fmt.Errorf("%s lacks the accord's draw key", n.Name)
+		}
+	case wire.Checker:
+		if publicOpeningKey(SecretsAt(s, a).Opening) != a.OpeningKey {
+			return n, fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept"`, n.Name)
+		}
+		if publicDrawKey(CheckersDrawKey(SecretsAt(s, a))) != a.CheckersDrawKey {
+			return n, errors.New("the accord's checkers_draw_key does not belong to its opening_key: take both from one opening.pub")
+		}
+	}
+	return n, nil
+}
+
+// identifyReplayer returns the entry of a replayer's checker, with the role changed to [wire.Replayer].
+func identifyReplayer(s config.Secrets, a *wire.Accord) (wire.Node, error) {
+	n, ok := a.NodeWithKey(s.ReplaysFor)
+	if !ok || n.Role != wire.Checker {
+		return n, errors.New(`the accord lacks the checker's key from which this replayer's was made: copy the checker's accord.toml here, or run "tapseal keys replayer" on its present key`)
+	}
+	n.Role = wire.Replayer
+	return n, nil
+}
+
+// SecretsAt returns a copy of s whose Draw and Opening keys are the ones that a's terms name, taking them
+// from Retired if necessary. Use it with [wire.Accord.At] to work on an epoch from before a key was
+// replaced.
+func SecretsAt(s config.Secrets, a *wire.Accord) config.Secrets {
+	for _, secret := range s.Retired {
+		if publicDrawKey(secret) == a.DrawKey {
+			s.Draw = secret
+		} else if publicOpeningKey(secret) == a.OpeningKey {
+			s.Opening = secret
+		}
+	}
+	return s
+}
+
+// publicDrawKey returns the public half of a VRF key, or zero if secret is not one.
+func publicDrawKey(secret wire.Key) wire.Key {
+	k, err := vrf.NewPrivateKey(secret[:])
+	if err != nil {
+		return wire.Key{}
+	}
+	return wire.Key(k.PublicKey().Bytes())
+}
+
+// CheckersDrawKey returns the checkers' VRF key. It is derived from the opening key, so that they have only one secret to share
+// and to replace.
+func CheckersDrawKey(s config.Secrets) wire.Key {
+	mac := hmac.New(sha256.New, s.Opening[:])
+	mac.Write([]byte("tapseal/v2/checkers-draw-key\n"))
+	key := wire.Key(mac.Sum(nil))
+	key[31] &= 0x0f // A VRF key is a little-endian number below the group's order, which is just over 2²⁵².
+	return key
+}
+
+func publicOpeningKey(secret wire.Key) wire.Key {
+	k, err := ecdh.X25519().NewPrivateKey(secret[:])
+	if err != nil {
+		panic(err) // any 32 bytes are a key
+	}
+	return wire.Key(k.PublicKey().Bytes())
+}

@@ -1,0 +1,100 @@
+package recount
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/tapseal/tapseal/core/canon"
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence
+// bundle is then verified once, and not at every start.
+//
+// The cache's file has one line for each epoch: a MAC, a summary and its findings, in base64. The MAC is keyed with
+// this node's secret key, so nobody else can plant a count. A line that is torn or forged is skipped, at
+// the cost of verifying that epoch again. The file therefore needs no fsync, and several processes may
+// append to it.
+type cache struct {
+	self *node.Self
+	path string
+
+	mu     sync.Mutex
+	epochs map[uint64]*evidence.Summary
+}
+
+func newCache(self *node.Self, path string) *cache {
+	c := &cache{self: self, path: path, epochs: map[uint64]*evidence.Summary{}}
+	data, _ := os.ReadFile(path)
+	for _, line := range bytes.Fields(data) {
+		record, err := base64.StdEncoding.AppendDecode(nil, line)
+		if err != nil || len(record) < sha256.Size {
+			continue
+		}
+		mac, encoded, s := record[:sha256.Size], record[sha256.Size:], new(evidence.Summary)
+		if hmac.Equal(mac, c.mac(encoded)) && canon.Decode(encoded, codeEntry(s)) == nil {
+			c.epochs[s.Epoch] = s
+		}
+	}
+	return c
+}
+
+// codeEntry describes the encoding of what the cache keeps of one epoch.
+func codeEntry(s *evidence.Summary) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		c.Nested(func() []byte { return wire.Marshal(s) }, func(data []byte) error { return wire.Unmarshal(data, s) })
+		canon.List(c, &s.Findings, func(f **evidence.Finding, c *canon.Coder) {
+			if c.Reading() {
+				*f = new(evidence.Finding)
+			}
+			(*f).Code(c)
+		})
+	}
+}
+
+func (c *cache) mac(encoded []byte) []byte {
+	h := hmac.New(sha256.New, c.self.Key.Seed())
+	h.Write(c.self.Accord().Domain("verified-epoch"))
+	h.Write(encoded)
+	return h.Sum(nil)
+}
+
+// get returns the count of the epoch that has the given root, or nil.
+func (c *cache) get(epoch uint64, root wire.Hash) *evidence.Summary {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.epochs[epoch]; s != nil && s.Root == root {
+		return s
+	}
+	return nil
+}
+
+func (c *cache) put(s *evidence.Summary) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epochs[s.Epoch] = s
+	if err := c.write(canon.Encode(codeEntry(s))); err != nil {
+		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
+	}
+}
+
+func (c *cache) write(encoded []byte) error {
+	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// The newline comes first, so that a torn line before this one cannot spoil it.
+	_, err = f.Write(base64.StdEncoding.AppendEncode([]byte{'\n'}, append(c.mac(encoded), encoded...)))
+	return err
+}

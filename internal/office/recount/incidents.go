@@ -1,0 +1,62 @@
+package recount
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// deriveFindings gives r the incidents of the last reading and all that any replica listed, and then the findings that
+// follow from those and from its epochs. It passes over what only one replica has measured, of which a liar could list any amount.
+func (r *Reading) deriveFindings(last *Reading, listings []*listing, quorum int) {
+	r.incidents, r.cursors, r.scarce = last.incidents, map[string]uint64{}, map[string]bool{}
+	maps.Copy(r.cursors, last.cursors)
+	maps.Copy(r.scarce, last.scarce)
+	for _, l := range listings {
+		l.incidents = slices.DeleteFunc(l.incidents, func(f wire.Fact) bool {
+			in := evidence.IncidentOf(f)
+			return in != nil && !in.Corroborated()
+		})
+		r.incidents, r.cursors[l.replica] = r.incidents.With(l.incidents...), l.cursor
+	}
+	r.Findings = evidence.Findings(r.incidents, r.Epochs)
+
+	holders := map[string]int{}
+	for _, l := range listings {
+		whole := map[string]bool{} // for each key, whether this replica listed all that the reading has
+		for _, f := range l.incidents {
+			listed := evidence.IncidentOf(f)
+			whole[f.Key()] = listed == nil || listed.With(evidence.IncidentOf(r.incidents.Get(f.Key()))) == listed
+		}
+		for key := range whole {
+			if r.incidents.Get(key) != last.incidents.Get(key) {
+				r.scarce[key] = true
+			}
+			if whole[key] {
+				holders[key]++
+			}
+		}
+	}
+	maps.DeleteFunc(r.scarce, func(key string, _ bool) bool { return holders[key] >= quorum })
+}
+
+// spread has a majority of replicas save the facts behind a reading's findings, unless they have listed them. So once a reader
+// has been shown a finding, no later reader is shown less.
+func (r *Reader) spread(ctx context.Context, reading *Reading) error {
+	var facts []wire.Fact
+	for key := range reading.scarce {
+		facts = append(facts, reading.incidents.Get(key))
+	}
+	if len(facts) == 0 {
+		return nil
+	}
+	if err := r.ledger.Save(ctx, facts...); err != nil {
+		return fmt.Errorf("a majority of replicas may not have the newest findings yet: %w", err)
+	}
+	reading.scarce = nil
+	return nil
+}

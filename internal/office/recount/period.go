@@ -1,0 +1,113 @@
+package recount
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// This file makes a reading cost its period, and not the inspection's whole life. A year of hourly epochs has 28 GB of
+// bundles, which take three hours of one core to verify.
+//
+// The reader works back from the present, as the timeline of the watches does, so no date decides what it reads. Nothing here
+// is trusted to have read enough: [standing.Assess] lets no claim hold for a period that needs more than it was given.
+
+// Period makes a first reading, of the epochs that a period needs. Either end may be zero, as in [Reading.StandingBetween].
+// [Reader.Next] keeps it up to date, and [Reader.Earlier] extends it.
+func (r *Reader) Period(ctx context.Context, from, to time.Time) (*Reading, error) {
+	if from.IsZero() && to.IsZero() {
+		return r.Next(ctx, new(Reading))
+	}
+	r = r.verifyingOnce()
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		replica := r.ledger.Pinned(l.replica)
+		l.incidents, l.cursor, err = replica.Incidents(ctx, 0)
+		if err != nil {
+			return err
+		}
+		l.archived, err = replica.LastArchived(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Every epoch up to an archived one is closed. Each listing has proved its own by a certificate.
+	start, archived := new(Reading), slices.MaxFunc(listings, func(x, y *listing) int { return cmp.Compare(x.archived, y.archived) }).archived
+	start.deriveFindings(new(Reading), listings, r.quorum()) // An early finding can have a date in the period, and then needs its watches.
+
+	// Guess from the policy how many epochs the period has, and double that until the watches say that it is enough.
+	a := r.self.Accord()
+	epochs := uint64(max(time.Since(from), 0)/a.Policy.Epoch.Duration) + 2
+	start.Observed, err = r.observe(ctx, Observed{Skipped: archived - min(archived, epochs)})
+	for ; err == nil; epochs *= 2 {
+		first, last, ok := standing.EpochsNeeded(a, start.coverageEvidence(from, to, start.Observed.At))
+		if !ok {
+			start.Observed, err = r.observeEarlier(ctx, start.Observed, epochs)
+			continue
+		}
+		// The watches grow while the epochs are read, and may then place the period's end an epoch later.
+		if last < archived {
+			start.Range.Through = last + 1
+		}
+		start.Range.Skip = min(first-1, max(archived, 1)-1)
+		return r.Next(ctx, start)
+	}
+	return nil, err
+}
+
+// Earlier returns a copy of a reading with up to n more of the epochs before it. It adds none unless it can verify them all.
+func (r *Reader) Earlier(ctx context.Context, last *Reading, n uint64) (_ *Reading, err error) {
+	r = r.verifyingOnce()
+	next := *last
+	next.Range.Skip -= min(n, last.Range.Skip)
+	if next.Range == last.Range {
+		return last, nil
+	}
+	if next.Observed.Skipped > next.Range.Skip {
+		next.Observed, err = r.observeEarlier(ctx, last.Observed, last.Observed.Skipped-next.Range.Skip)
+		if err != nil {
+			return nil, err
+		}
+	}
+	earlier, err := r.epochsIn(ctx, ledger.EpochRange{Skip: next.Range.Skip, Through: last.Range.Skip})
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(earlier)) != last.Range.Skip-next.Range.Skip {
+		return nil, fmt.Errorf("no replica lists epoch %d", last.Range.Skip)
+	}
+	next.Epochs, next.Archived = slices.Concat(earlier, last.Epochs), 0
+	err = next.completeEpochs(r.self.Accord())
+	next.deriveFindings(last, nil, r.quorum())
+	return &next, err
+}
+
+// observeEarlier returns o with the observations of up to n more of the epochs before it.
+func (r *Reader) observeEarlier(ctx context.Context, o Observed, n uint64) (Observed, error) {
+	epochs := ledger.EpochRange{Skip: o.Skipped - min(n, o.Skipped), Through: o.Skipped}
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.observations, _, err = r.ledger.Pinned(l.replica).Observations(ctx, epochs, 0)
+		return err
+	})
+	if err != nil {
+		return o, err
+	}
+	if len(listings) < r.quorum() { // They will not be listed again.
+		return o, fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
+	}
+	var earlier ledger.Observations
+	for _, l := range listings {
+		earlier.Watches = append(earlier.Watches, r.othersWatches(l)...)
+		earlier.Reports = append(earlier.Reports, l.observations.Reports...)
+	}
+	later := o.Observations
+	o.Observations, o.Skipped = ledger.Observations{}, epochs.Skip
+	o.merge(earlier)
+	o.merge(later)
+	return o, nil
+}

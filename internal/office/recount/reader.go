@@ -1,0 +1,235 @@
+// Package recount reads the ledger for the console and the command line, without trusting any single
+// replica for a verdict.
+//
+// A replica's summary of an epoch, which has that replica's count of the verdicts, is used only as a hint
+// that there is something new to fetch. The reader makes its own count from the epoch's evidence bundle,
+// in which it verifies every proof and vote (recount.go). Each list is requested from a majority of
+// replicas and merged, so one replica cannot hide an epoch, a vote or an incident by leaving it out
+// (survey.go). An archived epoch never changes, so it is verified once and cached (cache.go).
+//
+// Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it. period.go reads only
+// what a period needs.
+package recount
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// StaleAfter is the age beyond which a complete reading is too old to show that any claim holds. A reader
+// that cannot read the ledger cannot tell whether the inspection is down. So StaleAfter is no longer than
+// the longest outage of the inspection that the default policy tolerates.
+const StaleAfter = 10 * time.Second
+
+// A Reading is an immutable, verified snapshot of the ledger. The zero value means that the ledger has
+// not been read yet.
+type Reading struct {
+	Read     time.Time // when the reading began
+	Complete time.Time // when this or an earlier reading last finished without Trouble
+	Trouble  error     // why this reading may be missing something, or nil
+
+	Range    ledger.EpochRange   // the epochs that are read; see period.go
+	Epochs   []*evidence.Summary // those of them that are published, in order, with verdicts counted from their votes
+	Archived int                 // how many of the first of Epochs can no longer change
+	Findings []*evidence.Finding // oldest first
+	Links    []quorum.Link
+	Observed Observed
+
+	incidents evidence.Incidents
+	scarce    map[string]bool   // the keys of those incidents and exhibits that a majority of replicas may lack
+	cursors   map[string]uint64 // for each replica, where the next listing of incidents resumes
+}
+
+// Last returns the number of the last epoch in the reading, or 0.
+func (r *Reading) Last() uint64 { return r.Range.Skip + uint64(len(r.Epochs)) }
+
+// Epoch returns the epoch with the given number, or nil if the reading lacks it.
+func (r *Reading) Epoch(n uint64) *evidence.Summary {
+	if n <= r.Range.Skip || n > r.Last() {
+		return nil
+	}
+	return r.Epochs[n-r.Range.Skip-1]
+}
+
+// Failed returns, in order, the count of each epoch that has a failed verdict.
+func (r *Reading) Failed() []*evidence.Summary {
+	return slices.DeleteFunc(slices.Clone(r.Epochs), func(e *evidence.Summary) bool { return e.Failures() == 0 })
+}
+
+// A Reader makes readings. It is not safe for concurrent use.
+type Reader struct {
+	self     *node.Self
+	ledger   *ledger.Client
+	replicas []string // the names of the replicas that the reader asks
+	cache    *cache
+}
+
+// NewReader returns a reader that asks as self, and caches what it has verified in the given file.
+// It works without the cache, only more slowly, if the file cannot be read or written.
+func NewReader(self *node.Self, cacheFile string) *Reader {
+	return &Reader{self, ledger.New(self), self.Accord().Names(wire.Replica), newCache(self, cacheFile)}
+}
+
+// Pinned returns a reader that lists epochs and fetches their evidence from the named replica alone.
+func (r *Reader) Pinned(replica string) *Reader {
+	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache}
+}
+
+// verifyingOnce returns a reader for one task, which verifies each fact once although every replica lists it.
+func (r *Reader) verifyingOnce() *Reader {
+	return &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache}
+}
+
+// Epochs returns the published epochs from the given one on, with verdicts counted from verified votes.
+func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*evidence.Summary, error) {
+	return r.epochsIn(ctx, ledger.EpochRange{Skip: max(from, 1) - 1})
+}
+
+// listEpochs asks one replica for its summaries of a range of epochs.
+func listEpochs(ctx context.Context, replica *ledger.Client, in ledger.EpochRange) ([]evidence.Summary, error) {
+	if !in.Has(in.Skip + 1) {
+		return nil, nil
+	}
+	return replica.Epochs(ctx, in.Skip+1, int(in.Through-min(in.Skip, in.Through)))
+}
+
+// epochsIn is like [Reader.Epochs], for a range.
+func (r *Reader) epochsIn(ctx context.Context, in ledger.EpochRange) ([]*evidence.Summary, error) {
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.epochs, err = listEpochs(ctx, r.ledger.Pinned(l.replica), in)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(listings) < r.quorum() {
+		return nil, fmt.Errorf(`only %d of the %d replicas answered, so epochs and verdicts may be missing; "tapseal standing" says what is still known`, len(listings), len(r.replicas))
+	}
+	epochs, trouble, err := r.recount(ctx, listings, nil)
+	if err != nil {
+		return nil, err
+	}
+	return epochs, trouble
+}
+
+// Next returns a new reading, and fetches only what has changed since the last. Pass a zero Reading the
+// first time, for the inspection's whole life. If only part of the ledger could be read or verified, Next still returns a reading, with
+// Trouble set.
+func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
+	r = r.verifyingOnce()
+	started := time.Now()
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		replica := r.ledger.Pinned(l.replica)
+		l.incidents, l.cursor, err = replica.Incidents(ctx, last.cursors[l.replica])
+		if err != nil {
+			return err
+		}
+		l.epochs, err = listEpochs(ctx, replica, ledger.EpochRange{Skip: last.Range.Skip + uint64(last.Archived), Through: last.Range.Through})
+		if err != nil {
+			return err
+		}
+		l.links, _ = replica.Links(ctx) // No claim depends on them.
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	next := &Reading{Read: started, Complete: last.Complete, Range: last.Range, Archived: last.Archived}
+	var links [][]quorum.Link
+	for _, l := range listings {
+		if l.links != nil {
+			links = append(links, l.links)
+		}
+	}
+	if links != nil {
+		next.Links = quorum.AgreeOnLinks(r.self.Accord(), links)
+	}
+	next.Observed, err = r.observe(ctx, last.Observed) // after listing the epochs, so that the probe reports cover those epochs
+	if err != nil {
+		return nil, err
+	}
+
+	recent, trouble, err := r.recount(ctx, listings, last.Epochs[last.Archived:])
+	if err != nil {
+		return nil, err
+	}
+	next.Epochs = append(slices.Clip(last.Epochs[:last.Archived]), recent...)
+	if err := next.completeEpochs(r.self.Accord()); err != nil {
+		return nil, err
+	}
+	next.deriveFindings(last, listings, r.quorum())
+	if trouble == nil && len(listings) >= r.quorum() {
+		trouble = r.spread(ctx, next)
+	}
+
+	switch {
+	case trouble != nil:
+		next.Trouble = trouble
+	case len(listings) < r.quorum():
+		next.Trouble = fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
+	default:
+		next.Complete = time.Now()
+	}
+	return next, nil
+}
+
+// completeEpochs checks that the epochs from r.Archived on form a chain with those before. It then times all the epochs, and
+// brings r.Archived up to date.
+func (r *Reading) completeEpochs(a *wire.Accord) error {
+	for i := max(r.Archived, 1); i < len(r.Epochs); i++ {
+		if e := r.Epochs[i]; !e.Unverified && e.Previous != r.Epochs[i-1].Root {
+			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, e.Epoch-1)
+		}
+	}
+	r.Epochs = standing.TimeEpochs(a, r.coverageEvidence(time.Time{}, time.Time{}, r.Observed.At))
+	for r.Archived < len(r.Epochs) && r.Epochs[r.Archived].Archived() {
+		r.Archived++
+	}
+	return nil
+}
+
+// Doubt returns a sentence that says why the reading cannot support a claim at the given time, or "" if it can.
+func (r *Reading) Doubt(now time.Time) string {
+	switch {
+	case r.Read.IsZero():
+		return "The office has not yet been able to read the ledger."
+	case now.Sub(r.Complete) <= StaleAfter:
+		return ""
+	case r.Trouble != nil && now.Sub(r.Read) <= time.Minute:
+		return fmt.Sprintf("The office cannot verify all of the ledger: %v.", r.Trouble)
+	}
+	return fmt.Sprintf("The office has not been able to read the ledger since %s UTC. What is shown here may be out of date.", r.Read.UTC().Format("2 Jan 2006, 15:04:05"))
+}
+
+// Standing assesses the period that starts at from, which is zero for the inspection's whole life. Pass
+// the result of [Reading.Doubt], or any other reason to distrust the reading, as doubt. Unless that is
+// empty, no claim holds.
+func (r *Reading) Standing(a *wire.Accord, from time.Time, doubt string) standing.Standing {
+	return r.StandingBetween(a, from, time.Time{}, doubt)
+}
+
+// StandingBetween is like [Reading.Standing], for a period that ends at to. If that is zero, the period runs until now.
+func (r *Reading) StandingBetween(a *wire.Accord, from, to time.Time, doubt string) standing.Standing {
+	return standing.Assess(a, standing.Evidence{
+		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
+		Coverage: r.coverage(a, from, to), Probes: r.probes(a),
+	})
+}
+
+// Judge reads a period, and judges it.
+func (r *Reader) Judge(ctx context.Context, from, to time.Time) (standing.Standing, *Reading, error) {
+	reading, err := r.Period(ctx, from, to)
+	if err != nil {
+		reading = new(Reading)
+	}
+	return reading.StandingBetween(r.self.Accord(), from, to, reading.Doubt(time.Now())), reading, err
+}

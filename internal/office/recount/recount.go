@@ -1,0 +1,190 @@
+package recount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file counts each epoch's verdicts from the checkers' signed votes. Its input is the listings
+// (survey.go), in which each replica gives its own summary of each epoch. Those summaries serve only to
+// decide whether to fetch an epoch's evidence, and from which replica. An epoch's known count is the
+// summary that this reader last made itself.
+
+// hedgeAfter is how long a replica has to deliver an epoch's evidence before the next replica is asked
+// as well.
+const hedgeAfter = 3 * time.Second
+
+// A hint is what one replica says about one epoch. Only its root, which a majority cosigned, can be trusted.
+type hint struct {
+	replica string
+	*evidence.Summary
+}
+
+// recount returns every epoch that is already known or is in any listing, with its verdicts counted
+// from its votes. The known epochs and the listings must all start at the same epoch.
+//
+// If an epoch's evidence cannot be fetched, that epoch keeps its known count, or has no verdicts, and
+// the reason is returned as trouble. It is not an error, because it must not hide what the other epochs
+// prove. Two different roots for one epoch are an error.
+func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evidence.Summary) (epochs []*evidence.Summary, trouble, err error) {
+	var hints [][]hint
+	for _, l := range listings {
+		for i := range l.epochs {
+			if i == len(hints) {
+				hints = append(hints, nil)
+			}
+			hints[i] = append(hints[i], hint{l.replica, &l.epochs[i]})
+		}
+	}
+	epochs = make([]*evidence.Summary, max(len(known), len(hints)))
+	copy(epochs, known)
+	for i, epochHints := range hints {
+		first := epochHints[0]
+		if epochs[i] == nil {
+			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &evidence.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier, Unverified: true})
+		}
+		for _, h := range epochHints {
+			if h.Root != epochs[i].Root {
+				return nil, nil, fmt.Errorf("epoch %d has the root %s, and %s gives %s", h.Epoch, epochs[i].Root, h.replica, h.Root)
+			}
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	troubles := make([]error, len(hints))
+	for i, epochHints := range hints {
+		group.Go(func() error {
+			epochs[i], troubles[i] = r.recountOne(ctx, epochs[i], epochHints, len(listings))
+			return nil
+		})
+	}
+	group.Wait()
+	return epochs, cmp.Or(troubles...), ctx.Err()
+}
+
+// recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are
+// from those that listed the epoch.
+//
+// It fetches evidence only from replicas that claim more facts than are known. A single replica's claim
+// may be a lie. So recountOne returns an error only if it cannot get as many facts as two replicas claim, or
+// as the only one does. Even then, it returns a usable summary.
+func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints []hint, listings int) (*evidence.Summary, error) {
+	if known.Archived() {
+		return known, nil
+	}
+	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(b.Facts(), a.Facts()) })
+	most, second, least := hints[0], hints[min(1, len(hints)-1)], hints[len(hints)-1]
+	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return !known.Unverified && h.Facts() <= known.Facts() })
+	best := *known
+	if len(ahead) > 0 {
+		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
+		if len(ahead) == 1 && len(hints) > 1 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
+			defer cancel()
+		}
+		// A replica that claims fewer facts than two others is behind, or is leaving some out.
+		enough := slices.DeleteFunc(ahead, func(h hint) bool { return h.Facts() < second.Facts() })
+		fetched, err := r.fetchAny(ctx, known, enough)
+		if err == nil {
+			best = *fetched
+		} else if known.Unverified || known.Facts() < second.Facts() {
+			if known.Unverified { // show the size and date that a replica gave, with no verdicts
+				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
+			}
+			return &best, fmt.Errorf("the evidence of epoch %d: %w", known.Epoch, err)
+		}
+	}
+
+	// The count is final once every listing says that the epoch is archived with the same bundle, and
+	// none claims a fact that has not been fetched.
+	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
+	archived := least.Archived() && len(hints) == listings && sameBundle && !r.alone(listings)
+	if archived && best.Closed() && best.Facts() >= most.Facts() {
+		best.Bundle = least.Bundle
+		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen
+			r.cache.put(&best)
+		}
+	}
+	return &best, nil
+}
+
+// fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
+// moves on to the next when one fails or has taken hedgeAfter.
+func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, hints []hint) (*evidence.Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		count *evidence.Summary
+		err   error
+	}
+	answers := make(chan answer, len(hints))
+	var errs []error
+	for asked := 0; len(errs) < len(hints); {
+		if asked < len(hints) {
+			h := hints[asked]
+			asked++
+			go func() {
+				c, err := r.fetch(ctx, known, h)
+				answers <- answer{c, err}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				return a.count, nil
+			}
+			errs = append(errs, a.err)
+		case <-time.After(hedgeAfter):
+		}
+	}
+	return nil, errors.Join(errs...)
+}
+
+// fetch gets the evidence for a hint from the hint's replica, and counts the verdicts. It refuses
+// evidence that has fewer verdicts than are already known, or fewer facts than the hint claimed.
+// After a refusal the caller asks another
+// replica, which may have more to show.
+func (r *Reader) fetch(ctx context.Context, known *evidence.Summary, h hint) (c *evidence.Summary, err error) {
+	replica := r.ledger.Pinned(h.replica)
+	if h.Drawn {
+		bundle, err := replica.Bundle(ctx, h.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		c = bundle.Count(r.self.Accord())
+	} else {
+		published, err := replica.Seal(ctx, h.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		var previous *wire.Published
+		if h.Epoch > 1 {
+			if previous, err = replica.Seal(ctx, h.Epoch-1); err != nil {
+				return nil, err
+			}
+		}
+		c = evidence.SummaryOf(published)
+		c.Findings = evidence.BudgetFindings(published, r.self.Accord(), previous)
+	}
+	now, before := c.Verdicts(), known.Verdicts()
+	switch {
+	case c.Root != known.Root:
+		return nil, fmt.Errorf("%s gave the evidence of another root", h.replica)
+	case now.Match < before.Match || now.Mismatch < before.Mismatch || now.Missed < before.Missed:
+		return nil, fmt.Errorf("%s left out verdicts that were verified before", h.replica)
+	case c.Facts() < h.Facts():
+		return nil, fmt.Errorf("%s cannot show all the votes that it counts", h.replica)
+	}
+	return c, nil
+}

@@ -1,0 +1,90 @@
+package recount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+const (
+	retryDelay  = 100 * time.Millisecond
+	retryFor    = 10 * time.Second // how long a replica that fails is asked again
+	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the second answer
+)
+
+// A listing is one replica's answer to a survey, which is a question that is put to all replicas at once.
+// Each survey fills in only the fields that it needs. The signatures have been checked, but the replica
+// may have left things out or miscounted verdicts.
+type listing struct {
+	replica   string
+	epochs    []evidence.Summary
+	incidents []wire.Fact
+	links     []quorum.Link
+	cursor    uint64 // where the next listing of incidents or observations resumes
+	archived  uint64
+
+	observations ledger.Observations
+	at           time.Time // when the listing was finished
+}
+
+func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }
+
+// alone reports whether so many listings could all be a liar's, although the reader asks other replicas too.
+func (r *Reader) alone(listings int) bool { return listings == 1 && len(r.replicas) > 1 }
+
+// survey calls list for every replica at once, and returns as soon as a majority has answered. Reads are
+// linearizable, so if one of those replicas is honest, the listings hold everything that had been
+// written. If a majority does not answer in time, survey returns the listings that it has. It fails only
+// if no replica answered.
+func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing) error) ([]*listing, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		*listing
+		err error
+	}
+	started, answers := time.Now(), make(chan answer, len(r.replicas))
+	for _, replica := range r.replicas {
+		go func() {
+			for {
+				l := &listing{replica: replica}
+				err := list(ctx, l)
+				again := errors.Is(err, quorum.ErrUnavailable) && len(r.replicas) > 1 && time.Since(started) < retryFor
+				if !again || !sleep.For(ctx, retryDelay) {
+					answers <- answer{l, err}
+					return
+				}
+			}
+		}()
+	}
+	var (
+		listings []*listing
+		errs     []error
+		giveUp   <-chan time.Time
+	)
+	for len(listings) < r.quorum() && len(listings)+len(errs) < len(r.replicas) {
+		select {
+		case a := <-answers:
+			if a.err != nil {
+				errs = append(errs, a.err)
+				continue
+			}
+			listings = append(listings, a.listing)
+			if len(listings) == 2 { // The first may be a liar's, which must not cut the wait short.
+				giveUp = time.After(max(quorumGrace, time.Since(started)))
+			}
+		case <-giveUp:
+			return listings, nil
+		}
+	}
+	if len(listings) == 0 {
+		return nil, errors.Join(errs...)
+	}
+	return listings, nil
+}

@@ -1,0 +1,169 @@
+package standing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file has the statistics. From the verdicts on a few thousand samples, it computes how much of the
+// output that was not sampled could be bad. Start at [Bound].
+
+// Sampled gives the statistics for one part of an epoch's draw: the samples by request, by byte or by credit.
+type Sampled struct {
+	Population uint64 // exchanges with output, padded bytes of output, or credit
+	Samples    uint64 // challenges drawn from them
+	Failures   uint64 // challenges whose verdict is not match, pending ones included
+}
+
+// SampledIn returns the statistics for the epoch's samples that were drawn on the given basis.
+func SampledIn(s *evidence.Summary, by wire.Basis) Sampled {
+	v := s.By(by)
+	return Sampled{by.Population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
+}
+
+// An Assurance is an upper confidence bound on bad output, which is output that a replay would not match.
+// For example, if 3,000 samples all match, then with 95% confidence the bad share is at most about 0.1%.
+type Assurance struct {
+	Share  float64 `json:"share"`  // from 0 to 1; see [Bound] for what it is a share of
+	Amount uint64  `json:"amount"` // in exchanges or padded bytes
+}
+
+// Bounds are the assurances of both halves of the draw, at one confidence.
+type Bounds struct {
+	Confidence float64   `json:"confidence"`
+	Requests   Assurance `json:"requests"`
+	Bytes      Assurance `json:"bytes"`
+}
+
+// Worse returns the larger of the two shares. It is the only share that may be shown alone:
+// an operator can hide a few huge answers among requests, or many small ones among bytes.
+func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
+
+// Bound returns upper bounds on the bad requests and the bad bytes in the given consecutive epochs. Every challenge
+// whose verdict is not a match counts as bad, even if it is still pending. So does every answer that is [Undrawable].
+//
+// The amount of bytes is padded, since the draw is. Its share is of the bytes that were delivered, and not of the padded
+// ones, which the operator can multiply at no cost by sending many small frames.
+func Bound(confidence float64, epochs ...*evidence.Summary) Bounds {
+	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
+	var drawable, delivered uint64
+	for i, e := range epochs {
+		requests[i], bytes[i] = SampledIn(e, wire.ByRequest), SampledIn(e, wire.ByByte)
+		drawable, delivered = drawable+e.Totals.Exchanges, delivered+e.Service.Delivered
+	}
+	b := Bounds{confidence, Assure(confidence, requests...), Assure(confidence, bytes...)}
+	if n := Undrawable(epochs...); n > 0 {
+		b.Requests.Amount += n
+		b.Requests.Share = min(1, float64(b.Requests.Amount)/float64(drawable+n))
+	}
+	b.Bytes.Share = min(1, float64(b.Bytes.Amount)/float64(max(delivered, 1)))
+	return b
+}
+
+// Undrawable returns how many answers had output in the given consecutive epochs, and could not be drawn by request in
+// any of them: those whose lane closed before they ended, and those that were still open at the last seal. The latter
+// are drawn in the epoch in which they end, but an operator need never end them.
+func Undrawable(epochs ...*evidence.Summary) (n uint64) {
+	for _, e := range epochs {
+		n += e.Unfinished.Unended
+	}
+	if len(epochs) > 0 {
+		n += epochs[len(epochs)-1].Unfinished.Open
+	}
+	return n
+}
+
+// Assure returns an upper bound on the bad output in the given epochs. Had there been more bad output,
+// the draws would have found more failures than they did, with the given confidence.
+//
+// The samples of several epochs cannot simply be pooled. Up to the declared volume, an epoch's number of
+// samples does not depend on its traffic, so a cheat would do best to hide in the busiest epoch. Assure therefore
+// works in two steps.
+//
+// First it computes an allowance, which is an upper bound on the expected number of failed samples. That
+// bound is valid however unevenly the bad output is spread (Hoeffding, 1956). Then it finds the most bad
+// output that the allowance permits, by assuming that the most thinly sampled epochs are the bad ones. An
+// epoch with no samples counts as entirely bad.
+func Assure(confidence float64, epochs ...Sampled) Assurance {
+	var total Sampled
+	for _, e := range epochs {
+		total.Population += e.Population
+		total.Samples += e.Samples
+		total.Failures += e.Failures
+	}
+	if total.Population == 0 {
+		return Assurance{}
+	}
+	allowance := float64(total.Samples) * UpperBound(total.Failures, total.Samples, confidence)
+	allowance = max(allowance, float64(total.Failures+1)) // Hoeffding's theorem holds only for an expected number that is at least this
+
+	density := func(e Sampled) float64 { return float64(e.Samples) / float64(max(e.Population, 1)) }
+	thinnestFirst := slices.SortedFunc(slices.Values(epochs), func(a, b Sampled) int {
+		return cmp.Compare(density(a), density(b))
+	})
+	bad := 0.0
+	for _, e := range thinnestFirst {
+		if float64(e.Samples) > allowance {
+			bad += allowance / density(e)
+			break
+		}
+		allowance -= float64(e.Samples)
+		bad += float64(e.Population)
+	}
+	return Assurance{Share: bad / float64(total.Population), Amount: uint64(math.Ceil(bad))}
+}
+
+// Odds returns the probability that at least one of n independent samples lands in a given share of the
+// output. For example, Odds(0.01, 300) is about 0.95.
+func Odds(share float64, n uint64) float64 {
+	if n == 0 {
+		return 0
+	}
+	return -math.Expm1(float64(n) * math.Log1p(-share))
+}
+
+// SamplesFor returns the smallest n for which Odds(share, n) reaches the given confidence. Both
+// arguments must be above 0, and the confidence must be below 1.
+func SamplesFor(share, confidence float64) uint64 {
+	return max(1, uint64(math.Ceil(math.Log1p(-confidence)/math.Log1p(-share))))
+}
+
+// UpperBound returns the one-sided Clopper-Pearson bound for k hits in n trials. That is the largest
+// rate at which k hits or fewer still have a probability of at least 1-confidence. The confidence must
+// be at least one half.
+func UpperBound(k, n uint64, confidence float64) float64 {
+	if k >= n {
+		return 1
+	}
+	low, high := float64(k)/float64(n), 1.0
+	for high-low > high*1e-12 {
+		if p := (low + high) / 2; binomialAtMost(k, n, p) > 1-confidence {
+			low = p
+		} else {
+			high = p
+		}
+	}
+	return high
+}
+
+// binomialAtMost returns the probability of at most k hits in n trials that each hit with probability
+// p. It requires k/n ≤ p < 1. The k-th term of the sum is then the largest, so it adds terms from there
+// downwards and stops once they are negligible.
+func binomialAtMost(k, n uint64, p float64) float64 {
+	logFactorial := func(x uint64) float64 {
+		l, _ := math.Lgamma(float64(x) + 1)
+		return l
+	}
+	term := math.Exp(logFactorial(n) - logFactorial(k) - logFactorial(n-k) +
+		float64(k)*math.Log(p) + float64(n-k)*math.Log1p(-p))
+	sum := term
+	for ; k > 0 && term > sum*1e-16; k-- {
+		term *= float64(k) / float64(n-k+1) * (1 - p) / p
+		sum += term
+	}
+	return sum
+}

@@ -1,0 +1,203 @@
+package standing_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/lab/model/hardware"
+	"github.com/tapseal/tapseal/standing"
+	"github.com/tapseal/tapseal/test/support/longtest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+)
+
+// clockError returns 0, or from three seconds to 400 days, either way.
+func clockError(random *rand.Rand) time.Duration {
+	sizes := []time.Duration{0, 0, 3 * time.Second, 8 * time.Second, time.Minute, time.Hour, 24 * time.Hour, 400 * 24 * time.Hour}
+	return sizes[random.IntN(len(sizes))] * time.Duration(1-2*random.IntN(2))
+}
+
+// step sets a replica's clock in the middle of its last watch, at the given hundredth of it. As in a running
+// replica, a step forwards ends the watch, and a step backwards does not.
+func (in *inspection) step(replica string, to time.Duration, percent int) {
+	by := to - in.clocks[replica]
+	in.clocks[replica] = to
+	for _, w := range slices.Backward(in.Watches) {
+		if w.Signer != replica {
+			continue
+		}
+		if by <= 0 {
+			w.End = w.End.Add(by)
+			return
+		}
+		ledger, real, next := (w.To-w.From)/100, w.Length/100, *w
+		before, after := time.Duration(percent), time.Duration(percent+1)
+		next.From, next.Length, next.Start, next.End = w.From+after*ledger, w.Length-after*real, w.Start.Add(after*real+by), w.End.Add(by)
+		w.To, w.Length, w.End = w.From+before*ledger, before*real, w.Start.Add(before*real)
+		in.Watches = append(in.Watches, &next)
+		return
+	}
+}
+
+// majorityDate returns the present as a seal would have it, from the reports of a random majority.
+func (in *inspection) majorityDate(random *rand.Rand) time.Time {
+	var errors []time.Duration
+	for _, name := range in.accord.Names(wire.Replica) {
+		if !in.away[name] {
+			errors = append(errors, in.clocks[name])
+		}
+	}
+	random.Shuffle(len(errors), func(i, j int) { errors[i], errors[j] = errors[j], errors[i] })
+	errors = slices.Sorted(slices.Values(errors[:in.accord.Majority()]))
+	return in.Now.Add(errors[len(errors)/2])
+}
+
+// story runs 30 epochs of an operator with busy accelerators. The seed of events places a mismatch, a bypass and an
+// outage among them. With wrongClocks, any number of replicas' clocks are set, again and again, and so is the reader's.
+func story(a *wire.Accord, events uint64, wrongClocks *rand.Rand) *inspection {
+	in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(events, 0)), a.Names(wire.Replica)
+	mismatch, bypass, outage := random.IntN(30), random.IntN(30), 1+random.IntN(40)
+	// With a bare majority running, a step looks like a suspended machine. If that majority is only two, the
+	// other's word is not enough to deny it: see TestAnOutageThatOneClockAloneShowsGivesNoFindingOfCompute.
+	in.away[replicas[0]] = len(replicas) > 3 && random.IntN(3) == 0
+	for i := range 30 {
+		if i == outage {
+			in.run(2)
+			in.Epochs = in.Epochs[:i] // It stays open.
+			in.down(68)
+		}
+		if i == bypass {
+			in.find(evidence.Bypassed)
+			if wrongClocks != nil {
+				in.Findings[0].Time = in.majorityDate(wrongClocks)
+			}
+		}
+		in.serve(1)
+		e := in.Epochs[i]
+		e.Totals.Credit, e.ByCredit = uint64(e.Length/time.Microsecond)*99/100, evidence.Verdicts{Challenges: 3000, Match: 3000}
+		e.Service.IdleCredit = e.Totals.Credit
+		if i == mismatch {
+			e.ByByte = evidence.Verdicts{Challenges: 100, Match: 99, Mismatch: 1}
+		}
+		if wrongClocks == nil {
+			continue
+		}
+		for n, name := range replicas {
+			if !in.away[name] && wrongClocks.IntN(4) == 0 {
+				in.step(name, clockError(wrongClocks), 10+10*n)
+			}
+		}
+		e.Time = in.majorityDate(wrongClocks)
+	}
+	in.Epochs[29].ByCredit.Match-- // The last is still being checked.
+	if wrongClocks != nil {
+		in.Now = in.Now.Add(clockError(wrongClocks))
+		_, wall := standing.LastWatched(a, in.Watches)
+		in.Skew = in.Now.Sub(wall) // as a reader measures it
+	}
+	in.Epochs = standing.TimeEpochs(a, in.CoverageEvidence)
+	return in
+}
+
+func busyAccord(t *testing.T, replicas int) *wire.Accord {
+	return nodetest.New(t, nodetest.Counts{wire.Tap: 2, wire.Replica: replicas}, func(terms *wire.Terms) {
+		terms.Policy = accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
+		terms.Policy.Compute = hardware.Declare(1)
+	}).Accord
+}
+
+// computeFindings lists the epochs that are over their budget, with their unexplained shares.
+func (in *inspection) computeFindings() (found []string) {
+	for _, c := range standing.ComputeFindings(in.accord, in.Epochs) {
+		found = append(found, fmt.Sprintf("%d: %.0f%%", c.LastEpoch, 100*c.Unexplained))
+	}
+	return found
+}
+
+// Each story is told twice, with true clocks and with wrong ones, and must be judged the same.
+func TestWrongClocksChangeNoFindingAndNoPeriod(t *testing.T) {
+	for replicas := 3; replicas <= 6; replicas++ {
+		a := busyAccord(t, replicas)
+		for seed := range longtest.Pick[uint64](15, 100) {
+			right, wrong := story(a, seed, nil), story(a, seed, rand.New(rand.NewPCG(seed, 1)))
+			if got, want := wrong.computeFindings(), right.computeFindings(); !slices.Equal(got, want) || len(want) > 1 {
+				t.Fatalf("%d replicas, seed %d: the findings of compute are %v, and with true clocks %v", replicas, seed, got, want)
+			}
+			// Periods begin and end in the middle of an epoch, since a seal's own date decides near it.
+			for last := 5 * time.Second; last < 400*time.Second; last += 30 * time.Second {
+				for _, length := range []time.Duration{0, 40 * time.Second} {
+					// The finding's date may add it to a period that ended before it, or that began just after it.
+					byDate := func() bool {
+						found := right.Now.Sub(right.Findings[0].Time)
+						dated := wrong.Now.Sub(wrong.Findings[0].Time.Add(wrong.Skew))
+						return found < last && last <= dated && dated <= last+length || found > last+length && found < last+length+25*time.Second
+					}
+					judge := func(in *inspection) (verdict string, unrecorded float64) {
+						from, to := in.Now.Add(-last-length), in.Now.Add(-last)
+						if length == 0 {
+							to = time.Time{}
+						}
+						c := in.standing(from, to).Claims
+						if byDate() {
+							c.Coverage.State = ""
+						}
+						return fmt.Sprintln(c.Answers, c.Coverage.State, c.Compute.State, c.Compute.FirstEpoch, c.Compute.LastEpoch), c.Coverage.UnrecordedSeconds
+					}
+					got, gotGaps := judge(wrong)
+					want, wantGaps := judge(right)
+					if got != want || math.Abs(gotGaps-wantGaps) > 5 {
+						t.Fatalf("%d replicas, seed %d, from %v ago for %v: %v s unrecorded, %s\nand with true clocks %v s, %s", replicas, seed, last+length, length, gotGaps, got, wantGaps, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Of three replicas one is dead, and another's clock jumps. That replica may have been suspended for so long, so
+// the time counts as unrecorded. But it is that replica's word alone.
+func TestAnOutageThatOneClockAloneShowsGivesNoFindingOfCompute(t *testing.T) {
+	in := newInspectionOf(busyAccord(t, 3))
+	in.away["replica-0"] = true
+	for i := range 6 {
+		in.serve(1)
+		e := in.Epochs[i]
+		e.Totals.Credit, e.ByCredit = uint64(e.Length/time.Microsecond), evidence.Verdicts{Challenges: 3000, Match: 3000}
+		e.Service.IdleCredit = e.Totals.Credit
+		if i == 2 {
+			in.step("replica-1", time.Hour, 50)
+		}
+		e.Time = in.Now.Add(in.clocks["replica-1"])
+	}
+	in.Epochs = standing.TimeEpochs(in.accord, in.CoverageEvidence)
+	whole, later := in.standing(time.Time{}, time.Time{}), in.standing(in.Now.Add(-25*time.Second), time.Time{})
+	if found := in.computeFindings(); len(found) > 0 || whole.Claims.Coverage.State != standing.Unconfirmed || later.Overall != standing.Compliant {
+		t.Errorf("the findings of compute are %v.\nThe whole life: %s\nA later period: %s", found, whole.Because, later.Because)
+	}
+}
+
+// The replicas crash just after the third seal, so no watch shows on which side of it the outage lies.
+func TestNoDateHidesAnOutageBesideASealFromTheAccountOfCompute(t *testing.T) {
+	for _, off := range []time.Duration{0, 20 * time.Second, -20 * time.Second, 400 * 24 * time.Hour, -400 * 24 * time.Hour} {
+		for misdated := range 6 {
+			in := newInspectionOf(busyAccord(t, 4))
+			in.serve(3)
+			in.down(70)
+			in.serve(3)
+			in.Epochs[misdated].Time = in.Epochs[misdated].Time.Add(off)
+			var seconds []float64
+			for _, e := range standing.TimeEpochs(in.accord, in.CoverageEvidence) {
+				seconds = append(seconds, math.Round(e.Elapsed.Seconds()))
+			}
+			if seconds[2]+seconds[3] != 90 || off == 0 && seconds[3] != 80 || seconds[0]+seconds[1]+seconds[4]+seconds[5] != 40 {
+				t.Errorf("with seal %d off by %v, the epochs lasted %v seconds", misdated+1, off, seconds)
+			}
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package standing
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+)
+
+// This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
+// answers came from the declared models, that all traffic was recorded (coverage.go), that the
+// accelerators had no time for other work (compute.go), and that the operator kept to the release
+// schedule (channels.go). The [Standing] is the overall judgement that
+// follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
+
+// A ClaimState says how far the evidence supports one claim.
+type ClaimState string
+
+const (
+	Holds       ClaimState = "holds"       // it was checked, and nothing contradicts it
+	Violated    ClaimState = "violated"    // signed evidence contradicts it
+	Unconfirmed ClaimState = "unconfirmed" // the accord asks for it, but the evidence is late, missing or too thin
+	NotChecked  ClaimState = "not-checked" // the accord does not ask for it, so nothing is known either way
+)
+
+// A Compliance is the overall standing of the operator.
+type Compliance string
+
+const (
+	Compliant             Compliance = "compliant"
+	NotCompliant          Compliance = "not-compliant"
+	ComplianceUnconfirmed Compliance = "unconfirmed"
+)
+
+// StandingConfidence is the confidence of every bound in a [Standing].
+const StandingConfidence = 0.95
+
+// A Claim is the state of one of the four things that an inspection can say about an operator, with the
+// reason for it. Each of the four claim types embeds it.
+type Claim struct {
+	State   ClaimState `json:"state"`
+	Because string     `json:"because"` // one or more sentences for an inspector
+}
+
+// AnswersClaim is the claim that the recorded answers came from the declared models. Sampling cannot
+// prove that of every answer, so the claim comes with upper bounds on how much could be bad, at
+// [StandingConfidence].
+type AnswersClaim struct {
+	Claim
+	BadRequests    uint64  `json:"bad_requests"`    // an upper bound, out of Requests
+	BadBytes       uint64  `json:"bad_bytes"`       // an upper bound, out of Bytes
+	BadShare       float64 `json:"bad_share"`       // BadRequests of Requests or BadBytes of DeliveredBytes, whichever is worse; 1 if nothing has been checked
+	Requests       uint64  `json:"requests"`        // that had output
+	Bytes          uint64  `json:"bytes"`           // of output, padded
+	DeliveredBytes uint64  `json:"delivered_bytes"` // of output that went to clients, not padded
+	Unended        uint64  `json:"unended"`         // answers among Requests that are [Undrawable], all of which are in BadRequests
+
+	Refused  EndedBy `json:"refused"`   // requests that got no output
+	CutShort EndedBy `json:"cut_short"` // answers that were not complete
+	OverAge  uint64  `json:"over_age"`  // how many of the refused and the cut short ran until the policy's max_age
+
+	// TurnedAway counts the requests that the taps refused themselves, and UnservedSeconds is for how long that was
+	// the operator's doing, added up over the links. See [wire.Counters.TurnedAway].
+	TurnedAway      EndedBy `json:"turned_away"`
+	UnservedSeconds float64 `json:"unserved_seconds"`
+
+	// Through is the last epoch that the bounds cover, or 0. Later epochs are still being checked, and
+	// are not overdue. AwaitingRequests and AwaitingBytes give their size, and nothing is claimed about
+	// them.
+	Through          uint64 `json:"through_epoch"`
+	AwaitingRequests uint64 `json:"awaiting_requests"`
+	AwaitingBytes    uint64 `json:"awaiting_bytes"`
+}
+
+// EndedBy counts exchanges by the [wire.Party] that ended them. Only the operator's count against a budget.
+type EndedBy struct {
+	Operator uint64 `json:"operator"`
+	Client   uint64 `json:"client"`
+	Tap      uint64 `json:"tap"`
+	Input    uint64 `json:"input"`
+}
+
+func (e *EndedBy) add(n [wire.Parties]uint64) {
+	*e = EndedBy{e.Operator + n[wire.ByOperator], e.Client + n[wire.ByClient], e.Tap + n[wire.ByTap], e.Input + n[wire.ByInput]}
+}
+
+// Claims are the four things that an inspection can say about an operator.
+type Claims struct {
+	Answers  AnswersClaim  `json:"answers"`
+	Coverage CoverageClaim `json:"coverage"`
+	Compute  ComputeClaim  `json:"compute"`
+	Channels ChannelsClaim `json:"channels"`
+}
+
+// A NamedClaim is a claim with the name that it has in JSON.
+type NamedClaim struct {
+	Name string
+	*Claim
+}
+
+// All returns the four claims, in the order in which they are shown.
+func (c *Claims) All() []NamedClaim {
+	return []NamedClaim{
+		{"answers", &c.Answers.Claim}, {"coverage", &c.Coverage.Claim},
+		{"compute", &c.Compute.Claim}, {"channels", &c.Channels.Claim},
+	}
+}
+
+// A Standing is the office's overall judgement of the operator for one period, with the four claims
+// that it is made from.
+type Standing struct {
+	Overall    Compliance `json:"standing"`
+	Because    string     `json:"because"`     // Reason, and then what each claim in NotChecked leaves unseen
+	Reason     string     `json:"-"`           // for Overall
+	NotChecked []string   `json:"not_checked"` // the claims that Overall leaves out
+	Claims     Claims     `json:"claims"`
+
+	// UnreadThrough is 0 unless the period needs epochs that have not been read yet. It is then the last of those. No claim
+	// holds, and the figures are only those of the later epochs.
+	UnreadThrough uint64 `json:"unread_through_epoch,omitempty"`
+}
+
+// Evidence is the input to [Assess]. The caller must have verified every signature in it.
+type Evidence struct {
+	// The period runs from From, which is zero for the inspection's whole life, until Read, when the evidence was
+	// read, or until the earlier end that Coverage was given. Both are by the reader's clock.
+	From, Read time.Time
+
+	// Epochs are those that Coverage was given. Their verdicts must come from
+	// [evidence.Bundle.Count], and never from a summary that a replica signed, because the replica could have
+	// miscounted.
+	Epochs []*evidence.Summary
+
+	// Probes returns an upper bound on how many exchanges in the epochs from first to last were the
+	// checkers' own probes: see [ProbesIn]. If it is nil, all traffic counts as customers'.
+	Probes func(first, last uint64) uint64
+
+	// Coverage is the coverage claim for the period.
+	Coverage CoverageClaim
+
+	// Doubt is empty, or a sentence that says why the evidence may be incomplete or out of date. With a
+	// doubt, a claim that would hold is unconfirmed instead. A violated claim stays violated.
+	Doubt string
+}
+
+// Assess computes the four claims and the overall standing. The console, the command line and the
+// webhook all display its result, and decide nothing themselves.
+//
+// The operator is not compliant if any claim is violated. Otherwise compliance is unconfirmed if any
+// claim is unconfirmed. A claim that is not checked does not affect the standing, but [Standing.Because]
+// always names that claim.
+func Assess(a *wire.Accord, e Evidence) Standing {
+	e.Epochs = e.Coverage.epochsToEnd(e.Epochs)
+	e.Doubt = strings.TrimSpace(e.Doubt + " " + e.Coverage.unreadDoubt())
+	s := Standing{NotChecked: []string{}, UnreadThrough: e.Coverage.unread, Claims: Claims{
+		Answers:  assessAnswers(a, e),
+		Coverage: e.Coverage,
+		Compute:  assessCompute(a, e),
+		Channels: assessChannels(a, e),
+	}}
+	var violations, doubts, holding, unseen []string
+	for _, c := range s.Claims.All() {
+		if c.State == Holds && e.Doubt != "" {
+			*c.Claim = Claim{Unconfirmed, e.Doubt}
+		}
+		switch c.State {
+		case Holds:
+			holding = append(holding, c.Name)
+		case Violated:
+			violations = append(violations, c.Because)
+		case NotChecked:
+			s.NotChecked, unseen = append(s.NotChecked, c.Name), append(unseen, c.Because)
+		default: // including the zero value, so that a claim that nobody filled in cannot pass
+			c.State = Unconfirmed
+			if !slices.Contains(doubts, c.Because) { // an audit that has stalled is the reason for several
+				doubts = append(doubts, c.Because)
+			}
+		}
+	}
+	switch {
+	case len(violations) > 0:
+		s.Overall, s.Reason = NotCompliant, strings.Join(violations, " ")
+		if e.Doubt != "" {
+			s.Reason += " There may be more. " + e.Doubt
+		}
+	case e.Doubt != "":
+		s.Overall, s.Reason = ComplianceUnconfirmed, e.Doubt
+	case len(doubts) > 0:
+		s.Overall, s.Reason = ComplianceUnconfirmed, strings.Join(doubts, " ")
+	default:
+		s.Overall, s.Reason = Compliant, "Checked, and found in order: "+strings.Join(holding, ", ")+"."
+	}
+	s.Because = strings.Join(append([]string{s.Reason}, unseen...), " ")
+	return s
+}
+
+// assessAnswers computes the answers claim. One mismatch or missed reveal in the period violates it. It
+// holds only if the audit is up to date, and has checked some traffic that cannot all have been probes.
+func assessAnswers(a *wire.Accord, e Evidence) AnswersClaim {
+	period := e.Coverage.EpochsSince(e.Epochs, e.From)
+	due := Due(a, period, e.Read)
+	c := AnswersClaim{BadShare: 1}
+	for _, epoch := range period[len(due):] {
+		c.AwaitingRequests += epoch.Totals.Exchanges
+		c.AwaitingBytes += epoch.Totals.Bytes
+	}
+	var match uint64
+	for _, epoch := range due {
+		match += uint64(epoch.ByRequest.Match) + uint64(epoch.ByByte.Match)
+		c.Requests += epoch.Totals.Exchanges
+		c.Bytes += epoch.Totals.Bytes
+		c.DeliveredBytes += epoch.Service.Delivered
+		c.Refused.add(epoch.Service.Refused)
+		c.CutShort.add(epoch.Service.CutShort)
+		c.OverAge += epoch.Service.OverAge
+		c.TurnedAway.add(epoch.Service.TurnedAway)
+		c.UnservedSeconds += epoch.Service.Unserved.Seconds()
+		c.Through = epoch.Epoch
+	}
+	c.Unended = Undrawable(due...)
+	c.Requests += c.Unended
+	diluted := slices.IndexFunc(due, func(epoch *evidence.Summary) bool { return epoch.Diluted(a) })
+	if c.Requests > 0 || c.Bytes > 0 {
+		bound := Bound(StandingConfidence, due...)
+		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
+	}
+
+	failures := describeFailures(due, "did not match the declared model", wire.ByRequest, wire.ByByte)
+	stalled := e.stalled(a)
+	switch {
+	case failures != "":
+		c.Claim = Claim{Violated, failures}
+	case stalled != "":
+		c.Claim = Claim{Unconfirmed, stalled}
+	case diluted >= 0:
+		c.Claim = Claim{Unconfirmed, fmt.Sprintf("Epoch %d had more traffic than the accord's ceiling on samples covers, so its draw was thinner than agreed.", due[diluted].Epoch)}
+	case match == 0:
+		c.Claim = Claim{Unconfirmed, "No answer from this period has been checked yet."}
+	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
+		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
+	default:
+		c.Claim = Claim{Holds, "Independent checkers computed a random sample of the answers again, and found no mismatch."}
+		if !a.At(c.Through).Policy.DeclaresVolume() {
+			c.Because += " Judge by the amounts: the accord declares no volume of traffic, so filler could lower the share."
+		}
+	}
+	return c
+}
+
+// describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on
+// the given bases, or "" if there are none. mismatched is the phrase that follows the number of mismatches.
+func describeFailures(epochs []*evidence.Summary, mismatched string, bases ...wire.Basis) string {
+	var mismatch, missed uint64
+	for _, epoch := range epochs {
+		for _, by := range bases {
+			mismatch, missed = mismatch+uint64(epoch.By(by).Mismatch), missed+uint64(epoch.By(by).Missed)
+		}
+	}
+	var failures []string
+	if mismatch > 0 {
+		failures = append(failures, countSamples(mismatch)+" "+mismatched)
+	}
+	if missed > 0 {
+		failures = append(failures, countSamples(missed)+" went unanswered")
+	}
+	if len(failures) == 0 {
+		return ""
+	}
+	return strings.Join(failures, ", and ") + "."
+}
+
+func countSamples(n uint64) string {
+	if n == 1 {
+		return "1 random sample"
+	}
+	return fmt.Sprintf("%d random samples", n)
+}
+
+// Due returns the prefix of epochs that a bound on bad output must cover.
+//
+// A bound counts pending challenges as bad, so including the epochs that are still being checked would
+// make an honest operator's bound jump at every seal. Due therefore stops before the first such epoch.
+// But it never leaves out an epoch that is overdue or has a failed challenge, so that delay cannot
+// improve the bound.
+func Due(a *wire.Accord, epochs []*evidence.Summary, now time.Time) []*evidence.Summary {
+	end, later := len(epochs), time.Duration(0)
+	for i, e := range slices.Backward(epochs) {
+		v := e.Verdicts()
+		failed := v.Mismatch+v.Missed > 0
+		overdue := !e.Closed() && overdue(e, a, now, later)
+		if failed || overdue {
+			break
+		}
+		if !e.Closed() {
+			end = i
+		}
+		later = evidence.SaturatingAdd(later, e.Length)
+	}
+	return epochs[:end]
+}
+
+// Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is.
+func Stalled(a *wire.Accord, epochs []*evidence.Summary, now time.Time) string {
+	why := overdueVerdicts(a, epochs, now, 0)
+	if n := len(epochs); n > 0 {
+		last, p := epochs[n-1], a.At(epochs[n-1].Epoch+1).Policy
+		if age(last, now) > p.Epoch.Duration+p.Overdue.Duration {
+			why = strings.TrimSpace(fmt.Sprintf("No epoch has been sealed since %s UTC. %s", last.Time.Add(last.Skew).UTC().Format("2 Jan 2006, 15:04:05"), why))
+		}
+	}
+	return why
+}
+
+// overdueVerdicts returns a sentence that names the oldest epoch whose verdicts are overdue, or "" if there is none.
+// later is the total length of any epochs that were sealed after the given ones.
+func overdueVerdicts(a *wire.Accord, epochs []*evidence.Summary, now time.Time, later time.Duration) (why string) {
+	for _, e := range slices.Backward(epochs) {
+		if !e.Closed() && overdue(e, a, now, later) {
+			why = fmt.Sprintf("Epoch %d still lacks verdicts, which are overdue.", e.Epoch)
+		}
+		later = evidence.SaturatingAdd(later, e.Length)
+	}
+	return why
+}
+
+// overdue reports whether all the epoch's verdicts should be in by now. The argument later is the total
+// length of the epochs that follow this one. The seal's date comes from the replicas' wall clocks and could be
+// in the future, so the epoch's age is taken to be at least later.
+func overdue(s *evidence.Summary, a *wire.Accord, now time.Time, later time.Duration) bool {
+	p := a.At(s.Epoch).Policy
+	return max(age(s, now), later) > p.Deadline.Duration+p.Overdue.Duration
+}
