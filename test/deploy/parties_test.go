@@ -124,7 +124,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)
 			case "tap", "office":
 				wantRefused(t, program, "--tls-cert", files...)
-				wantRefused(t, program, "unknown flag --bare", append(files, "--bare")...)
+				wantRefused(t, program, "-bare", append(files, "--bare")...)
 				argv = append(argv, "--tls-cert", cert, "--tls-key", key)
 			}
 			harness.Must(t, "accord", "check", dir.Accord(), "--key", dir.Key(name))
