@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/config"
 	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/model"
 	"github.com/tapseal/tapseal/test/harness"
 	"github.com/tapseal/tapseal/test/support/enginetest"
@@ -80,7 +81,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	hosts := write(filepath.Join(public, "hosts"), "127.0.0.1 replica-0..2 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	accordFile := filepath.Join(public, "accord.toml")
 	assemble := []string{"accord", "assemble", "--hosts", hosts, "--keys", public, "--out", accordFile,
-		"--models", profile, "--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
+		"--models", profile, "--name=test", fmt.Sprint("--first-port=", must(cluster.FreePorts(40))[0]), "--epoch=1s", "--samples=20", "--https"}
 	wantFailure(t, 2, "training is seen only if", assemble...)
 	assemble = append(assemble, "--no-capacity")
 	wantFailure(t, 2, "opening.pub", assemble...)
