@@ -185,4 +185,4 @@ Entries are left as they were written. The older ones use these words, and paths
 - [Ledger time with no coordinator](ledger-time.md): two rules, and no signatures.
 - [What a liar can add](what-a-liar-can-add.md): quotas, figures that only grow, amendments on two replicas' word, and why three and five replicas stay.
 - [Certificates in place of the ledger's keys](certificates.md): one store of facts, and Raft only to break ties.
-| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: under 300 lines. The rest has a measured reason or a user |
+| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: about 350 lines. The rest has a measured reason or a user |

@@ -3,13 +3,14 @@
 **The problem.** The product had 68,500 lines, and the aim was under 62,000. We read the operator's side, the lanes, the checker, the commands, the engine's adapter, the office and the statistics,
 and asked of each mechanism which promise or task fails without it. `deadcode -tags release ./cmd/... ./core/cmd/...` listed what no program reaches.
 
-**We expected to find 3,500 lines, and found under 300.** Nearly everything else has a measurement or a user behind it. So the aim is missed, and the last table says what reaching further would cost.
+**We expected to find 3,500 lines, and found about 350.** Nearly everything else has a measurement or a user behind it. So the aim is missed, and the last table says what reaching further would cost.
 
 ## What went
 
 | Removed | Lines | The price |
 |---|---|---|
 | `tapseal completion` | 32, and five modules | No shell completes commands |
+| What only Raft's own files used: streamed reads, second names for damaged files, and a way to report a run to a token's keeper | 70 | None |
 | Free ports, all parties' keys at once, two-sided intervals, and sending a soak to a tap | 172, moved to `lab/`, their only user | None |
 | Up to six health checks to learn a vault's margin, a seventh between vaults, and a second reader of shards | 79 | One more call in the vaults' service. It returns no text, and only the operator's keys may make it |
 

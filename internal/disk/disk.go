@@ -36,8 +36,6 @@ type Disk interface {
 
 	// Rename moves a file, and replaces any that has the new name.
 	Rename(from, to string) error
-	// Link gives a file a second name, which must be free.
-	Link(from, to string) error
 	// Remove deletes a file, and succeeds if the file is already gone. It is for data that has expired
 	// or is stored elsewhere. To delete a file because it is damaged, use [Discard].
 	Remove(name string) error

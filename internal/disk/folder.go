@@ -70,7 +70,9 @@ func (f Folder) SyncParent() error { return Folder(filepath.Dir(string(f))).Sync
 
 func (f Folder) Mkdir() error                 { return os.MkdirAll(string(f), 0o700) }
 func (f Folder) Rename(from, to string) error { return os.Rename(f.path(from), f.path(to)) }
-func (f Folder) Link(from, to string) error   { return os.Link(f.path(from), f.path(to)) }
+
+// Link gives a file a second name, which must be free.
+func (f Folder) Link(from, to string) error { return os.Link(f.path(from), f.path(to)) }
 
 func (f Folder) Remove(name string) error {
 	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {

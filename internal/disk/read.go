@@ -10,7 +10,7 @@ import (
 	"syscall"
 )
 
-// This file decides what a failed read means. A store reads with Load, LoadRange or Decode, and passes any error to
+// This file decides what a failed read means. A store reads with Load or LoadRange, and passes any error to
 // Classify or ProvenLoss. If the data is provably absent or corrupt, it gets a Loss, which is its permission to call
 // Discard, SetAside or anything else that gives the data up. Any other failure must leave the file as it is.
 
@@ -89,12 +89,9 @@ func classify(err error) (Outcome, Loss) {
 	return Unknown, Loss{}
 }
 
-// IsFull reports whether a write failed for lack of space.
-func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }
-
 // A Loss is an error that proves that a file is absent or corrupt. Operations that give data up take one
 // as an argument. Code outside this package cannot build a valid Loss from an error: it gets one only from
-// [Load], [LoadRange] or [Decode], or by rejecting the [Content] of a read that succeeded.
+// [Load] or [LoadRange], or by rejecting the [Content] of a read that succeeded.
 type Loss struct {
 	file    string // empty in the zero Loss, which proves nothing
 	outcome Outcome
@@ -153,44 +150,6 @@ func LoadRange(d Disk, name string, offset int64, size int) (*Content, error) {
 	return &Content{data, name}, nil
 }
 
-// Decode passes a file to decode as a stream, for files that are too large to load. If a read fails, Decode
-// returns that failure, whatever decode made of it. Otherwise an error from decode is a judgement of the
-// bytes, and Decode wraps it in a Loss, unless it is ErrVersion. An absent file is a Loss too.
-func Decode(d Disk, name string, decode func(io.Reader) error) error {
-	f, err := d.Open(name, ReadSequential)
-	if err != nil {
-		return lossIfAbsent(name, err)
-	}
-	defer f.Close()
-	r := &stream{file: f}
-	err = decode(r)
-	switch {
-	case r.failure != nil:
-		return r.failure
-	case err == nil:
-		return nil
-	case errors.Is(err, ErrVersion):
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return Loss{name, Corrupt, err}
-}
-
-// A stream reads a file in order, and remembers whether a read failed.
-type stream struct {
-	file    File
-	offset  int64
-	failure error
-}
-
-func (s *stream) Read(buf []byte) (int, error) {
-	n, err := s.file.ReadAt(buf, s.offset)
-	s.offset += int64(n)
-	if err != nil && err != io.EOF {
-		s.failure = err
-	}
-	return n, err
-}
-
 func lossIfAbsent(name string, err error) error {
 	if Classify(err) == Absent {
 		return Loss{name, Absent, err}
@@ -243,17 +202,4 @@ func SetAside(d Disk, loss Loss) error {
 		return nil
 	}
 	return d.Rename(loss.file, loss.file+Damaged)
-}
-
-// KeepDamaged is like SetAside, but leaves the file under its own name too. It is for a file
-// whose sound part is still needed until the caller has replaced it.
-func KeepDamaged(d Disk, loss Loss) error {
-	loss.Require()
-	if loss.outcome == Absent {
-		return nil
-	}
-	if err := d.Remove(loss.file + Damaged); err != nil {
-		return err
-	}
-	return d.Link(loss.file, loss.file+Damaged)
 }

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -20,7 +19,6 @@ func TestOnlyAnAnswerFromTheDiskProvesALoss(t *testing.T) {
 	_, short := LoadRange(f, "file", 2, 3)
 	_, loop := Load(f, "loop")
 	ioError := &os.PathError{Op: "read", Path: "file", Err: syscall.EIO}
-	reject := func(r io.Reader) error { io.ReadAll(r); return errors.New("rejected") }
 
 	for name, c := range map[string]struct {
 		err    error
@@ -31,9 +29,7 @@ func TestOnlyAnAnswerFromTheDiskProvesALoss(t *testing.T) {
 		"a missing file":               {absent, Absent, true},
 		"a short file":                 {short, Corrupt, true},
 		"rejected bytes":               {fmt.Errorf("wrapped: %w", corrupt), Corrupt, true},
-		"a rejected stream":            {Decode(f, "file", reject), Corrupt, true},
-		"a stream that fails to read":  {Decode(f, ".", reject), Unknown, false},
-		"another version":              {Decode(f, "file", func(io.Reader) error { return ErrVersion }), Unknown, false},
+		"another version":              {fmt.Errorf("file: %w", ErrVersion), Unknown, false},
 		"an I/O error":                 {ioError, Unreadable, false},
 		"a loss beside an I/O error":   {errors.Join(corrupt, ioError), Unreadable, false},
 		"no descriptors":               {syscall.EMFILE, Unknown, false},
@@ -49,7 +45,7 @@ func TestOnlyAnAnswerFromTheDiskProvesALoss(t *testing.T) {
 
 func TestNothingIsDiscardedWithoutProof(t *testing.T) {
 	unproven, _ := ProvenLoss(syscall.EIO)
-	for name, giveUp := range map[string]func(Disk, Loss) error{"Discard": Discard, "SetAside": SetAside, "KeepDamaged": KeepDamaged} {
+	for name, giveUp := range map[string]func(Disk, Loss) error{"Discard": Discard, "SetAside": SetAside} {
 		func() {
 			defer func() {
 				if recover() == nil {

@@ -159,14 +159,6 @@ func (k *Keeper) hear(replica int, run uint64) (h *history, latest bool) {
 	return h, run == h.runs[len(h.runs)-1]
 }
 
-// Hear records that a run of a replica has begun. If an earlier run was given a token, this run may still redeem it,
-// provided that it is the first since that stop, but no later run can.
-func (k *Keeper) Hear(replica int, run uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.hear(replica, run)
-}
-
 // Issue returns a token for a run that has stopped, and the same token if it is asked again. It returns 0 if a later
 // run has been heard from, as when a process that was given up for dead is finally shut down.
 //

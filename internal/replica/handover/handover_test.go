@@ -46,8 +46,8 @@ func TestATokenIsRedeemedOnlyByTheNextRun(t *testing.T) {
 
 func TestARunThatWasReplacedGetsNoToken(t *testing.T) {
 	var k Keeper
-	k.Hear(0, 1)
-	k.Hear(0, 2)
+	k.hear(0, 1)
+	k.hear(0, 2)
 	if k.Issue(0, 1) != 0 || k.Issue(0, 2) == 0 {
 		t.Error("only the latest run should get a token")
 	}

@@ -287,19 +287,6 @@ func (d *Disk) sync(find func() *file) error {
 func (d *Disk) Mkdir() error      { return d.change(func() error { return nil }) }
 func (d *Disk) SyncParent() error { return d.Mkdir() }
 
-func (d *Disk) Link(from, to string) error {
-	return d.change(func() error {
-		switch {
-		case d.cached[from] == nil:
-			return fs.ErrNotExist
-		case d.cached[to] != nil:
-			return fs.ErrExist
-		}
-		d.cached[to] = d.cached[from]
-		return nil
-	})
-}
-
 func (d *Disk) SyncNames() error {
 	return d.change(func() error { d.durable = maps.Clone(d.cached); return nil })
 }

@@ -199,10 +199,6 @@ func (f folder) Rename(from, to string) error {
 	return f.p.Use(func() error { return f.p.Drive.Rename(f.prefix+from, f.prefix+to) })
 }
 
-func (f folder) Link(from, to string) error {
-	return f.p.Use(func() error { return f.p.Drive.Link(f.prefix+from, f.prefix+to) })
-}
-
 func (f folder) Remove(name string) error {
 	return f.p.Use(func() error { return f.p.Drive.Remove(f.prefix + name) })
 }
