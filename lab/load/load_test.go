@@ -117,7 +117,7 @@ func TestTheMixOfFeaturesUsesEveryPartOfTheAPI(t *testing.T) {
 		t.Fatal(err)
 	}
 	seen := &watchedEngine{Engine: engine}
-	go bare.Serve(t.Context(), l, seen, openaitest.Backend(nil).Models(), api.Options{})
+	go bare.Serve(t.Context(), l, seen, []*wire.Model{new(model.Named("nano").Declaration()), new(model.Named("small").Declaration())}, api.Options{})
 	c := Config{Links: []string{"http://" + l.Addr().String()}, Rate: 400, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
 	for _, c.Features = range []float64{0, 0.8} {
 		if got := run(t, c).Group(Ordinary); got.Answered != got.Sent {
