@@ -83,10 +83,18 @@ func TestOnlyAReleaseOfTheCommandLeavesOutTheLab(t *testing.T) {
 	}
 }
 
-func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
-	for _, name := range dependencies(t, "core/cmd/tapseal-tap") {
-		if !within(name, "core") {
-			t.Errorf("the tap's binary holds %s", name)
+// Users link this package into their own programs. As above, the test lists what is allowed.
+func TestTheReceiptPackageLinksNoServerAndNoMetricsOrRPCLibrary(t *testing.T) {
+	allowed := []string{
+		module + "receipt", module + "evidence", module + "internal/openaiclient",
+		module + "core/canon", module + "core/link", module + "core/openai", module + "core/sleep", module + "core/wire",
+		"filippo.io/edwards25519", "filippo.io/mostly-harmless/vrf-r255", "github.com/gtank/ristretto255",
+		"github.com/go-json-experiment/json", "golang.org/x/mod/sumdb", "golang.org/x/sys",
+	}
+	out := must(exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", module+"receipt").Output())
+	for _, name := range strings.Fields(string(out)) {
+		if !within(name, allowed...) {
+			t.Errorf("package receipt depends on %s", name)
 		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"commit at a minority", "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
-		{"keep an ack from an old incarnation", "../../tap/lanewriter/sender.go", "ack.Incarnations...)", "make([]uint64, len(s.replicas))...)\ns.incarnations[i][i] = ack.Incarnations[i]"},
+		{"commit at a minority", "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
+		{"keep an ack from an old incarnation", "../../../core/tap/lanewriter/sender.go", "ack.Incarnations...)", "make([]uint64, len(s.replicas))...)\ns.incarnations[i][i] = ack.Incarnations[i]"},
 		{"count an answer from an old incarnation", "quorum.go", "incarnations[r.from] = r.Incarnations", "incarnations[r.from] = make([]uint64, inc.replicas)"},
 		{"reply before the sync", "answer.go", "return incarnations, inc.logStore.Sync()", "return incarnations, nil"},
 		{"acknowledge before catching up", "answer.go", "if !inc.ready() {", "if false {"},
@@ -55,7 +55,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 
 func TestTheSimulationCatchesACommitByHalfOfTheReplicas(t *testing.T) {
 	longtest.Only(t)
-	longtest.WantCaught(t, "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)", "-run=^TestSimulationOfEvenClusters$")
+	longtest.WantCaught(t, "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)", "-run=^TestSimulationOfEvenClusters$")
 }
 
 // TestTheLiarExploitsPlantedFaults breaks one defence at a time, and requires that the lying replica gets through.
@@ -78,10 +78,10 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 func TestTheLiarInEveryMessageExploitsPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"commit on half of the replicas", "../../tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
+		{"commit on half of the replicas", "../../../core/tap/lanewriter/sender.go", "s.isMajority(set.Len())", "s.isMajority(set.Len() + 1)"},
 		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
 		{"believe that blobs are deleted", "antientropy.go", "inc.believeDropped(r.Dropped)", "r.Dropped"},
-		{"give up a lane on one word", "../../tap/lanewriter/fence.go", "return f.fenced }) >= 2", "return f.fenced }) >= 1"},
+		{"give up a lane on one word", "../../../core/tap/lanewriter/fence.go", "return f.fenced }) >= overlap", "return f.fenced }) >= min(overlap, 1)"},
 		{"cut at a head that the tap did not sign", "cut.go", "s.Head.Verify(inc.accord()) == nil", "true"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
@@ -95,11 +95,11 @@ func TestTheLiarFencesThroughPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"fence whatever is asked", "cut.go", "item.Fence && !refused[id]", "item.Fence || refused[id]"},
-		{"believe one word of a fence", "fence.go", "fenced >= 2", "fenced >= 1"},
+		{"believe one word of a fence", "fence.go", "fenced >= inc.accord().Overlap()", "fenced >= 1"},
 		{"copy a fence from an inventory", "proved.go", "flags.Fenced && !inc.checksGrounds()", "flags.Fenced || false"},
-		{"catch up with one source's fence", "fence.go", "witnesses >= 2", "witnesses >= 1"},
+		{"catch up with one source's fence", "fence.go", "witnesses >= inc.accord().Overlap()", "witnesses >= 1"},
 		{"find a lane silent before it is opened", "fence.go", "inc.Claimed(id)", "true"},
-		{"give up a lane on one word", "../../tap/lanewriter/fence.go", "return f.fenced }) >= 2", "return f.fenced }) >= 1"},
+		{"give up a lane on one word", "../../../core/tap/lanewriter/fence.go", "return f.fenced }) >= overlap", "return f.fenced }) >= min(overlap, 1)"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiarThatFences$", fmt.Sprint("-schedules=", longSchedules))

@@ -38,12 +38,12 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 		{"leave out a reported lane", reasons, "l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap)", "false"},
 		{"take reports from half", reasons, "n < a.Majority() || n != len(s.Reports)", "n < a.Majority()-1 || n != len(s.Reports)"},
 		{"take an old epoch's reports", reasons, "r.Epoch != s.Epoch || r.Previous != s.Previous", "false"},
-		{"seal a closed lane again", reasons, "id.Number != last[id.Tap]", "false"},
+		{"seal a closed lane again", "../../../evidence/follows.go", "id.Number != last[id.Tap]", "false"},
 		{"convict on a bare majority of three", reasons, "a.Majority() + 2", "a.Majority() + 1"},
 		{"cosign twice", "slots.go", "before != nil && before.Value != e.Value", "before != nil && false"},
-		{"endorse unchecked", "slots.go", "err = s.checkSeal(d.Seal)", "err = d.Seal.Follows(s.Seal(s.LastSealed()))"},
+		{"endorse unchecked", "slots.go", "err = s.checkSeal(d.Seal)", "err = evidence.CheckFollows(d.Seal, s.Seal(s.LastSealed()))"},
 		{"cosign what nobody endorsed", "slots.go", " || chosen.Verify(s.Accord) != nil", ""},
-		{"endorse a seal that is not due", "seal.go", "seal.Follows(previous), s.checkDue(seal)", "seal.Follows(previous)"},
+		{"endorse a seal that is not due", "seal.go", "evidence.CheckFollows(seal, previous), s.checkDue(seal)", "evidence.CheckFollows(seal, previous)"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiar$", fmt.Sprint("-schedules=", longSchedules))
@@ -54,14 +54,14 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 // TestTheLiarExploitsPlantedFaultsAfterTheSeal does the same for the defences of draws, reveals, misses and votes.
 func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 	longtest.Only(t)
-	const audit = "../../../evidence/"
+	const wire = "../../../core/wire/"
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
+		{"take another root's draw", wire + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
 		{"believe any fact", "facts.go", "s.Lacks(f) && f.Verify(s.Accord) == nil", "s.Lacks(f)"},
 		{"endorse any reveal", "reveals.go", "err := r.Verify(s.Accord)", "err := error(nil)"},
 		{"count time while an opening waits", "lapse.go", "\tcase s.waiting:\n", ""},
-		{"miss on one lapse", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
-		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
+		{"miss on one lapse", wire + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < 1"},
+		{"take another challenge's votes", "../../../evidence/verdict.go", "v.Index != sample.Index || ", ""},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
@@ -74,14 +74,14 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 // does not bear out. So a test of the verifier must catch it.
 func TestPlantedFaultsBehindASecondDefenceAreCaught(t *testing.T) {
 	longtest.Only(t)
-	const audit = "../../../evidence/"
+	const wire = "../../../core/wire/"
 	for _, p := range []struct{ name, file, right, wrong, folder, test, message string }{
 		{"miss on half of the lapses", "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1",
 			".", "TestOneLyingReplicaCannotMakeAMiss", "a reveal with one lapse verifies"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(audit + p.file)
+			path, err := filepath.Abs(wire + p.file)
 			must(t, err)
 			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
 			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^"+p.test+"$", p.folder).CombinedOutput()
@@ -131,7 +131,7 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 		{"hold a draw beyond due", "deadline_draws", "draw.go", "+halfEpoch, s.dueAt(old))", "+halfEpoch, 2*s.dueAt(old))"},
 		{"blame the office for a draw that was held", "deadline_draws", "delays.go", "if paced ||", "if paced && false ||"},
 		{"never close a lane", "seal_lanes", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
-		{"endorse a seal that does not follow", "seal_forged", "seal.go", "seal.Follows(previous), ", ""},
+		{"endorse a seal that does not follow", "seal_forged", "seal.go", "evidence.CheckFollows(seal, previous), ", ""},
 		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, ServiceLimit(s.policy(epoch)))", "age"},
 		{"ignore what was served after a cut", "seal_length", "seal.go", "report.Length += s.servedAfterCut(previous, previousAge)", ""},
 		{"rename a key", "keys", "keys.go", `own+"review/"`, `own+"progress/"`},
