@@ -10,13 +10,13 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file defines the two statements from which coverage.go works out whether the links were recorded:
+// This file defines the two statements from which package standing works out whether the links were recorded:
 // a replica's [Watch] and a checker's [ProbeReport].
 
 // A Watch is one replica's signed statement about an unbroken stretch of time. It says that ledger time
 // kept advancing, and that signed records kept arriving from every tap except those in Silent. All
 // replicas agree on ledger time, but it stands still while they cannot write. So a watch pairs ledger
-// time with the replica's own clocks, from which a reader can work out real time (timeline.go).
+// time with the replica's own clocks, from which a reader can work out real time.
 //
 // A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent or Heard
 // changes, at each seal, and after any interruption. Time that is not covered by a majority's watches

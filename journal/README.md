@@ -36,7 +36,7 @@ Where a later entry replaced all or part of one, the answer says so.
 | [format](format.md) | What must change so that any engine can be audited? | Typed events in one string of bytes, opaque metadata, padding, and a nonce from the tap |
 | [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
-| [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
+| [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http`. Since [small-tap](small-tap.md) it takes every request |
 | [floods](floods.md) | How does a tap keep its lane when clients flood it? | Parsing in linear time, and short steps that wait while the process is behind |
 | [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
@@ -186,3 +186,5 @@ Entries are left as they were written. The older ones use these words, and paths
 - [What a liar can add](what-a-liar-can-add.md): quotas, figures that only grow, amendments on two replicas' word, and why three and five replicas stay.
 - [Certificates in place of the ledger's keys](certificates.md): one store of facts, and Raft only to break ties.
 | [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: about 350 lines. The rest has a measured reason or a user |
+| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: under 300 lines. The rest has a measured reason or a user |
+| [small-tap](small-tap.md) | How small can the tap be? | 17,800 lines in one folder, from 25,000, with one HTTP/1 server. The target of 15,000 is missed |

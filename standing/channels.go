@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file makes the channels claim, from the choices that taps count under a release schedule (schedule.go).
+// This file makes the channels claim, from the choices that taps count under a release schedule ([wire.Schedule]).
 
 // ChannelsClaim says whether the choices that taps counted against the operator stayed within their budget. It is no
 // bound on what was signalled, because nothing counts every channel. The operator can, for example, load a tap's

@@ -20,7 +20,7 @@ import (
 // estimate of that, and is the one with a budget. Bad credit is one upper bound for both kinds together. Each figure supposes
 // that all of it is where it does most harm, so the two hold together at one confidence.
 //
-// capacity.go says what earns credit. A sample by credit that is pending or missed counts as bad.
+// [wire.Compute] says what earns credit. A sample by credit that is pending or missed counts as bad.
 //
 // Work earns its credit when it is committed, which is never before it was done. So an operator can make its training show
 // in an earlier epoch than it happened in, by holding finished work back over a seal. It cannot make it show later, or not

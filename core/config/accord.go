@@ -23,7 +23,7 @@ import (
 
 // A AccordFile is the layout of accord.toml. It starts with the original terms, which fix the accord's identity.
 // If the accord succeeds one whose replicas lost their data, the signed statement of that loss comes next
-// (see loss.go). The amendments come last, oldest first.
+// (see [wire.Loss]). The amendments come last, oldest first.
 type AccordFile struct {
 	wire.Terms
 	Loss       *wire.Loss        `toml:"loss,omitempty"`
@@ -62,6 +62,7 @@ func LoadAccord(path string) (*wire.Accord, error) {
 // UpdateAccord writes an accord with its amendments, atomically replacing any file at path.
 func UpdateAccord(path string, a *wire.Accord) error { return Replace(path, FileOf(a), 0o644) }
 
+// FileOf returns the file that holds an accord.
 func FileOf(a *wire.Accord) AccordFile {
 	f := AccordFile{Terms: a.At(0).Terms, Loss: a.Loss()}
 	for _, m := range a.Amendments() {

@@ -18,7 +18,7 @@ type Secrets struct {
 	Opening   wire.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers; see also CheckersDraw
 	Retention wire.Key `toml:"retention,omitempty"` // encrypts what the vaults store; shared by gateways and vaults
 
-	// While the retention key is being rotated (retention.go), vaults also decrypt with these.
+	// While the retention key is being rotated, vaults also decrypt with these.
 	NextRetention wire.Key   `toml:"next_retention,omitzero"`
 	OldRetention  []wire.Key `toml:"old_retention,omitempty"`
 

@@ -186,6 +186,7 @@ func (j *JointOpening) Verify(a *wire.Accord, samples []wire.Sample, proofs []wi
 	return hashes, true
 }
 
+// KEM is the key encapsulation with which openings are encrypted.
 var KEM = hpke.DHKEM(ecdh.X25519())
 
 // OpeningInfo returns the HPKE context string, which binds an encrypted opening to its accord and

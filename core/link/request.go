@@ -13,7 +13,7 @@
 //  4. If the inspectors draw the exchange as a sample, the operator shows the checkers what was behind
 //     the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
 //     together, as an encrypted [JointOpening] (joint.go).
-//  5. Each checker has a [inference.Replayer] compute the answer again, and compares the hashes (replay.go).
+//  5. Each checker has an [inference.Replayer] compute the answer again, and compares the hashes.
 //
 // Idle work crosses the link in the same way, as an exchange that the tap itself begins (seed.go).
 //

@@ -9,7 +9,7 @@ import (
 )
 
 // An amendment is a change to the accord that the operator and the office have both signed. This file
-// applies amendments to a running node's copy of the accord. Package ledger fetches them.
+// applies amendments to a running node's copy of the accord. Package quorum fetches them.
 
 // Adopt takes the accord's amendments in order from the very first, verifies and applies those that the
 // node lacks, and returns the resulting accord. It applies them all in one step. So if one amendment adds

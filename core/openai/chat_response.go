@@ -167,7 +167,7 @@ func (*ChatEncoder) Failure(b []byte, e *Error) []byte {
 	return append(e.AppendJSON(append(b, "data: "...)), "\n\n"...)
 }
 
-// appendChatUsage appends the token counts, and closes the JSON object that a chatEncoder's head opened.
+// appendChatUsage appends the token counts, and closes the JSON object that a ChatEncoder's head opened.
 func appendChatUsage(b []byte, u wire.Usage) []byte {
 	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(u.Prompt), 10)
 	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(u.Completion), 10)

@@ -54,6 +54,7 @@ func overQuota(seconds string) *Error {
 	return &Error{Status: 429, Code: "rate_limit_exceeded", Message: "This API key is over its quota. Try again later.", RetryAfter: seconds}
 }
 
+// AppendJSON appends the error as OpenAI's API has it.
 func (e *Error) AppendJSON(b []byte) []byte {
 	kind := "invalid_request_error"
 	switch {

@@ -26,6 +26,7 @@ type Reader struct {
 
 var readers = sync.Pool{New: func() any { return new(Reader) }}
 
+// NewReader returns a reader, which the caller must close or discard.
 func NewReader(document []byte) *Reader {
 	r := readers.Get().(*Reader)
 	r.document, r.input, r.err = document, *bytes.NewBuffer(document), nil
@@ -219,6 +220,7 @@ func (r *Reader) bool() bool {
 	return kind == 't'
 }
 
+// Int reads an integer in the given range.
 func (r *Reader) Int(least, most int64) int64 {
 	n, err := strconv.ParseInt(string(r.value()), 10, 64)
 	if err != nil || n < least || n > most {

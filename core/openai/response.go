@@ -57,6 +57,7 @@ func IDOf(salt wire.Salt) (id ResponseID) {
 	return id
 }
 
+// AppendReceipt appends a stream's comment line with a receipt, unless that is empty.
 func AppendReceipt(b, receipt []byte) []byte {
 	if len(receipt) == 0 {
 		return b

@@ -10,7 +10,7 @@ import (
 )
 
 // This file writes a response of the Responses API. Each run of the answer's events becomes one output item:
-// a message, some reasoning, or a function call. docs/spec/formats.md lists every byte, and responses_answer.go
+// a message, some reasoning, or a function call. docs/spec/formats.md lists every byte, and package openaiclient
 // holds a response to that, so any change here changes the format.
 
 // A ResponseHeader is all that a response says apart from the answer. None of it comes from the operator.
@@ -65,6 +65,7 @@ func (d Responses) NewEncoder(q *Request, salt wire.Salt) Encoder {
 	return &ResponsesEncoder{ResponseHeader: d.Header(q, salt), Stream: q.Stream}
 }
 
+// Header returns all that the response to q says apart from the answer.
 func (d Responses) Header(q *Request, salt wire.Salt) ResponseHeader {
 	id := IDOf(salt)
 	h := ResponseHeader{

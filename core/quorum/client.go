@@ -60,10 +60,10 @@ const PollHold = time.Second
 
 const (
 	// A slow call looks the same as a replica that is paused or partitioned. To tell them apart, the
-	// client asks the replica for its status every checkEvery during a call, and allows it that long to
+	// client asks the replica for its status every CheckEvery during a call, and allows it that long to
 	// answer.
 	CheckEvery = 400 * time.Millisecond
-	// After stuckAfter the client also asks the next replica, even if this one passes its checks.
+	// After StuckAfter the client also asks the next replica, even if this one passes its checks.
 	StuckAfter = 5 * time.Second
 	// A wary client begins its next call with another replica, if this one took slowAfter.
 	slowAfter = CheckEvery
@@ -71,7 +71,7 @@ const (
 	// RetryDelay separates further attempts, once every replica has been asked.
 	RetryDelay = 50 * time.Millisecond
 	// A call fails once no replica has passed a check for unresponsiveTimeout, and in any case after
-	// callTimeout.
+	// CallTimeout.
 	unresponsiveTimeout = 10 * time.Second
 	CallTimeout         = time.Minute
 )
@@ -81,7 +81,7 @@ type Client struct {
 	Self      *node.Self
 	Replicas  []string            // nil for one of the operator's nodes; see servers
 	Preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
-	Uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
+	Uploads   *semaphore.Weighted // limits the bytes of openings in flight to MaxUploads
 	Wary      bool                // the client does not stay with a slow replica
 	Checked   *sync.Map           // from a factID to its verification; if nil, a fact is verified each time
 }

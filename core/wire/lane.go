@@ -199,6 +199,7 @@ func (t *Totals) Code(c *canon.Coder) {
 	c.U64(&t.Credit)
 }
 
+// Plus returns the sum of two totals.
 func (t Totals) Plus(u Totals) Totals {
 	return Totals{t.Exchanges + u.Exchanges, t.Bytes + u.Bytes, t.Credit + u.Credit}
 }

@@ -149,6 +149,7 @@ func (s *Seal) verifyReasons(a *Accord) error {
 	return errors.Join(errs...)
 }
 
+// CountSigners returns how many different replicas made the reports.
 func CountSigners(reports []HeadReport) int {
 	signers := map[string]bool{}
 	for i := range reports {

@@ -136,8 +136,10 @@ type Receipt struct {
 	Usage  Usage        // zero unless Finish is complete
 }
 
+// ReceiptPrefix starts a receipt's text.
 const ReceiptPrefix = "ts2."
 
+// ReceiptEncoding is that of the rest of the text.
 var ReceiptEncoding = base64.RawURLEncoding.Strict()
 
 func (r *Receipt) Code(c *canon.Coder) {

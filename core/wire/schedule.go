@@ -10,7 +10,7 @@ import (
 // This file defines the release schedule. Answers that all match can still spell out a secret, by where their pieces
 // end and when they come. Under a schedule, a tap hides both: it buffers each answer, and releases a fixed number of
 // bytes on each tick of its own clock. The operator can then only be ready or not, so the tap counts each such
-// choice in [Choices], and the accord puts a price in bits on each. channels.go makes a claim from the sum.
+// choice in [Choices], and the accord puts a price in bits on each. Package standing makes a claim from the sum.
 
 // A Schedule is the accord's release schedule. The zero value means that there is none.
 type Schedule struct {
@@ -107,6 +107,7 @@ type Choices struct {
 	OwnBits      uint64 // the price of those stalls and errors that broke the operator's promise of a pace
 }
 
+// Counts returns the counters, in the order of their encoding.
 func (n *Choices) Counts() [7]*uint64 {
 	return [...]*uint64{&n.Begins, &n.Waits, &n.OnTime, &n.Stalls, &n.Errors, &n.SteeringBits, &n.OwnBits}
 }

@@ -79,6 +79,7 @@ func (s *Seal) Body(c *canon.Coder) {
 // not depend on which replica signed the seal.
 func (s *Seal) Root() Hash { return s.Tree().Root() }
 
+// Tree returns the Merkle tree over the seal's header and entries.
 func (s *Seal) Tree() Tree {
 	leaves := []Hash{LeafHash(canon.Append([]byte(TagPrefix+"epoch\n"), s.header))}
 	for i := range s.Cut {
@@ -218,6 +219,7 @@ func (a *Accord) CheckCosigned(epoch uint64, root Hash, cosignatures []Cosignatu
 // Origin returns the first line of the accord's checkpoints, which names the log that they belong to.
 func (a *Accord) Origin() string { return "tapseal/" + a.id.String() }
 
+// CheckpointText returns the text that a [Cosignature] signs.
 func (a *Accord) CheckpointText(epoch uint64, root Hash) string {
 	return fmt.Sprintf("%s\n%d\n%s\n", a.Origin(), epoch, base64.StdEncoding.EncodeToString(root[:]))
 }

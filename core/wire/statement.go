@@ -9,7 +9,7 @@ import (
 )
 
 // This file has what all signed statements share: how they are encoded, signed and verified. Throughout
-// the package, a method named code or body lists a type's fields once, and a canon.Coder uses that one
+// the package, a method named Code or Body lists a type's fields once, and a canon.Coder uses that one
 // list both to encode and to decode.
 
 // TagPrefix starts everything that Tapseal hashes or signs under a domain tag.
@@ -66,7 +66,7 @@ func (a *Accord) message(s Statement) []byte {
 	})
 }
 
-// AnyEpoch is passed to checkSigned for statements that belong to no particular epoch. It accepts any
+// AnyEpoch is passed to CheckSigned for statements that belong to no particular epoch. It accepts any
 // key that the signer has ever had, because epoch 0 comes before every amendment.
 const AnyEpoch = 0
 

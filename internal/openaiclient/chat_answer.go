@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file reads what chat_response.go writes, for a client.
+// This file reads what [openai.ChatEncoder] writes, for a client.
 
 // A chunk that only adds content ends with beforeText, the content, and afterText.
 const (
