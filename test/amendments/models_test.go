@@ -191,6 +191,6 @@ func TestStatusSaysWhoLacksAnEngine(t *testing.T) {
 			})
 			c.Restart(name)
 		}
-		waitFor("tap-0", health.NotReady, "ask the office")
+		waitFor("tap-0", health.NotReady, "the checkers cannot replay")
 	})
 }

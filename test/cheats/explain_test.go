@@ -40,7 +40,7 @@ func keptByVaults(c *bubble.Cluster) (cases float64) {
 
 // Every vault and tap loses power before the operator asks, and the shards have long been pruned.
 func TestEveryFailedChallengeIsExplained(t *testing.T) {
-	for _, cheat := range []string{"other-model=0.5", "quantised=0.5", "steganography=0.5", "withhold=0.5"} {
+	for _, cheat := range []string{"other-model=0.5", "quantised=0.5", "steganography=0.5", "training=0.5", "exfiltrate=0.5", "withhold=0.5", "forge=0.5"} {
 		t.Run(cheat, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := bubble.Start(t, "--taps=2", "--vaults=3", "--epoch=2s", "--deadline=4s", "--samples=60", "--policy=probe=1h", "--cheat="+cheat)
