@@ -7,6 +7,8 @@ import (
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 // verdictsLast is how long one answer to Verdicts serves all the taps that ask.
@@ -32,17 +34,29 @@ func (s service) Verdicts(ctx context.Context, req *pb.Epoch) (*pb.Data, error) 
 	if v, ok := c.byEpoch[req.Epoch]; ok {
 		return &pb.Data{Data: v.reasons}, nil
 	}
-	bundle, err := s.bundle(ctx, s.local(), req.Epoch)
+	challenges, err := s.challenges(ctx, s.local(), req.Epoch)
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	reasons := make([]byte, len(bundle.Challenges))
+	reasons := make([]byte, len(challenges))
 	for i := range reasons {
-		reasons[i] = byte(bundle.Challenges[i].Verdict())
+		reasons[i] = byte(challenges[i].Verdict())
 	}
 	if c.byEpoch == nil {
 		c.byEpoch = map[uint64]cachedVerdicts{}
 	}
 	c.byEpoch[req.Epoch] = cachedVerdicts{reasons, time.Now()}
 	return &pb.Data{Data: reasons}, nil
+}
+
+// challenges returns a drawn epoch's challenges with their votes. It does not prove them, since draws wait for that work.
+func (r *replica) challenges(ctx context.Context, state rules.State, epoch uint64) ([]evidence.Challenge, error) {
+	if state.Archive(epoch) == nil {
+		return state.Challenges(epoch), state.CheckUnderReview(epoch)
+	}
+	bundle, err := r.bundle(ctx, state, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Challenges, nil
 }

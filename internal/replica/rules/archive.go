@@ -88,7 +88,7 @@ func (s State) MayArchive(epoch uint64, c *VoteCount) bool {
 func (s State) Bundle(epoch uint64, proofs []wire.Proof) *evidence.Bundle {
 	bundle := &evidence.Bundle{
 		Amendments: s.Amendments(), Previous: s.Published(epoch - 1),
-		Published: *s.Published(epoch), Draw: *s.Draw(epoch), Challenges: s.challenges(epoch),
+		Published: *s.Published(epoch), Draw: *s.Draw(epoch), Challenges: s.Challenges(epoch),
 	}
 	for i := range bundle.Challenges {
 		bundle.Challenges[i].Proof = proofs[i]

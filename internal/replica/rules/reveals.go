@@ -184,7 +184,7 @@ func (s State) Unvoted(checker string, after uint64) (page [][]byte, cursor uint
 // has voted, and those that no reveal names.
 func (s State) SortOpenings(epoch uint64, held []wire.Hash) (voted, unnamed []wire.Hash) {
 	needed := map[wire.Hash]bool{}
-	for _, ch := range s.challenges(epoch) {
+	for _, ch := range s.Challenges(epoch) {
 		if ch.Reveal != nil {
 			needed[ch.Reveal.Blob] = needed[ch.Reveal.Blob] || len(ch.Votes) < wire.Checkers
 		}

@@ -33,7 +33,7 @@ func (c *VoteCount) Pending() (n uint32) {
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
 	var bases []wire.Basis
-	challenges := s.challenges(epoch)
+	challenges := s.Challenges(epoch)
 	if len(challenges) > 0 {
 		bases = s.Seal(epoch).Bases(s.Accord)
 	}
@@ -73,8 +73,8 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 	return c
 }
 
-// challenges returns an epoch's challenges as this replica has them, without their proofs.
-func (s State) challenges(epoch uint64) []evidence.Challenge {
+// Challenges returns an epoch's challenges as this replica has them, without their proofs.
+func (s State) Challenges(epoch uint64) []evidence.Challenge {
 	challenges := make([]evidence.Challenge, s.ChallengeCount(epoch))
 	for r := range indexedReveals.below(epoch).values(s) {
 		challenges[r.Index].Reveal = r
