@@ -25,9 +25,9 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 		results, err := c.client("tap-0").Reveal(c.ctx, epoch, quorum.Opening{Index: 0, Blob: []byte{1}}, quorum.Opening{Index: 0, Blob: weights}, quorum.Opening{Index: 1})
 		must(t, err)
 		want(t, results[2], quorum.ErrRejected) // An empty blob could not be told from a missing one.
-		for index := range uint32(2) {
+		for index, refusal := range map[uint32]error{0: quorum.ErrRejected, 1: quorum.ErrNotYet} {
 			_, err = checker.Opening(c.ctx, &wire.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
-			want(t, err, quorum.ErrRejected)
+			want(t, err, refusal)
 		}
 		_, err = checker.Opening(c.ctx, &wire.Reveal{Epoch: epoch, Blob: sha256.Sum256([]byte{1})})
 		must(t, err)

@@ -293,7 +293,10 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 			return nil, err
 		}
 		r := state.Reveal(req.Epoch, req.Index)
-		if r == nil || r.Blob != hash {
+		if r == nil { // The checker may have seen its certificate first, and must not give up.
+			return nil, fmt.Errorf("%w: the challenge has no reveal", rules.ErrNotYet)
+		}
+		if r.Blob != hash {
 			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
 		}
 		if size := s.lanes.BlobSize(req.Epoch, hash); overLimit(size) {

@@ -55,6 +55,9 @@ type liar struct {
 	published map[uint64]*wire.Published          // for each epoch, the first seal that a majority could have cosigned
 	covered   map[wire.Hash]map[*simWriter]uint64 // by a seal's root, what had been released when it was first signed
 
+	censors bool // it lets no honest proposal into Raft
+	splits  bool // it may show a proposal to only some replicas, which can stop the sealing
+
 	forged, own int
 }
 
@@ -67,6 +70,10 @@ func newLiar(s *schedule) *liar {
 	}
 	s.liar = l
 	l.lies = []func(*wire.Seal){l.lowerALane, l.dropALane, l.closeALane, l.reviveALane, l.shorten}
+	if s.chance(0.5) { // Some lies work only if they are told in several epochs running.
+		l.lies = []func(*wire.Seal){pick(s, l.lies...)}
+	}
+	l.censors, l.splits = s.chance(0.5), s.chance(0.5)
 	pause := pick(s, 200*time.Millisecond, time.Second)
 	var act func()
 	act = func() {
@@ -249,7 +256,10 @@ func (l *liar) forgeASeal() {
 		}
 	}
 	f.SetSignatures(endorsements)
-	share := pick(l.schedule, 0.5, 1, 1, 1)
+	share := 1.0
+	if l.splits && l.chance(0.5) {
+		share = 0.5
+	}
 	if len(endorsements) == l.Accord.Majority() && share == 1 { // Honest proposers may then finish the slot.
 		l.raft[f.Slot] = cmp.Or(l.raft[f.Slot], f)
 	}
@@ -305,6 +315,9 @@ func (l *liar) lowerALane(seal *wire.Seal) {
 
 func (l *liar) dropALane(seal *wire.Seal) {
 	id := l.anEntry(seal).Head.Lane
+	if i := slices.IndexFunc(seal.Cut, func(e wire.Entry) bool { return e.FromSize == 0 }); i >= 0 { // No earlier seal has this one.
+		id = seal.Cut[i].Head.Lane
+	}
 	seal.Cut = slices.DeleteFunc(seal.Cut, func(e wire.Entry) bool { return e.Head.Lane == id })
 }
 

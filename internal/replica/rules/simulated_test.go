@@ -163,6 +163,9 @@ func (s *schedule) decide(r *simReplica, f *evidence.Certificate) {
 		endorsed := *f
 		endorsed.SetSignatures(signatures)
 		s.send(func() { // Raft takes it even if its sender has died since.
+			if s.liar != nil && s.liar.censors {
+				return
+			}
 			chosen := cmp.Or(s.raft[f.Slot], &endorsed)
 			s.raft[f.Slot] = chosen
 			final := &evidence.Certificate{Slot: f.Slot, Value: chosen.Value, Cosigned: true}
