@@ -313,6 +313,7 @@ func (c *checker) fetch(ctx context.Context, reveal *wire.Reveal) (blob []byte, 
 		blob, _, err = c.ledger.OpeningUpTo(ctx, reveal, uint32(size))
 	}
 	if err == nil && len(blob) != size {
+		c.ledger.AskAnother() // or the client would stay with it, since it answered
 		err = errors.New("a replica gave a wrong size for a blob")
 	}
 	if err != nil {

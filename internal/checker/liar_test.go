@@ -2,12 +2,15 @@ package checker
 
 import (
 	"context"
+	"crypto/sha256"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/core/api"
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -55,6 +58,45 @@ func TestAVoteThatComesBeforeItsCertificateIsSentAgain(t *testing.T) {
 		c.cast(t.Context(), wire.Reveal{Epoch: 1}, decision{reason: evidence.DeadlinePassed})
 		running.Go(func() { c.submit(t.Context()) })
 		nodetest.Eventually(t, "the vote is saved", func() bool { return replica.saved.Load() >= 6 })
+	})
+}
+
+// A boastingReplica holds one blob. If it lies, it says at once that the blob is larger than whatever the checker has room for.
+type boastingReplica struct {
+	pb.UnimplementedReplicaServer
+	blob []byte
+	lies bool
+}
+
+func (r boastingReplica) Opening(_ context.Context, req *pb.OpeningRequest) (*pb.OpeningReply, error) {
+	if r.lies {
+		return &pb.OpeningReply{Size: req.Limit + 1}, nil
+	}
+	return &pb.OpeningReply{Size: uint32(len(r.blob)), Blob: r.blob}, nil
+}
+
+// A size cannot be verified, so the liar's answers count as successes. A checker that stayed with it would be called absent (P9).
+func TestACheckerLeavesAReplicaThatGivesFalseSizes(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		nodes, blob := nodetest.New(t, nodetest.Counts{wire.Replica: 4}), []byte("opening")
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		for _, name := range nodes.Accord.Names(wire.Replica) {
+			self := nodes.Self(name)
+			srv := self.RPC.Server(rpc.Access{pb.Replica_Opening_FullMethodName: {wire.Checker}})
+			pb.RegisterReplicaServer(srv, boastingReplica{blob: blob, lies: name == "replica-0"})
+			running.Go(func() { self.RPC.Serve(t.Context(), srv) })
+		}
+		self := nodes.Self("checker-0")
+		c := &checker{self: self, ledger: ledger.New(self), fetching: semaphore.NewWeighted(1), openings: semaphore.NewWeighted(openingBytes)}
+		c.ledger.Preferred.Store(0)
+		var err error
+		for range 2 {
+			_, _, err = c.fetch(t.Context(), &wire.Reveal{Epoch: 1, Blob: sha256.Sum256(blob)})
+		}
+		if err != nil {
+			t.Error("the second attempt fails too:", err)
+		}
 	})
 }
 
