@@ -2,8 +2,11 @@
 // Package rules says what goes into it.
 //
 // The file is a header that names the format's version and the accord, and then a log of records. Each record is a
-// list of entries, with its length in front and its checksum behind. Deletions are not logged. They reach the disk
-// when the file is rewritten, so after a restart a deleted entry may be back, and the owner must delete it again.
+// list of entries, with its length in front and its checksum behind. Each sync writes one record, so whatever a crash or damage
+// leaves of the file is what the store held at some moment, and never half of a change.
+//
+// Deletions are not logged. They reach the disk when the file is rewritten, so after a restart a deleted entry may be back,
+// and the owner must delete it again.
 package saved
 
 import (
@@ -147,7 +150,7 @@ func (s *Store) Sync() error {
 		_, err := s.rewrite()
 		return err
 	}
-	data := appendRecords(nil, slices.Collect(view.Since(s.synced)))
+	data := appendRecord(nil, slices.Collect(view.Since(s.synced)))
 	if err := s.extend(data); err != nil {
 		s.size = 0
 		return err
@@ -159,7 +162,7 @@ func (s *Store) Sync() error {
 // rewrite replaces the file with what is in memory, and returns what it wrote.
 func (s *Store) rewrite() ([]byte, error) {
 	view := s.View()
-	data := appendRecords(slices.Clone(s.header), slices.Collect(view.Since(0)))
+	data := appendRecord(slices.Clone(s.header), slices.Collect(view.Since(0)))
 	s.size = 0
 	if err := cmp.Or(s.disk.Mkdir(), disk.Replace(s.disk, FileName, data), s.disk.SyncParent()); err != nil {
 		return nil, err
@@ -226,13 +229,13 @@ func codeEntries(entries *[]kv.Entry) func(*canon.Coder) {
 	}
 }
 
-func appendRecords(log []byte, entries []kv.Entry) []byte {
-	for some := range slices.Chunk(entries, 256) {
-		body := canon.Encode(codeEntries(&some))
-		log = append(binary.BigEndian.AppendUint32(log, uint32(len(body))), body...)
-		log = binary.BigEndian.AppendUint32(log, disk.Checksum(0, body))
+func appendRecord(log []byte, entries []kv.Entry) []byte {
+	if len(entries) == 0 {
+		return log
 	}
-	return log
+	body := canon.Encode(codeEntries(&entries))
+	log = append(binary.BigEndian.AppendUint32(log, uint32(len(body))), body...)
+	return binary.BigEndian.AppendUint32(log, disk.Checksum(0, body))
 }
 
 // cutRecord decodes the first record of a log, and returns the rest.

@@ -2,6 +2,7 @@ package saved
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"syscall"
 	"testing"
@@ -101,11 +102,30 @@ func TestDamageCostsOnlyTheRecordsFromThereOnAndAFailedReadCostsNothing(t *testi
 	}
 }
 
+func TestAnAppendThatIsCutShortLeavesNothingOfItsChange(t *testing.T) {
+	d := disktest.New()
+	s := open(t, d)
+	put(s, "a", 10)
+	s.Update(func(draft *kv.View) {
+		for i := range 1000 {
+			draft.Apply(kv.Txn{Put: []kv.Entry{{Key: fmt.Sprint(i)}}})
+		}
+	})
+	err := s.Sync()
+	data, _ := disk.ReadFile(d, FileName)
+	if err := cmp.Or(err, disk.Replace(d, FileName, data[:len(data)/2])); err != nil {
+		t.Fatal(err)
+	}
+	if n := open(t, d).View().Len(); n != 1 {
+		t.Errorf("the store has %d entries, which it never had before", n)
+	}
+}
+
 func FuzzRecord(f *testing.F) {
-	f.Add(appendRecords(nil, []kv.Entry{{Key: "a", Value: []byte("b")}}))
+	f.Add(appendRecord(nil, []kv.Entry{{Key: "a", Value: []byte("b")}}))
 	f.Fuzz(func(t *testing.T, log []byte) {
 		entries, rest, ok := cutRecord(log)
-		if ok && len(entries) == 1 && !bytes.Equal(append(appendRecords(nil, entries), rest...), log) {
+		if ok && len(entries) == 1 && !bytes.Equal(append(appendRecord(nil, entries), rest...), log) {
 			t.Error("a record has two encodings")
 		}
 	})
