@@ -292,18 +292,6 @@ func (s *Summary) Verdicts() (sum Verdicts) {
 // Failures returns how many of the epoch's verdicts are mismatches or missed reveals.
 func (s *Summary) Failures() uint32 { return s.Verdicts().Mismatch + s.Verdicts().Missed }
 
-// Facts returns the number of the epoch's facts: its draw, reveals and votes. For any one epoch, the true number never falls.
-func (s *Summary) Facts() uint64 {
-	if !s.Drawn {
-		return 0
-	}
-	facts := 1 + uint64(s.Reveals)
-	for _, p := range s.Participation {
-		facts += uint64(p.Votes)
-	}
-	return facts
-}
-
 // Closed reports whether every challenge has a verdict.
 func (s *Summary) Closed() bool { return s.Drawn && s.Verdicts().Pending() == 0 }
 

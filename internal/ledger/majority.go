@@ -90,10 +90,11 @@ func (c *Client) SavedBundle(ctx context.Context, epoch uint64) (*evidence.Bundl
 	return bundle, nil
 }
 
-// fullness ranks a bundle by its failed verdicts, and then by its reveals and votes. Failures come first, or a liar could
-// leave them out and make up the number with later votes. Unlike [evidence.Bundle.Count], it is safe on an unverified bundle.
+// fullness ranks a bundle by its failed verdicts, then by its votes, and then by its reveals. In any other order a liar could
+// leave some out, and make up the number with later votes, or with reveals that it alone holds.
+// Unlike [evidence.Bundle.Count], it is safe on an unverified bundle.
 func fullness(b *evidence.Bundle) []int {
-	var failures, facts int
+	var failures, votes, reveals int
 	for _, ch := range b.Challenges {
 		if len(ch.Votes) > wire.Checkers { // It cannot verify, and comparing so many votes could take hours.
 			return nil
@@ -102,10 +103,10 @@ func fullness(b *evidence.Bundle) []int {
 			failures++
 		}
 		if ch.Reveal != nil {
-			facts += 1 + len(ch.Votes)
+			votes, reveals = votes+len(ch.Votes), reveals+1
 		}
 	}
-	return []int{failures, facts}
+	return []int{failures, votes, reveals}
 }
 
 // fullestBundle decodes some replicas' bundles of an epoch. Of those that verify, it returns the fullest.

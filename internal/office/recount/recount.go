@@ -30,6 +30,39 @@ type hint struct {
 	*evidence.Summary
 }
 
+// An extent says how much of an epoch's evidence a count has: its failed verdicts, its votes, and its draw and reveals. No true figure
+// ever falls. They are never added up, or a liar could leave out a failure, and make up the number with reveals that it alone holds.
+type extent []uint64
+
+func extentOf(s *evidence.Summary) extent {
+	if !s.Drawn {
+		return extent{0, 0, 0}
+	}
+	var votes uint64
+	for _, p := range s.Participation {
+		votes += uint64(p.Votes)
+	}
+	return extent{uint64(s.Failures()), votes, 1 + uint64(s.Reveals)}
+}
+
+// covers reports whether none of e's figures is below the other's.
+func (e extent) covers(other extent) bool {
+	return slices.EqualFunc(e, other, func(x, y uint64) bool { return x >= y })
+}
+
+// claimedBy returns, for each figure, the highest that n of the hints reach.
+func claimedBy(n int, hints []hint) (claimed extent) {
+	for i := range extentOf(hints[0].Summary) {
+		var figures []uint64
+		for _, h := range hints {
+			figures = append(figures, extentOf(h.Summary)[i])
+		}
+		slices.Sort(figures)
+		claimed = append(claimed, figures[len(figures)-n])
+	}
+	return claimed
+}
+
 // recount returns every epoch that is already known or is in any listing, with its verdicts counted
 // from its votes. The known epochs and the listings must all start at the same epoch.
 //
@@ -75,16 +108,16 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*evid
 // recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are
 // from those that listed the epoch.
 //
-// It fetches evidence only from replicas that claim more facts than are known. A single replica's claim
-// may be a lie. So recountOne returns an error only if it cannot get as many facts as two replicas claim, or
+// It fetches evidence only from replicas that claim more than is known. A single replica's claim
+// may be a lie. So recountOne returns an error only if it cannot get as much as two replicas claim, or
 // as the only one does. Even then, it returns a usable summary.
 func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints []hint, listings int) (*evidence.Summary, error) {
 	if known.Archived() {
 		return known, nil
 	}
-	slices.SortStableFunc(hints, func(a, b hint) int { return cmp.Compare(b.Facts(), a.Facts()) })
-	most, second, least := hints[0], hints[min(1, len(hints)-1)], hints[len(hints)-1]
-	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return !known.Unverified && h.Facts() <= known.Facts() })
+	slices.SortStableFunc(hints, func(a, b hint) int { return slices.Compare(extentOf(b.Summary), extentOf(a.Summary)) })
+	most, second, least := claimedBy(1, hints), claimedBy(min(2, len(hints)), hints), hints[len(hints)-1]
+	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return !known.Unverified && extentOf(known).covers(extentOf(h.Summary)) })
 	best := *known
 	if len(ahead) > 0 {
 		// Only one replica claims more than is known. Limit the wait, so that it cannot hold up the reading by stalling.
@@ -93,12 +126,10 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
 			defer cancel()
 		}
-		// A replica that claims fewer facts than two others is behind, or is leaving some out.
-		enough := slices.DeleteFunc(ahead, func(h hint) bool { return h.Facts() < second.Facts() })
-		fetched, err := r.fetchAny(ctx, known, enough)
+		fetched, err := r.fetchAny(ctx, known, second, ahead)
 		if err == nil {
 			best = *fetched
-		} else if known.Unverified || known.Facts() < second.Facts() {
+		} else if known.Unverified || !extentOf(known).covers(second) {
 			if known.Unverified { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
 			}
@@ -110,7 +141,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 	// none claims a fact that has not been fetched.
 	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
 	archived := least.Archived() && len(hints) == listings && sameBundle && !r.alone(listings)
-	if archived && best.Closed() && best.Facts() >= most.Facts() {
+	if archived && best.Closed() && extentOf(&best).covers(most) {
 		best.Bundle = least.Bundle
 		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen
 			r.cache.put(&best)
@@ -121,7 +152,7 @@ func (r *Reader) recountOne(ctx context.Context, known *evidence.Summary, hints 
 
 // fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
 // moves on to the next when one fails or has taken hedgeAfter.
-func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, hints []hint) (*evidence.Summary, error) {
+func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, need extent, hints []hint) (*evidence.Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -135,7 +166,7 @@ func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, hints []
 			h := hints[asked]
 			asked++
 			go func() {
-				c, err := r.fetch(ctx, known, h)
+				c, err := r.fetch(ctx, known, need, h)
 				answers <- answer{c, err}
 			}()
 		}
@@ -152,10 +183,9 @@ func (r *Reader) fetchAny(ctx context.Context, known *evidence.Summary, hints []
 }
 
 // fetch gets the evidence for a hint from the hint's replica, and counts the verdicts. It refuses
-// evidence that has fewer verdicts than are already known, or fewer facts than the hint claimed.
-// After a refusal the caller asks another
-// replica, which may have more to show.
-func (r *Reader) fetch(ctx context.Context, known *evidence.Summary, h hint) (c *evidence.Summary, err error) {
+// evidence that has fewer verdicts than are already known, or less than is needed or the hint claimed.
+// After a refusal the caller asks another replica, which may have more to show.
+func (r *Reader) fetch(ctx context.Context, known *evidence.Summary, need extent, h hint) (c *evidence.Summary, err error) {
 	replica := r.ledger.Pinned(h.replica)
 	if h.Drawn {
 		bundle, err := replica.Bundle(ctx, h.Epoch)
@@ -183,8 +213,10 @@ func (r *Reader) fetch(ctx context.Context, known *evidence.Summary, h hint) (c 
 		return nil, fmt.Errorf("%s gave the evidence of another root", h.replica)
 	case now.Match < before.Match || now.Mismatch < before.Mismatch || now.Missed < before.Missed:
 		return nil, fmt.Errorf("%s left out verdicts that were verified before", h.replica)
-	case c.Facts() < h.Facts():
+	case !extentOf(c).covers(extentOf(h.Summary)):
 		return nil, fmt.Errorf("%s cannot show all the votes that it counts", h.replica)
+	case !extentOf(c).covers(need):
+		return nil, fmt.Errorf("%s shows less than two replicas count", h.replica)
 	}
 	return c, nil
 }
