@@ -23,7 +23,7 @@ import (
 const chunkSize = 4 << 20
 
 // archive returns the task that proposes each epoch's bundle. The bundle is stored first, and its blobs are never deleted.
-// So after a failure the task proposes the same one again.
+// So after a failure the task proposes the same one again, unless an amendment has come.
 func (r *replica) archive() task {
 	var due wait
 	var proposed struct {
@@ -41,7 +41,7 @@ func (r *replica) archive() task {
 			if !state.MayArchive(slot.Epoch, count) || !state.HasEverySeal() || !due.isOver(slot, turn) {
 				return nil
 			}
-			if proposed.epoch != slot.Epoch {
+			if proposed.epoch != slot.Epoch || uint64(len(proposed.Amendments)) != state.AmendmentCount() {
 				bundle, err := r.bundleSoFar(ctx, state, slot.Epoch)
 				if err != nil {
 					return err
@@ -69,8 +69,12 @@ func (r *replica) checkBundle(ctx context.Context, state rules.State, a *rules.A
 		return err
 	}
 	room := (4+int(state.AmendmentCount()))*wire.MaxSeal + challengeBytes*int(state.ChallengeCount(a.Summary.Epoch))
-	for _, hash := range a.Chunks {
-		room -= r.lanes.BlobSize(lanes.Permanent, hash)
+	for i, hash := range a.Chunks {
+		size := r.lanes.BlobSize(lanes.Permanent, hash)
+		if i+1 < len(a.Chunks) && size != chunkSize { // Tiny ones could make the certificate too large to copy.
+			return errors.New("a chunk of the bundle has the wrong size")
+		}
+		room -= size
 	}
 	if room < 0 {
 		return errors.New("the bundle is too large")

@@ -126,8 +126,13 @@ func (s State) CheckBundle(a *Archive, data []byte) error {
 	if err := wire.Unmarshal(data, bundle); err != nil {
 		return err
 	}
-	if bundle.Published.Seal.Epoch != epoch || uint64(len(bundle.Amendments)) > s.AmendmentCount() {
-		return errors.New("the bundle is of another epoch, or has an amendment that is not certified")
+	if bundle.Published.Seal.Epoch != epoch {
+		return errors.New("the bundle is of another epoch")
+	}
+	// With fewer it might not verify from the first terms, and with another it would stop verifying once a rival is certified.
+	same := func(x, y wire.Amendment) bool { return bytes.Equal(wire.Marshal(&x), wire.Marshal(&y)) }
+	if !slices.EqualFunc(bundle.Amendments, s.Amendments(), same) {
+		return errors.New("the bundle's amendments are not those that are certified")
 	}
 	if slices.ContainsFunc(a.absent, func(set wire.ChallengeSet) bool { return len(set) > 0 }) && !s.graceIsOver(epoch, 0) {
 		return fmt.Errorf("%w: the bundle lacks votes, and the checkers have not had their grace", ErrNotYet)
