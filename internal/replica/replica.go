@@ -78,7 +78,7 @@ type replica struct {
 
 	opened             atomic.Bool // the files of store and raft have been read
 	adding             sleep.Mutex // held while votes from outside are verified and saved
-	pageTurns          sync.Map    // from another replica's name to the *sleep.Mutex of its pages; see savePage
+	pageTurns          sync.Map    // from another replica's name to its *pageTurn
 	cursors            sync.Map    // from another replica's name to the cursor of its last reply
 	copying, spreading sharedCall
 	spreadState        atomic.Pointer[rules.State]   // the last that a majority is known to have saved

@@ -168,6 +168,16 @@ func verifyEach(n int, verify func(i int)) {
 	verifying.Wait()
 }
 
+// revisionPause is how long a replica's next page waits, for each of its own facts that the last one revised. An honest replica revises
+// about one a second. A liar that did so as fast as they can be verified would keep the others' listings from ever ending.
+const revisionPause = 5 * time.Millisecond
+
+// A pageTurn makes one replica's pages wait for each other.
+type pageTurn struct {
+	sleep.Mutex
+	notBefore time.Time
+}
+
 // savePage saves those of a page of another replica's facts that are new and valid.
 //
 // A liar's pages may be costly to verify, and must not hold up the others'. So each replica's pages wait only for each other, and for
@@ -179,9 +189,14 @@ func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) e
 	if len(encoded) == 0 {
 		return nil
 	}
-	turn, _ := r.pageTurns.LoadOrStore(from, new(sleep.Mutex))
-	turn.(*sleep.Mutex).Lock()
-	defer turn.(*sleep.Mutex).Unlock()
+	stored, _ := r.pageTurns.LoadOrStore(from, new(pageTurn))
+	turn := stored.(*pageTurn)
+	turn.Lock()
+	defer turn.Unlock()
+	if pause := time.Until(turn.notBefore); pause > 0 && !sleep.For(ctx, pause) {
+		return ctx.Err()
+	}
+	turn.notBefore = time.Now()
 	valid := make([]wire.Fact, len(encoded))
 	isVote := func(i int) bool { return wire.KindOf(encoded[i]) == new(evidence.Vote).Kind() }
 	for i, data := range encoded {
@@ -191,6 +206,9 @@ func (r *replica) savePage(ctx context.Context, from string, encoded [][]byte) e
 		if !isVote(i) {
 			valid[i] = r.local().Wanted(data)
 			r.adopt(valid[i]) // An amendment may change the keys of the facts that follow it.
+		}
+		if r.local().Revises(valid[i], from) {
+			turn.notBefore = turn.notBefore.Add(revisionPause)
 		}
 	}
 	r.adding.Lock()

@@ -46,6 +46,17 @@ func (s State) OverQuota(f wire.Fact, self string) bool {
 	})
 }
 
+// Revises reports whether f, which may be nil, is a later version of a watch or a measurement that the named replica has signed before.
+// No quota covers those, since they take no more room.
+func (s State) Revises(f wire.Fact, replica string) bool {
+	if w, isWatch := f.(*evidence.Watch); isWatch {
+		return w.Signer == replica && s.HasSaved(w.Key())
+	}
+	return slices.ContainsFunc(evidence.IncidentOf(f).Measurements(), func(m evidence.Measurement) bool {
+		return m.Signer == replica && s.measured(m.Topic, replica) != nil && s.Lacks(&m)
+	})
+}
+
 // watchesBeside counts a replica's saved watches that begin in the same period as w. All of the future belongs to the
 // present period.
 func (s State) watchesBeside(w *evidence.Watch, replica string) (n int) {
