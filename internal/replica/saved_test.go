@@ -194,6 +194,12 @@ func pastGrace(t *testing.T) (c *cluster, bundle *evidence.Bundle, n uint32) {
 	c.hooks.Service = listNoBlobs
 	c.restartLiar(Options{})
 	c.hooks.Service = nil
+	c.endGrace(epoch)
+	return c, bundle, n
+}
+
+// endGrace ends the third checker's hour for an epoch that has its verdicts, on each honest replica.
+func (c *cluster) endGrace(epoch uint64) {
 	for _, name := range c.honest() {
 		// The grace is an hour, which ends when its note is this old.
 		c.replicas[name].change(func(state rules.State) kv.Txn {
@@ -201,7 +207,6 @@ func pastGrace(t *testing.T) (c *cluster, bundle *evidence.Bundle, n uint32) {
 			return kv.Txn{Put: []kv.Entry{{Key: key, Value: binary.BigEndian.AppendUint64(nil, uint64(state.Now()-time.Hour))}}}
 		})
 	}
-	return c, bundle, n
 }
 
 // reviewedBundle returns an epoch's evidence so far, once the epochs before it are archived.

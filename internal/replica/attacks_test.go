@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/saved"
+	"github.com/tapseal/tapseal/test/support/nodetest"
+	"github.com/tapseal/tapseal/test/support/sim"
+)
+
+// A tap has given the liar reveals, which it never proposes. Its bundle thus has more facts than any other, even without the votes
+// for a mismatch. A reader must not prefer that bundle, however slow the others are, nor stop asking once it has seen it (P9).
+func TestALiarCannotHideAMismatchBehindRevealsThatNobodyElseHas(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4}, func(p *wire.Policy) { p.Samples = 8 })
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		last := c.replicas[liarName].local().ChallengeCount(epoch) - 1
+		c.reveal(epoch, int(last))
+		liar := c.restartLiar(Options{Forget: func(f wire.Fact) bool { _, isVote := f.(*evidence.Vote); return isVote }})
+		kept := make(evidence.Batch, last)
+		for i := range last {
+			kept[i] = wire.Reveal{Epoch: epoch, Index: i, Blob: wire.Hash{1}}
+			c.Sign(&kept[i], "tap-0")
+		}
+		liar.save(&evidence.Certificate{Slot: liar.local().NextSlot(evidence.Reveals, epoch), Value: kept.Marshal(), Cosigned: true})
+		c.stops["replica-3"]() // so that the liar is always among the first to answer
+
+		reader := recount.NewReader(c.Self("office-0"), "")
+		before, err := reader.Next(c.ctx, new(recount.Reading))
+		must(t, err)
+		for _, checker := range c.Accord.Names(wire.Checker)[:2] {
+			vote := &evidence.Vote{Epoch: epoch, Index: last, Blob: sha256.Sum256(opening(epoch, last)), Reason: evidence.TextDiffers}
+			c.Sign(vote, checker)
+			c.save(checker, vote)
+		}
+		wantMismatch := func(what string, from *recount.Reading) {
+			reading, err := reader.Next(c.ctx, from)
+			must(t, err)
+			if got := reading.Epoch(epoch).Verdicts(); got.Mismatch != 1 {
+				t.Errorf("%s has %+v, and the trouble %v", what, got, reading.Trouble)
+			}
+		}
+		wantMismatch("the next reading", before)
+		wantMismatch("a first reading", new(recount.Reading))
+		for _, name := range []string{"replica-1", "replica-2"} {
+			proofs := &c.replicas[name].proofCache.mu
+			proofs.Lock()
+			time.AfterFunc(9*time.Second, proofs.Unlock)
+		}
+		wantMismatch("a reading for which the honest bundles are slow", new(recount.Reading))
+	})
+}
+
+// amendment returns the accord's next amendment, which changes nothing, signed by both parties.
+func (c *cluster) amendment(number, from uint64) *wire.Amendment {
+	m := &wire.Amendment{Number: number, From: from, Terms: c.Accord.Terms}
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	return m
+}
+
+// An archived bundle is all that is left of its votes. With an amendment that the liar has kept back, it would stop verifying
+// once the parties have signed another of that number. Without a certified one, it may not verify from the accord's first terms.
+func TestAnArchivedBundleHasTheCertifiedAmendmentsAndNoOthers(t *testing.T) {
+	t.Parallel()
+	for name, keptBack := range map[string]bool{"one that is not certified": true, "none": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				c := newClusterOfFour(t)
+				c.awaitReady()
+				must(t, c.office.Amend(c.ctx, c.amendment(1, 1000)))
+				epoch, n := c.mismatchedEpoch()
+				bundle := c.reviewedBundle(epoch)
+				c.endGrace(epoch)
+				bundle.Amendments = nil
+				if keptBack {
+					bundle.Amendments = []wire.Amendment{*c.amendment(2, 2000)}
+				}
+				if c.archive(bundle, c.Accord.Names(wire.Replica)...) == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(wire.Marshal(bundle)) {
+					t.Error("it was archived")
+				}
+				must(t, c.office.Amend(c.ctx, c.amendment(2, 3000)))
+				c.eventually("the epoch is archived", func() bool { return c.status().Frozen >= epoch })
+				archived, err := c.office.Bundle(c.ctx, epoch)
+				must(t, err)
+				must(t, archived.Verify(c.Accord))
+				c.wantMismatches(epoch, n)
+			})
+		})
+	}
+}
+
+// Each chunk takes a read of its own, and its hash stays in the certificate. With enough of them, the certificate is too large to copy.
+func TestABundleIsNotArchivedInCrumbs(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c, bundle, _ := pastGrace(t)
+		liar := c.replicas[liarName]
+		c.Sign(bundle, liarName)
+		data := wire.Marshal(bundle)
+		chunks, err := liar.lanes.PutBlobs(c.ctx, lanes.Permanent, slices.Collect(slices.Chunk(data, 64))...)
+		must(t, err)
+		slot := evidence.Slot{Matter: evidence.Archive, Epoch: bundle.Draw.Epoch}
+		if _, err := liar.gather(c.ctx, &evidence.Certificate{Slot: slot, Value: liar.local().ProposeArchive(bundle, data, chunks)}); err == nil {
+			t.Errorf("a bundle in %d chunks is endorsed", len(chunks))
+		}
+	})
+}
+
+// Two replicas, one after the other, lose the end of their files. If either kept only a part of what it had held at some moment, its
+// index of an epoch could disagree with the epoch's certificates for good, and no later batch would get a majority (P3).
+func TestAFileThatIsCutShortLeavesNoEpochHalfIndexed(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := newCluster(t, nodetest.Counts{wire.Replica: 4}, func(p *wire.Policy) { p.Samples = 300 })
+		epoch := c.sealed(c.tap("tap-0").serve(5))
+		c.drawThrough(epoch)
+		c.reveal(epoch, 1)
+		c.pass(2 * time.Second)
+		for _, name := range []string{"replica-2", "replica-3"} {
+			c.stops[name]()
+			must(t, c.replicas[name].store.Close())
+			folder := nodedisk.Of(c.Self(name))
+			data, err := disk.ReadFile(folder, saved.FileName)
+			must(t, err)
+			must(t, disk.Replace(folder, saved.FileName, data[:bytes.Index(data, fmt.Appendf(nil, "own/review/%010d", epoch))]))
+			c.start(name)
+			c.awaitReady(name)
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+		defer cancel()
+		results, err := c.client("tap-0").Reveal(ctx, epoch, quorum.Opening{Blob: opening(epoch, 0)})
+		must(t, errors.Join(append(results, err)...))
+	})
+}
+
+// After a day the liar has more watches than fit in a page. If it could revise them as fast as a replica verifies them, that
+// replica's listing would never end for the others, and no read would succeed.
+func TestALiarCanReviseItsFactsOnlySlowly(t *testing.T) {
+	for name, version := range map[string]func(i int, n time.Duration) wire.Fact{
+		"watches": func(i int, n time.Duration) wire.Fact {
+			return &evidence.Watch{Epoch: 1, From: time.Duration(i), To: time.Hour + n}
+		},
+		"measurements": func(i int, n time.Duration) wire.Fact {
+			return &evidence.Measurement{Topic: evidence.Topic{Cause: evidence.TapSilent, Subject: "tap-0", Number: uint64(i)}, Epoch: 1, Length: n}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Test(t, func(t *testing.T) {
+				const facts = 20
+				c := newClusterOfFour(t)
+				victim := c.replicas["replica-1"]
+				c.awaitReady()
+				for i := range facts {
+					f := version(i, 1)
+					c.Sign(f, "replica-1")
+					victim.save(f)
+				}
+				revised := 0
+				for end := time.Now().Add(time.Second); time.Now().Before(end) && revised < quorum.MaxBatch; revised += facts {
+					var page [][]byte
+					for i := range facts {
+						f := version(i, time.Duration(revised+1))
+						c.Sign(f, liarName)
+						page = append(page, wire.Marshal(f))
+					}
+					must(t, victim.savePage(c.ctx, liarName, page))
+				}
+				if revised >= quorum.MaxBatch {
+					t.Error("the liar revised a whole page within a second")
+				}
+			})
+		})
+	}
+}
