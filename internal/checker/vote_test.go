@@ -158,7 +158,7 @@ func TestAnAnswerToARequestThatTheAdapterRejectsIsAMismatch(t *testing.T) {
 
 	for schema, want := range map[string]evidence.Reason{
 		`{"minLength":2,"maxLength":1}`: evidence.ImpossibleMetadata,
-		`{"type":"nothing"}`:            evidence.Undecided, // only the server rejects it, and another might not
+		`{"type":"nothing"}`:            evidence.Undecided, // this bare status could be a proxy's
 	} {
 		o := served(model.Named("nano"))
 		o.Exchange.Model, o.Answer.Profile = outside.Name, outside.Digest()

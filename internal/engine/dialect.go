@@ -221,8 +221,10 @@ var (
 	// SGLang and older releases of vLLM say so if the prompt fits, but max_tokens does not fit beside it.
 	noRoomForMaxTokens = regexp.MustCompile(`max_completion_tokens' is too large|requested \d+ (output )?tokens|tokens for the completion`)
 
-	// vLLM gives this to every running request when its model's process has died.
-	engineDead = regexp.MustCompile(`^EngineCore encountered an issue`)
+	// These errors of status 500 say nothing about the request that gets them. vLLM gives the first to every running request when
+	// its model's process has died. llama.cpp gives the others when a whole batch fails, or it runs out of cache or memory.
+	engineFailed = regexp.MustCompile(`^(EngineCore encountered an issue|Context size has been exceeded|Invalid input batch|Compute error|` +
+		`(pre_|post_)?decode\(\) failed|(got exception: )?std::bad_alloc)`)
 )
 
 // classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
@@ -233,6 +235,7 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	}
 	json.Unmarshal(body, &response, lenient) // without a message, the status decides
 	detail := cmp.Or(response.Error.Message, response.Message)
+	fromProxy := detail == "" && response.Error.Code == nil                                                     // an engine explains its errors
 	overLimit := status == http.StatusRequestEntityTooLarge || status == http.StatusRequestHeaderFieldsTooLarge // as a proxy sets it
 	switch {
 	case status == http.StatusUnauthorized:
@@ -248,10 +251,10 @@ func (d *dialect) classify(status int, retryAfter string, body []byte) error {
 	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
 		return &refusal{reason: wire.ContextTooLong, what: "the prompt does not fit in the engine's context", detail: detail}
 	case status == http.StatusBadRequest, overLimit, status == http.StatusUnprocessableEntity,
-		status == http.StatusInternalServerError && d.rejectsWith500 && !engineDead.MatchString(detail):
+		status == http.StatusInternalServerError && d.rejectsWith500 && !engineFailed.MatchString(detail):
 		return &refusal{
 			reason: wire.Rejected, what: fmt.Sprintf("the engine rejects the request with status %d", status), detail: detail,
-			local: overLimit,
+			local: overLimit || fromProxy,
 		}
 	}
 	return fmt.Errorf("the engine fails with status %d", status)

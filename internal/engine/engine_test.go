@@ -142,6 +142,9 @@ var responses = []struct {
 	{"a grammar that leads nowhere", VLLM, 200, event(`"content":""`) + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "", wire.Rejected},
 
 	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"EngineCore encountered an issue. SECRET"}}` + "\n\n", "Hello", wire.Aborted},
+	{"a full cache", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"Context size has been exceeded."}}` + "\n\n", "Hello", wire.Aborted},
+	{"a failed batch", LlamaCpp, 500, `{"error":{"code":500,"message":"decode() failed: SECRET"}}`, "", wire.Unavailable},
+	{"no memory", LlamaCpp, 500, `{"error":{"code":500,"message":"got exception: std::bad_alloc"}}`, "", wire.Unavailable},
 	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", wire.Rejected},
 	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", wire.Aborted},
 	{"no end", LlamaCpp, 200, hello, "Hello", wire.Aborted},
@@ -161,6 +164,8 @@ var responses = []struct {
 	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", wire.ContextTooLong},
 	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", wire.ContextTooLong},
 	{"a proxy's limit", VLLM, 413, "", "", wire.Rejected},
+	{"a proxy's full disk", VLLM, 500, "<html>500 Internal Server Error</html>", "", wire.Rejected},
+	{"a proxy's filter", LlamaCpp, 400, "", "", wire.Rejected},
 	{"no room for a token", VLLM, 400, `{"error":{"message":"max_tokens must be at least 1, got 0."}}`, "", wire.ContextTooLong},
 	{"an error after joined tokens", VLLM, 200, event(`"content":"Hello"`, 1, 2) + `data: {"error":{"code":500}}` + "\n\n", "Hello", wire.Rejected},
 	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", wire.ContextTooLong},
@@ -187,7 +192,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 				t.Errorf("unstreamed, it is %+v", unstreamed)
 			}
 
-			var replayed link.Piece
+			replayed := link.Piece{Server: served.Server} // which only a pool adds
 			_, err := s.Replayer(m).Replay(t.Context(), exchange(true), nil, func(p *link.Piece) bool { replayed.Extend(p); return true })
 			if r.finish.Complete() && (err != nil || !reflect.DeepEqual(&replayed, served)) {
 				t.Errorf("the replay is %+v, %v", replayed, err)
@@ -196,7 +201,7 @@ func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
 			}
 			// Only what every server of the profile would make of the input may count against an operator that answered it.
 			inputsFault := r.finish == wire.Rejected || r.finish == wire.ContextTooLong
-			thisServers := slices.Contains([]string{"a late refusal", "a proxy's limit", "long headers", "an error after joined tokens"}, r.name)
+			thisServers := strings.HasPrefix(r.name, "a proxy's") || slices.Contains([]string{"a late refusal", "long headers", "an error after joined tokens"}, r.name)
 			if errors.Is(err, inference.ErrImpossible) != (inputsFault && !thisServers) {
 				t.Errorf("the replay's error is of the wrong kind: %v", err)
 			}

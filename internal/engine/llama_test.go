@@ -3,10 +3,13 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/link"
@@ -128,5 +131,29 @@ func TestAskingForAnyJSONObjectGetsOne(t *testing.T) {
 	x.Prompt = []byte(`{"response_format":{"type":"json_object"},"messages":[{"role":"user","content":"Tell me about river."}]}`)
 	if got := replay(t, s, describe(t, s), x); !bytes.HasPrefix(got.Text, []byte("{")) {
 		t.Errorf("got %q", got.Text)
+	}
+}
+
+// A server whose slots share one cache fails every running request when that is full. Known answers are too short to fill it.
+func TestAReplayThatOthersCrowdOutAccusesNobody(t *testing.T) {
+	t.Parallel()
+	s := startLlama(t, enginetest.Config{Flags: []string{"--kv-unified", "--ctx-size", fmt.Sprint(enginetest.Context)}})
+	m := describe(t, s)
+	var replays sync.WaitGroup
+	var crowdedOut atomic.Bool
+	for i := range 4 {
+		replays.Go(func() {
+			x := exchange(true)
+			x.MaxTokens, x.IgnoreEOS, x.Prompt = enginetest.Context/2, true, link.UserPrompt(fmt.Sprint(i))
+			_, err := s.Replayer(m).Replay(t.Context(), x, nil, func(*link.Piece) bool { return true })
+			if errors.Is(err, inference.ErrImpossible) {
+				t.Error(Explain(err))
+			}
+			crowdedOut.CompareAndSwap(false, err != nil)
+		})
+	}
+	replays.Wait()
+	if !crowdedOut.Load() {
+		t.Error("the cache was never full")
 	}
 }
