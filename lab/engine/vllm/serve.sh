@@ -21,6 +21,7 @@ flags=(
   --distributed-executor-backend uni
   --dtype bfloat16 --enforce-eager --max-model-len "$context" --generation-config vllm
   --enable-auto-tool-choice --tool-call-parser hermes --middleware one_token_at_a_time.Middleware
+  --structured-outputs-config '{"backend":"xgrammar"}' # otherwise the first schema after a start chooses it for all the rest
   # A seeded request whose prompt is split over two steps crashes this release on processors.
   --no-enable-chunked-prefill --max-num-seqs "$batch" --max-num-batched-tokens $((batch * context))
 )
