@@ -229,7 +229,7 @@ func assessCompute(a *wire.Accord, e Evidence) ComputeClaim {
 
 	const innocent = " Training would look like this, but so would a dead accelerator, a crashed node or an outage of the inspection. " +
 		"So would clients whose requests have a seed or a temperature of 0, are cut short, or go beyond the cap."
-	failures := describeFailures(period, "found credit for work that was not done", wire.ByCredit)
+	failures := describeFailures(period, "found that work which the operator claimed was not done", wire.ByCredit)
 	stalled := e.stalled(a)
 	switch {
 	case failures != "":

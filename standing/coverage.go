@@ -415,7 +415,7 @@ func (c *CoverageClaim) gapDoubts(a *wire.Accord) (doubts []string) {
 		doubts = append(doubts, "Counting short outages of the inspection itself, and the time for which it kept taps waiting, more time went unrecorded than the gap budget allows.")
 	}
 	if len(silent) > 0 {
-		doubts = append(doubts, "Nothing is being heard from "+evidence.ListNames(silent)+". Any traffic there is not being recorded.")
+		doubts = append(doubts, "Nothing is being heard from "+evidence.ListNames(silent)+". A tap records one of the operator's network links, so any traffic there is not being recorded.")
 	}
 	if len(heldUp) > 0 {
 		doubts = append(doubts, "The replicas hear from "+evidence.ListNames(heldUp)+", but no majority is taking records there. That is not held against the link, but nothing is being recorded.")

@@ -36,6 +36,9 @@ type signedAmendment struct {
 
 // LoadAccord reads and validates an accord, with the amendments that its file holds.
 func LoadAccord(path string) (*wire.Accord, error) {
+	if strings.HasSuffix(path, ".key") || strings.HasSuffix(path, ".pub") {
+		return nil, fmt.Errorf("%s is a key, and not an accord", path)
+	}
 	var f AccordFile
 	if err := Read(path, &f); err != nil {
 		return nil, err

@@ -102,7 +102,9 @@ func (c accordCheckCmd) Run() error {
 			return err
 		}
 		n, err := accord.Identify(secrets, a)
-		if err != nil {
+		if secrets.Public() == a.Operator {
+			n.Name = "the operator"
+		} else if err != nil {
 			return Failed(fmt.Errorf("%s: %w", path, err))
 		}
 		if n.Role == wire.Replayer {

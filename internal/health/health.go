@@ -72,7 +72,7 @@ var advice = map[wire.Role]map[State]string{
 	},
 	wire.Checker: {
 		Down:     "start it; verdicts go on while two checkers work",
-		NotReady: "start a replayer for it, and check that it reaches the replicas",
+		NotReady: "start a replayer for it, with an engine for each model, and check that it reaches the replicas",
 		Behind:   "add replayers, and look for errors in its log",
 		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},
@@ -169,6 +169,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	}
 	if errors.Is(err, quorum.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
+	}
+	if outside == nil && progress.verdictsOverdue(self.Accord()) { // Other keys see each checker for themselves.
+		lines = append(lines, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", s.Frozen+1), checkersAdvice})
 	}
 	return slices.Concat([]Line{first}, lines, []Line{data}, models)
 }
@@ -316,6 +319,12 @@ func (p progress) judge(n wire.Node) (State, string) {
 		}
 	}
 	return OK, ""
+}
+
+// verdictsOverdue reports whether an epoch has taken votes for longer than late verdicts and one absent checker can explain.
+func (p progress) verdictsOverdue(a *wire.Accord) bool {
+	policy := a.At(p.Frozen + 1).Policy
+	return p.Settled > p.Frozen+1+uint64((policy.Overdue.Duration+policy.Grace.Duration)/policy.Epoch.Duration)
 }
 
 // failingLinks returns the links from which a checker last reported that it gets no receipts.

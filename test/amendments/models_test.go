@@ -194,3 +194,29 @@ func TestStatusSaysWhoLacksAnEngine(t *testing.T) {
 		waitFor("tap-0", health.NotReady, "the checkers cannot replay")
 	})
 }
+
+// A checker with no replayer at all leaves its attestations alone, so taps go on serving. The operator's keys reach no checker.
+func TestStatusTellsTheOperatorThatVerdictsHaveStopped(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--models=nano", "--taps=1", "--vaults=3", "--epoch=2s", "--samples=2", "--policy=grace=10s,overdue=4s,probe=5s")
+		operator := c.As("vault-0")
+		blamed := func() bool {
+			time.Sleep(time.Second)
+			return slices.ContainsFunc(health.Survey(t.Context(), nil, operator), func(l health.Line) bool {
+				return l.Name == "checkers" && l.State == health.Behind && strings.Contains(l.Advice, "ask the office")
+			})
+		}
+		c.Kill("replayer-2")
+		if bubble.Within(16*time.Second, blamed) {
+			t.Fatal("the checkers are behind, though two of them give verdicts")
+		}
+		c.Kill("replayer-1")
+		if !bubble.Within(time.Minute, blamed) {
+			t.Fatal("the operator is not told that there are no verdicts")
+		}
+		c.Restart("replayer-1")
+		if !bubble.Within(time.Minute, func() bool { return !blamed() }) {
+			t.Fatal("the checkers are still behind")
+		}
+	})
+}

@@ -30,7 +30,7 @@ func followCeremony(t *testing.T) string {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(steps, -1) {
 		script += block[1]
 	}
-	script += "tapseal accord check accord.toml --key /etc/tapseal/keys/checker-1.key\n"
+	script += "tapseal accord check accord.toml --key /etc/tapseal/keys/checker-1.key --key /etc/tapseal/keys/operator.key\n"
 	shell := exec.CommandContext(t.Context(), harness.Tool(t, "bash"), "-ec", `tapseal() { "$0" "$@"; }; `+strings.ReplaceAll(script, "/etc/tapseal", "etc"), harness.Binary(t))
 	shell.Dir = dir
 	output, err := shell.CombinedOutput()
@@ -43,7 +43,7 @@ func followCeremony(t *testing.T) string {
 func TestTheGuidesCeremonyWorksAsWritten(t *testing.T) {
 	t.Parallel()
 	if shown := harness.Must(t, "accord", "check", followCeremony(t)); !strings.Contains(shown, "Example inspection") ||
-		!strings.Contains(shown, "8 accelerators") || !strings.Contains(shown, "Laboratory B runs checker-1") {
+		!strings.Contains(shown, "8 accelerators") || !strings.Contains(shown, "answers may explain 30%") || !strings.Contains(shown, "Laboratory B runs checker-1") {
 		t.Errorf("the accord reads:\n%s", shown)
 	}
 }
@@ -85,6 +85,8 @@ func TestWrongFilesFlagsAndFoldersAreNamedAsSuch(t *testing.T) {
 	wantFailure(t, 2, "give the whole receipt", "receipt", "complain", "--console=http://127.0.0.1:1", "ts2.AAAA")
 	wantFailure(t, 2, "is this the right file?", "verify", "--accord", write(filepath.Join(scratch, "notes"), "Dear all"), empty)
 	wantFailure(t, 2, "is a public key", "accord", "check", dir.Accord(), "--key", write(filepath.Join(scratch, "tap-0.pub"), ""))
+	wantFailure(t, 1, "is a key, and not an accord", "accord", "check", dir.Key("tap-0"))
+	wantFailure(t, 2, "only signs amendments", "status", "--dir", c.Dir, "--as=operator")
 	if shown := harness.Must(t, "help", "receipt"); !strings.Contains(shown, "receipt complain") {
 		t.Errorf("the help is %s", shown)
 	}

@@ -62,7 +62,7 @@ const heldUp = "held-up"
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "%s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
-		"Download the evidence, and ask the operator to explain each failed challenge."},
+		"Download the evidence, and ask the operator to explain each sample that failed."},
 	falseCredit: {Violation, "%s claimed credit for work that it had not done",
 		"Answers and idle work earn credit for the accelerators' time, and some of that credit was picked at random and computed again. At least two of the three independent checkers got another result. The time may have gone to undeclared work, such as training. Outages and crashes do not cause this.",
 		"Download the evidence, print the report, and ask the operator what its accelerators were doing."},

@@ -89,7 +89,7 @@ func Summarise(a *wire.Accord, s standing.Standing, items ...Item) Summary {
 	default:
 		sum.Tone, sum.Headline = "good", capital(operator)+" is in compliance, as far as was checked"
 		sum.Known = "The sampled answers came from the declared models, and the compute is accounted for within its budget."
-		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Secret signals are not checked.", ""), "Nothing."
+		sum.Sure, sum.Advice = sampled+choose(c.Channels.State == standing.NotChecked, " Whether answers hide messages is not checked.", ""), "Nothing."
 		advise("See the warning", warning)
 	}
 	return sum
