@@ -171,7 +171,7 @@ func (o *office) step(ctx context.Context) error {
 	}
 	o.accept(published)
 	failpoint.At("accept")
-	return o.draw(ctx, seal)
+	return o.draw(ctx, seal, status.Drawn)
 }
 
 // accept makes a seal the last accepted one in memory, and clears any error or alarm.
@@ -207,23 +207,39 @@ func extends(a *wire.Accord, last *wire.Seal, between []evidence.Summary, seal *
 	return nil
 }
 
-// draw submits the office's half of a sealed epoch's draw, and waits until the ledger accepts it. It is safe to repeat,
-// because the proof is deterministic.
-func (o *office) draw(ctx context.Context, seal *wire.Seal) error {
-	a := o.self.Accord()
-	draw, err := evidence.NewDraw(a, seal, accord.SecretsAt(o.self.Secrets, a.At(seal.Epoch)).Draw)
-	if err != nil {
-		return err
-	}
-	for {
-		_, err := o.ledger.Draw(ctx, draw)
-		switch {
+// drawPatience is how long the office repeats a draw that is too early, before it looks again at which epoch is next.
+const drawPatience = 2 * time.Second
+
+// draw submits the office's half of a sealed epoch's draw, and waits a while for the ledger to accept it. It is safe to repeat,
+// because the proof is deterministic. drawn is the last epoch that is said to be drawn.
+//
+// A replica that lied about the draws may have led the office past some epochs. draw then goes back to the first of those.
+func (o *office) draw(ctx context.Context, seal *wire.Seal, drawn uint64) error {
+	for began := time.Now(); ; {
+		a := o.self.Accord()
+		draw, err := evidence.NewDraw(a, seal, accord.SecretsAt(o.self.Secrets, a.At(seal.Epoch)).Draw)
+		if err != nil {
+			return err
+		}
+		switch _, err := o.ledger.Draw(ctx, draw); {
 		case err == nil || errors.Is(err, quorum.ErrFrozen):
 			o.self.Log.Info("drew", "epoch", seal.Epoch, "root", draw.Root, "samples", seal.SampleCount(a))
 			return nil
 		case !errors.Is(err, quorum.ErrNotYet):
 			return err
+		case seal.Epoch-1 > drawn:
+			before, err := o.ledger.Seal(ctx, seal.Epoch-1)
+			if err != nil {
+				return err
+			}
+			if before.Seal.Root() != seal.Previous {
+				return fmt.Errorf("%w: epoch %d does not name the root of epoch %d", errRewritten, seal.Epoch, seal.Epoch-1)
+			}
+			seal = &before.Seal
+		case time.Since(began) > drawPatience:
+			return nil
+		default:
+			sleep.For(ctx, 50*time.Millisecond) // for example, the vaults are still revealing earlier epochs
 		}
-		sleep.For(ctx, 50*time.Millisecond) // for example, the vaults are still revealing earlier epochs
 	}
 }

@@ -7,15 +7,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	pb "github.com/tapseal/tapseal/core/proto/replicapb"
 	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/office/recount"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/saved"
@@ -185,5 +192,67 @@ func TestALiarCanReviseItsFactsOnlySlowly(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// While some epochs wait for their draws, the liar tells the office that they have them. The office takes that for a sign that its own
+// disk is old, and accepts the latest. It must come back for the others, or no epoch would ever be drawn again (P3).
+func TestALiarCannotMakeTheOfficeSkipADrawForGood(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		c := uncreated(t, nodetest.New(t, nodetest.Counts{wire.Replica: 4}, func(terms *wire.Terms) {
+			terms.Policy.Epoch.Duration = 500 * time.Millisecond
+			for i := range terms.Nodes {
+				if terms.Nodes[i].Role == wire.Office {
+					terms.Nodes[i].Public = ""
+				}
+			}
+		}))
+		const skipTo = 4
+		self, names := c.Self("office-0"), c.Accord.Names(wire.Replica)
+		liar := names[quorum.New(self).Preferred.Load()%4] // the first that the office asks
+		for _, name := range names {
+			if c.hooks.Service = nil; name == liar {
+				c.hooks.Service = overstateDrawn(skipTo)
+			}
+			must(t, Create(c.Self(name)))
+			c.start(name)
+		}
+		honest := c.replicas[names[(slices.Index(names, liar)+1)%4]]
+		c.await(func(s quorum.Status) bool { return s.Published > skipTo })
+
+		var running sync.WaitGroup
+		ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { office.Run(ctx, self, console.Options{}, "") })
+		c.eventually("the office has believed the liar", func() bool { last, _ := office.LastAccepted(self); return last != nil && last.Seal.Epoch >= skipTo })
+		c.stops[liar]()
+		for checker := c.client("checker-0"); honest.local().LastDrawn() <= skipTo; {
+			state := honest.local()
+			half, err := evidence.NewDraw(c.Accord, state.Seal(state.LastDrawn()+1), accord.CheckersDrawKey(c.Secrets["checker-0"]))
+			must(t, err)
+			checker.OfferDraw(ctx, half)
+			if !sleep.For(ctx, 100*time.Millisecond) {
+				t.Fatalf("the liar is gone, and only %d epochs are drawn", state.LastDrawn())
+			}
+		}
+	})
+}
+
+// overstateDrawn makes a replica's status say that an epoch is drawn.
+func overstateDrawn(epoch uint64) func(*grpc.ServiceDesc) *grpc.ServiceDesc {
+	return func(service *grpc.ServiceDesc) *grpc.ServiceDesc {
+		lying := *service
+		lying.Methods = slices.Clone(service.Methods)
+		for i, m := range service.Methods {
+			lying.Methods[i].Handler = func(impl any, ctx context.Context, read func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+				reply, err := m.Handler(impl, ctx, read, next)
+				if progress, ok := reply.(*pb.Progress); ok && err == nil {
+					progress.Drawn = epoch
+				}
+				return reply, err
+			}
+		}
+		return &lying
 	}
 }

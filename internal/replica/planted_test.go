@@ -63,6 +63,8 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"pruning a vote that the bundle lacks", "rules/archive.go", "!a.lacks(s.Accord, votes(epoch).parse(e))", "a != nil", ".", "TestThirdVotes"},
 		{"signing lapses without asking the others", "reveals.go", "if _, err := r.fresh(ctx); err != nil {", "if err := ctx.Err(); err != nil {", ".", "TestAReplicaSignsNoLapse"},
 		{"taking a hidden seal for a loss", "rules/loss.go", "co.LogRoot == accepted.LogRoot()", "co == nil", ".", "TestALiarCannotMakeTheReplicasPass"},
+		{"archiving other amendments", "rules/archive.go", "!slices.EqualFunc(bundle.Amendments, s.Amendments(), same)", "same == nil", ".", "TestAnArchivedBundleHasTheCertified"},
+		{"reading less than two replicas count", "../office/recount/recount.go", "!extentOf(c).covers(need)", "false", ".", "TestALiarCannotHideAMismatch"},
 		{"believing an archive without its certificate", "../ledger/majority.go", "	if len(p.Facts) != 1 ||", "if err != nil {\nreturn 1 << 20, nil\n}\nif len(p.Facts) != 1 ||", "../../test/age", "TestAReadingCostsItsPeriod"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
