@@ -190,3 +190,4 @@ Entries are left as they were written. The older ones use these words, and paths
 | [small-tap](small-tap.md) | How small can the tap be? | 17,800 lines in one folder, from 25,000, with one HTTP/1 server. The target of 15,000 is missed |
 - [Attacking the newest features](attacking-the-engines.md): a failed batch is no rejection, and vLLM must be told its grammar library.
 | [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
+| [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
