@@ -211,7 +211,8 @@ func TestALiarCannotMakeTheOfficeSkipADrawForGood(t *testing.T) {
 		self, names := c.Self("office-0"), c.Accord.Names(wire.Replica)
 		liar := names[quorum.New(self).Preferred.Load()%4] // the first that the office asks
 		for _, name := range names {
-			if c.hooks.Service = nil; name == liar {
+			c.hooks.Service = nil
+			if name == liar {
 				c.hooks.Service = overstateDrawn(skipTo)
 			}
 			must(t, Create(c.Self(name)))
