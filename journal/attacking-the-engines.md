@@ -22,12 +22,13 @@ was restarted. Nothing ensures that one catches it for another model. The recipe
 
 | Attack | Result |
 |---|---|
-| 240 mixtures of extreme `top_k`, `min_p`, penalties, temperatures and `enable_thinking`, on llama-servers with four slots and with one | The same bits or the same rejection, and no crash |
+| 240 mixtures of extreme `top_k`, `min_p`, penalties, temperatures and `enable_thinking`, on llama-servers with four slots and with one, and on vLLM in batches and alone | The same bits or the same rejection, and no crash |
 | 65 prompts on both sides of the context's end, with a `max_tokens` of 4,096 | The same |
+| 24 swaps of a model's weights with its alias's, under load, each with one node killed or paused across the change | No mismatch in about 1,300 challenges. Twice, a paused tap served the old weights for up to 0.7 s after it woke |
 | The four fuzzers of connections, heads and frames, for 40 s each. One compares with `net/http` | Nothing |
 | 153 more shapes of idle work, up to a width of 16,384, against the portable kernel | The same bits |
 
-These were only read, and we found no hole: choosing between profiles, or another profile's credit; a refused body taken for a request; duplicate names in `chat_template_kwargs`;
+These were only read, and we found no hole: another profile's credit; a refused body taken for a request; duplicate names in `chat_template_kwargs`;
 verdicts as a way out or as early word of a draw; filling a vault with kept samples; the five new refusals, which give nothing that a false 401 did not; and forged answers in Python.
 
 Two mistakes of an operator's give true mismatches, and the guides now warn of them: caching by `Idempotency-Key`, and changing a live server's weights where its gateway cannot see it go down.
