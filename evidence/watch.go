@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -128,4 +129,10 @@ func (r *ProbeReport) Failure(tap string) LinkFailure {
 		}
 	}
 	return LinkFailure{}
+}
+
+// MedianChecker returns the middle of the three checkers' figures, which is the most that two of them each state. Whatever
+// one of them says, it lies between the figures of the other two.
+func MedianChecker[T cmp.Ordered](figures []T) T {
+	return slices.Sorted(slices.Values(figures))[len(figures)/2]
 }

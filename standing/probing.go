@@ -58,14 +58,8 @@ func (c *CoverageClaim) countProbes(a *wire.Accord, reports []*evidence.ProbeRep
 			l.Reported = append(l.Reported, own)
 			sent, receipted = append(sent, own.Probes), append(receipted, own.Receipts)
 		}
-		l.Probes, l.Receipts = MedianChecker(sent), MedianChecker(receipted)
+		l.Probes, l.Receipts = evidence.MedianChecker(sent), evidence.MedianChecker(receipted)
 	}
-}
-
-// MedianChecker returns the middle of the three checkers' figures, which is the most that two of them each state. Whatever
-// one of them says, it lies between the figures of the other two.
-func MedianChecker[T cmp.Ordered](figures []T) T {
-	return slices.Sorted(slices.Values(figures))[len(figures)/2]
 }
 
 // probeDoubts returns a sentence for each way in which probes could have missed a bypass.
@@ -270,7 +264,7 @@ func ProbesIn(a *wire.Accord, reports []*evidence.ProbeReport, epochs []*evidenc
 		sent = append(sent, delivered+unreported)
 	}
 	chance := func(n float64) float64 { return 5*math.Sqrt(n) + 10 }
-	median := MedianChecker(sent)
+	median := evidence.MedianChecker(sent)
 	usual := max(median, sums[len(epochs)]) // The other two may be unable to reach the links.
 	var bound float64
 	for _, n := range sent {

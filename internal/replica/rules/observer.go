@@ -9,7 +9,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/standing"
 )
 
 // This file and delays.go have what one replica sees for itself, and signs as measurements (see incidents.go).
@@ -313,7 +312,7 @@ func (l *observedLane) darkProbes(s State) uint64 {
 	for _, checker := range s.Accord.Names(wire.Checker) {
 		counts = append(counts, uint64(len(l.dark[checker])))
 	}
-	return standing.MedianChecker(counts)
+	return evidence.MedianChecker(counts)
 }
 
 // countGaps measures each link whose gaps go over the policy's GapBudget in an epoch that has just been sealed.
