@@ -1,11 +1,13 @@
 package raftkv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -15,29 +17,45 @@ import (
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
-// A history checks every answer against all that were given before.
+// window is how far a key may fall behind the newest before it is spent, and the stores may forget it.
+const window = 64
+
+// A history checks every answer against all that were given before its question was asked. Its keys are numbers.
 type history struct {
 	t         testing.TB
 	mu        sync.Mutex
-	values    map[string]string // what any client has been told that a key holds
+	values    map[int]string // what any client has been told that a key holds, unless that is spent
+	newest    int
 	confirmed int
 }
 
-// step races other clients to create a key. It adds one at most every 50 ms, since none is ever forgotten here.
+// step races other clients to create a key. Its store must then hold all that any client had been told.
 func (h *history) step(ctx context.Context, s *Store, rng *rand.Rand) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	key := fmt.Sprint(time.Now().UnixMilli()/50 - rng.Int64N(8))
-	if s.Create(ctx, key, fmt.Append(nil, rng.Uint32()), never) != nil {
+	h.mu.Lock()
+	told, newest := maps.Clone(h.values), h.newest
+	h.mu.Unlock()
+	key := max(0, newest+rng.IntN(8)-2)
+	spent := func(key string, _ []byte) bool {
+		n, err := strconv.Atoi(key)
+		return err == nil && n < newest-window
+	}
+	if s.Create(ctx, strconv.Itoa(key), fmt.Append(nil, rng.Uint32()), spent) != nil {
 		return
 	}
-	value, _, _ := s.Get(key)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if old, ok := h.values[key]; ok && old != string(value) || value == nil {
-		h.t.Errorf("%s held %q, and now holds %q", key, old, value)
+	held := s.state.Load().values
+	h.values[key] = cmp.Or(h.values[key], string(held[strconv.Itoa(key)]))
+	told[key] = h.values[key]
+	for key, value := range told {
+		if got := string(held[strconv.Itoa(key)]); key >= h.newest-window && (got != value || got == "") {
+			h.t.Errorf("%d held %q, and now holds %q", key, value, got)
+		}
 	}
-	h.values[key] = string(value)
+	h.newest = max(h.newest, key)
+	maps.DeleteFunc(h.values, func(key int, _ string) bool { return key < h.newest-window })
 	h.confirmed++
 }
 
@@ -89,6 +107,7 @@ func randomFaults(t *testing.T, n, rounds int) {
 		dead := hosts[:1+rng.IntN(n)]
 		c.kill(dead...)
 		for i, h := range dead {
+			h.drive.LosePower(rand.New(rand.NewPCG(uint64(n), uint64(done["power loss"]))))
 			fault := "power loss"
 			if i < n/2 {
 				fault = []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
@@ -119,13 +138,13 @@ func randomFaults(t *testing.T, n, rounds int) {
 
 // startClients runs two clients against each store, until stop is called.
 func (c *cluster) startClients() (record *history, stop func()) {
-	record = &history{t: c.t, values: map[string]string{}}
+	record = &history{t: c.t, values: map[int]string{}}
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var clients sync.WaitGroup
 	for i := range 2 * len(c.hosts) {
 		clients.Go(func() {
 			rng := rand.New(rand.NewPCG(uint64(i), 1))
-			for sleep.For(ctx, 20*time.Millisecond) {
+			for sleep.For(ctx, 2*time.Millisecond) {
 				record.step(ctx, c.hosts[i%len(c.hosts)].store.Load(), rng)
 			}
 		})
@@ -139,8 +158,8 @@ func (h *history) verify(c *cluster, rounds int, done map[string]int) {
 	for _, host := range c.hosts {
 		v := c.read(host)
 		for _, key := range slices.Sorted(maps.Keys(h.values)) {
-			if string(v[key]) != h.values[key] {
-				t.Fatalf("%s holds %q for %s, but a client was told %q", host.name, v[key], key, h.values[key])
+			if got := string(v[strconv.Itoa(key)]); got != h.values[key] {
+				t.Fatalf("%s holds %q for %d, but a client was told %q", host.name, got, key, h.values[key])
 			}
 		}
 	}

@@ -3,8 +3,6 @@ package raftkv
 import (
 	"context"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,8 +19,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
+	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
-	"github.com/tapseal/tapseal/test/support/sim"
 )
 
 // A cluster is real stores, talking mutual TLS, with a network and disks that a
@@ -35,10 +33,10 @@ type cluster struct {
 	lies  bool // a test sends messages that no honest store would
 }
 
-// A host is one replica's machine: its folder, the store that runs on it, and its faults.
+// A host is one replica's machine: its disk, the store that runs on it, and its faults.
 type host struct {
-	name, dir       string
-	fakeClock       bool
+	name            string
+	drive           *disktest.Disk
 	store           atomic.Pointer[Store] // the latest, running or not
 	stop            func()
 	partitionedFrom sync.Map    // names of the peers whose surveys and Raft messages do not reach this host
@@ -48,9 +46,8 @@ type host struct {
 
 func newCluster(t testing.TB, n int) *cluster {
 	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{wire.Replica: n})}
-	c.nodes.RealFolders = true
 	for _, name := range c.nodes.Accord.Names(wire.Replica) {
-		h := &host{name: name, dir: c.nodes.Self(name).Dir, fakeClock: sim.NetworkOf(t) != nil}
+		h := &host{name: name, drive: disktest.New()}
 		c.restore(h, genesis.encode())
 		c.hosts = append(c.hosts, h)
 	}
@@ -89,7 +86,7 @@ func (c *cluster) run(h *host, run func(*Store, context.Context)) {
 		self.Log = slog.New(noFailures{self.Log.Handler(), c.t})
 	}
 	s := New(self)
-	s.disk = faultyDisk{s.disk, h}
+	s.disk = faultyDisk{h.drive, h}
 	c.must(s.Open())
 	if !h.resumes {
 		s.Distrust()
@@ -142,34 +139,19 @@ func (c *cluster) kill(hosts ...*host) {
 	}
 }
 
-func (h *host) path() string { return filepath.Join(h.dir, fileName) }
-
 func (c *cluster) backup(h *host) []byte {
-	b, err := os.ReadFile(h.path())
+	b, err := disk.ReadFile(h.drive, fileName)
 	c.must(err)
 	return b
 }
 
-func (c *cluster) restore(h *host, b []byte) {
-	c.must(os.MkdirAll(h.dir, 0o700))
-	c.must(os.WriteFile(h.path(), b, 0o600))
-}
+func (c *cluster) restore(h *host, b []byte) { c.must(disk.Replace(h.drive, fileName, b)) }
 
-func (c *cluster) wipe(h *host) { c.must(os.RemoveAll(h.dir)) }
+func (c *cluster) wipe(h *host) { h.drive.Restore(disktest.New()) }
 
 // flip changes one bit in place, a share of the way through the file.
 func (c *cluster) flip(h *host, share float64) {
-	f, err := os.OpenFile(h.path(), os.O_RDWR, 0)
-	c.must(err)
-	defer f.Close()
-	info, err := f.Stat()
-	c.must(err)
-	b, at := []byte{0}, int64(share*float64(info.Size()))
-	_, err = f.ReadAt(b, at)
-	c.must(err)
-	b[0] ^= 0x10
-	_, err = f.WriteAt(b, at)
-	c.must(err)
+	h.drive.Flip(fileName, int(share*float64(8*len(c.backup(h)))))
 }
 
 // isolate partitions a host from all the others, until heal.
@@ -262,16 +244,6 @@ func (d faultyDisk) Write(name string, offset int64, data []byte) error {
 	}
 	return d.Disk.Write(name, offset, data)
 }
-
-// A real sync would take no time on the fake clock.
-func (d faultyDisk) Sync(name string) error {
-	if d.host.fakeClock {
-		return nil
-	}
-	return d.Disk.Sync(name)
-}
-
-func (d faultyDisk) SyncNames() error { return d.Sync(fileName) }
 
 // A faultyService drops surveys and Raft messages from the peers that its host is partitioned from.
 type faultyService struct {

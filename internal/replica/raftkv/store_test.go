@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +17,10 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
+	"github.com/tapseal/tapseal/test/support/disktest"
+	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
 )
 
@@ -162,8 +164,7 @@ func TestAFailedWriteIsRepairedFromMemoryWithOnePeerDead(t *testing.T) {
 		c.kill(others[1])
 		c.create(full, "before", "1")
 		c.expect("before", "1", full, others[0])
-		old, err := os.ReadFile(full.path())
-		c.must(err)
+		old := c.backup(full)
 		c.create(full, "promised", "2")
 
 		full.full.Store(true)
@@ -173,7 +174,7 @@ func TestAFailedWriteIsRepairedFromMemoryWithOnePeerDead(t *testing.T) {
 			t.Fatalf("with one replica dead and one full: %v", err)
 		}
 		c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
-		c.must(os.WriteFile(full.path(), old, 0o600)) // nothing in the file may be relied on
+		c.restore(full, old) // nothing in the file may be relied on
 		full.full.Store(false)
 
 		c.create(full, "after", "4")
@@ -215,5 +216,45 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 		if _, err := peer.State(t.Context(), &raftkvpb.StateRequest{}, grpc.WaitForReady(true)); grpcstatus.Code(err) != codes.PermissionDenied {
 			t.Errorf("the office asked for the state: %v", err)
 		}
+	})
+}
+
+func TestAFailureAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
+	self := nodetest.New(t, nil).Self("replica-0")
+	s := New(self)
+	disktest.EveryWriteFailure(t, func(d *disktest.Disk, losePower func()) error {
+		s.disk = d
+		acknowledged := genesis
+		for range 3 {
+			next := acknowledged
+			next.term++
+			if s.write(next.encode()) != nil {
+				break
+			}
+			acknowledged = next
+		}
+		losePower()
+		if err := s.Open(); err != nil || s.state.Load().term < acknowledged.term {
+			return fmt.Errorf("term %d was acknowledged, and the file has %d: %v", acknowledged.term, s.state.Load().term, err)
+		}
+		return nil
+	})
+}
+
+func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
+	s, intact := New(nodetest.New(t, nil).Self("replica-0")), disktest.New()
+	if err := disk.Replace(intact, fileName, sampleFile()); err != nil {
+		t.Fatal(err)
+	}
+	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, _ error, endFault func()) error {
+		s.disk = d
+		err := s.Open()
+		if endFault(); err != nil {
+			err = s.Open()
+		}
+		if _, ok, _ := s.Get("a"); err != nil || !ok {
+			return fmt.Errorf("the file was taken for an empty one: %v", err)
+		}
+		return nil
 	})
 }
