@@ -65,6 +65,13 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"taking a hidden seal for a loss", "rules/loss.go", "co.LogRoot == accepted.LogRoot()", "co == nil", ".", "TestALiarCannotMakeTheReplicasPass"},
 		{"archiving other amendments", "rules/archive.go", "!slices.EqualFunc(bundle.Amendments, s.Amendments(), same)", "same == nil", ".", "TestAnArchivedBundleHasTheCertified"},
 		{"reading less than two replicas count", "../office/recount/recount.go", "!extentOf(c).covers(need)", "false", ".", "TestALiarCannotHideAMismatch"},
+		{"resuming with any facts", "copy.go", "append(facts[:], raft[:]...)", "append(facts[:0], raft[:]...)", ".", "TestAnOldFile"},
+		{"resuming with any Raft", "copy.go", "append(facts[:], raft[:]...)", "append(facts[:], raft[:0]...)", ".", "TestAnOldFile"},
+		{"trusting an old copy of Raft", "copy.go", "c.raft.Distrust()", "", ".", "TestACopyOfACleanStop"},
+		{"taking a failed read for an empty disk", "store.go", "err = r.store.Open()", "_ = r.store.Open()", ".", "TestReadErrorsAtEvery"},
+		{"taking damaged facts for whole", "store.go", "return rules.Damaged()", "return kv.Txn{}", ".", "TestAMajorityOfDamagedFacts"},
+		{"never scrubbing", "store.go", "r.store.Scrub()", "false, error(nil)", ".", "TestScrubRepairs"},
+		{"sweeping an endorsed opening", "sweep.go", "delete(r.doomed.hashes, hash)", "_ = hash", ".", "TestASweepSpares"},
 		{"believing an archive without its certificate", "../ledger/majority.go", "	if len(p.Facts) != 1 ||", "if err != nil {\nreturn 1 << 20, nil\n}\nif len(p.Facts) != 1 ||", "../../test/age", "TestAReadingCostsItsPeriod"},
 	} {
 		t.Run(p.name, func(t *testing.T) {

@@ -221,23 +221,24 @@ func (c *cluster) reviewedBundle(epoch uint64) (bundle *evidence.Bundle) {
 func TestNoBundleIsArchivedThatWouldLoseEvidence(t *testing.T) {
 	t.Parallel()
 	all := []string{liarName, "replica-1", "replica-2", "replica-3"}
-	for name, lie := range map[string]func(*cluster, *evidence.Bundle) error{
-		"without its votes": func(c *cluster, b *evidence.Bundle) error {
-			return c.archive(without(*b, "checker-0", "checker-1", "checker-2"), all...)
-		},
-		"without a verdict's vote": func(c *cluster, b *evidence.Bundle) error { return c.archive(without(*b, "checker-0"), all...) },
-		"that only the liar holds": func(c *cluster, b *evidence.Bundle) error { return c.archive(b, liarName) },
+	for name, lie := range map[string]struct {
+		spoil   func(*evidence.Bundle)
+		holders []string
+	}{
+		"without its votes":        {func(b *evidence.Bundle) { *b = *without(*b, "checker-0", "checker-1", "checker-2") }, all},
+		"without a verdict's vote": {func(b *evidence.Bundle) { *b = *without(*b, "checker-0") }, all},
+		"that only the liar holds": {func(*evidence.Bundle) {}, []string{liarName}},
 		// Its summary would repeat them too, and enough of that makes every listing of the epochs too large to send.
-		"with repeated cosignatures": func(c *cluster, b *evidence.Bundle) error {
+		"with repeated cosignatures": {func(b *evidence.Bundle) {
 			b.Published.Cosignatures = append(b.Published.Cosignatures, slices.Repeat(b.Published.Cosignatures[:1], 100)...)
-			return c.archive(b, all...)
-		},
+		}, all},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Test(t, func(t *testing.T) {
 				c, bundle, n := pastGrace(t)
 				epoch := bundle.Draw.Epoch
-				if err := lie(c, bundle); err == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(wire.Marshal(bundle)) {
+				lie.spoil(bundle)
+				if c.archive(bundle, lie.holders...) == nil && c.replicas[liarName].local().Archive(epoch).Summary.Bundle == sha256.Sum256(wire.Marshal(bundle)) {
 					t.Error("it was archived")
 				}
 				c.stops[liarName]()
