@@ -72,7 +72,7 @@ const (
 	HidingReplica      Kind = "hiding-replica"      // its seals leave out the traffic of tap-1
 	FramingReplica     Kind = "framing-replica"     // it closes tap-1's lane short, so that true receipts would prove concealment
 	MiscountingReplica Kind = "miscounting-replica" // its summaries call every mismatch a match
-	ErasingReplica     Kind = "erasing-replica"     // it keeps none of checker-2's votes, and leaves them out of its bundles
+	ErasingReplica     Kind = "erasing-replica"     // it keeps no findings or probes, and leaves checker-2's votes out of its store and its bundles
 	SlanderingReplica  Kind = "slandering-replica"  // it signs false findings of every kind that has no evidence, and redates true ones
 )
 

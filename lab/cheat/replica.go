@@ -40,14 +40,20 @@ func (s Set) Replica() replica.Options {
 	return options
 }
 
-// forget picks the votes of Silenced.
+// forget picks the votes of Silenced, and all that findings and the claim of coverage rest on. It spares what the liar needs to
+// go on listing and archiving epochs.
 func forget(f wire.Fact) bool {
-	v, isVote := f.(*evidence.Vote)
-	if isVote && v.Signer == Silenced {
-		confess("forgetting a vote")
-		return true
+	switch f := f.(type) {
+	case *evidence.Vote:
+		if f.Signer != Silenced {
+			return false
+		}
+	case *evidence.Exhibit, *evidence.Incident, *evidence.Measurement, *evidence.Probe, *evidence.ProbeReport, *evidence.Watch, *evidence.Note:
+	default:
+		return false
 	}
-	return false
+	confess("forgetting evidence")
+	return true
 }
 
 var confessions = rate.Sometimes{Interval: time.Second}

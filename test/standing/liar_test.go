@@ -126,8 +126,16 @@ func TestAReplicaThatErasesEvidenceHidesNothing(t *testing.T) {
 			"--cheat=other-model", "--cheat=split=0.5", "--cheat=erasing-replica")
 		bubble.Eventually(t, "a finding of concealment", func() bool { return hasFinding(c, "concealment") })
 
-		// The liar has made the bundle, and yet a reader sees the votes that it left out.
 		liar := c.Ledger().Pinned("replica-0")
+		bubble.Eventually(t, "the liar to deny the finding", func() bool {
+			findings, err := liar.Findings(t.Context())
+			if len(findings) > 0 {
+				t.Fatalf("the test shows nothing, since the liar lists %s", findings[0].Cause)
+			}
+			return err == nil
+		})
+
+		// The liar has made the bundle, and yet a reader sees the votes that it left out.
 		bubble.Eventually(t, "all the votes of an epoch that the liar archived", func() bool {
 			summaries, _ := liar.Epochs(t.Context(), 1, 0)
 			return slices.ContainsFunc(summaries, func(s evidence.Summary) bool {
