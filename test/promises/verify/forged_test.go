@@ -56,6 +56,35 @@ func TestEveryByteOfAnOpeningCounts(t *testing.T) {
 	}
 }
 
+func TestAProfileIsDeclaredOnlyFromTheTermsThatGiveIt(t *testing.T) {
+	v, a := load(t)
+	b, err := a.Bundle(unhex(v.Bundle))
+	if err != nil {
+		t.Fatal(err)
+	}
+	giving, other, opening := a.terms[0], a.terms[0], v.Openings[0]
+	other.models = map[string]Hash{}
+	for model := range giving.models {
+		other.models[model] = Hash{1}
+	}
+	for about, c := range map[string]struct {
+		first, next terms
+		from        uint64
+		want        bool
+	}{
+		"never":           {other, other, b.Epoch, false},
+		"an epoch later":  {other, giving, b.Epoch + 1, false},
+		"from its epoch":  {other, giving, b.Epoch, true},
+		"until its epoch": {giving, other, b.Epoch, true},
+	} {
+		c.next.from = c.from
+		a.terms = []terms{c.first, c.next}
+		if o, err := a.opens(b, opening.Samples[0], unhex(opening.Opening)); err != nil || o.Declared != c.want {
+			t.Errorf("declared %s: %+v, %v", about, o, err)
+		}
+	}
+}
+
 func FuzzOpeningsFindingsAndAmendments(f *testing.F) {
 	v, a := load(f)
 	b, _ := a.Bundle(unhex(v.Bundle))
