@@ -249,7 +249,8 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, _ error, endFault func()) error {
 		s.disk = d
 		err := s.Open()
-		if endFault(); err != nil {
+		endFault()
+		if err != nil {
 			err = s.Open()
 		}
 		if _, ok, _ := s.Get("a"); err != nil || !ok {
