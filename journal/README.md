@@ -191,3 +191,4 @@ Entries are left as they were written. The older ones use these words, and paths
 - [Attacking the newest features](attacking-the-engines.md): a failed batch is no rejection, and vLLM must be told its grammar library.
 | [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
+| [stranger](stranger.md) | What does a new reader get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |

@@ -54,7 +54,7 @@ type Call struct {
 	token        [29]byte // the text of a release, which is left for the connection to encode
 
 	Request link.Request // owned by the backend: the server does not use it after Start
-	Salt    wire.Salt    // of the text's hash; the response's ids follow from it, so its receipts must have it
+	Salt    wire.Salt    // goes into the text's hash and the receipts; the response's ids are derived from it
 	Headers link.Headers // for the operator
 
 	stream bool

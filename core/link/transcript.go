@@ -22,8 +22,8 @@ type Transcript struct {
 	text, meta hashState
 }
 
-// A hashState is a running SHA-256, as crypto/sha256 marshals it. A tap has thousands of slow answers open, and waiting for
-// their memory takes longer than hashing does. Unlike a [hash.Hash], this can lie beside the rest of an exchange's state.
+// A hashState is a running SHA-256, as crypto/sha256 marshals it. Unlike a [hash.Hash], it is stored inside its exchange,
+// with no pointer to follow. A tap has thousands of slow answers open, and a cache miss takes longer than hashing a token.
 type hashState [108]byte
 
 // startHash returns the state after the given input.

@@ -18,7 +18,7 @@ import (
 
 // This file spreads amendments, the signed changes to the accord, directly from node to node.
 //
-// Nodes normally learn of amendments from the ledger, the Raft store that the replicas keep. But a node
+// Nodes normally learn of amendments from the ledger, which the replicas keep. But a node
 // that missed one may no longer know the replicas' keys or addresses. If that node is itself a replica,
 // the ledger may even have no quorum without it. So any two nodes can also compare amendments, on a
 // separate connection whose handshake accepts any key. Each sends how many amendments it has, and the one

@@ -25,8 +25,8 @@ import (
 // whole answer so far (see [link.Transcript]). The tap draws a nonce once the frame has arrived. It mixes
 // that into every digest and shuffles the leaves by it, so the operator can choose neither.
 //
-// The exchange records get a second nonce. With the same one, they would publish the frame's leaves. If every
-// piece in a small frame ended its answer, a reader could then try unpadded sizes until they gave the root.
+// The exchange records get a second nonce, to hide the answers' exact sizes. A leaf holds a digest and an exact size,
+// and the root is public. So a reader who found a small frame's digests in its records could try sizes until they gave the root.
 
 // errGone replaces every error from a gateway's stream. The operator chooses the text of
 // such an error, and could use it to get plaintext into the tap's log.
@@ -125,7 +125,7 @@ func (c *conn) commit(ctx context.Context, data []byte) (*commit, error) {
 	// The order of the pieces is the operator's choice, and must not show in the lane.
 	slices.SortFunc(records[1:], func(a, b wire.Record) int { return cmp.Compare(a.Number, b.Number) })
 	m.index, m.end = s.append(records)
-	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
+	if worked { // Replace finished idle work at once. What the gateway refused waits for maintain, or the tap could spin.
 		c.renewSeeds()
 	}
 	return m, nil

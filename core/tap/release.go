@@ -10,20 +10,20 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// release waits until a majority of replicas has synced m's records, and only then hands its text to the clients. Under
-// a release schedule it only waits, which holds back a gateway that is faster than the replicas, and ticks.go does the rest.
+// release waits until a majority of replicas has synced m's records, and only then hands its text to the clients.
+// Under a release schedule, ticks.go hands the text over. release still waits, so that a gateway cannot outrun the replicas.
 //
 // If the tap crashes before the wait ends, it has released nothing, though the records may still be
 // sealed into an epoch. Once the wait has ended, the records are sure to be sealed and open to that
 // epoch's draw, whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
 	s := c.session
-	// If an answer ends in this frame, its receipt needs a signature, which can be made while the replicas sync.
+	// A frame has more than one record if an answer ends in it. That answer gets a receipt, so sign while the replicas sync.
 	if s.ticker == nil && len(m.frame.Pieces) > 0 && m.end > m.index+1 {
 		s.signRelease(m)
 	}
 	err := s.writer.Wait(ctx, m.end)
-	if err == nil && len(m.frame.Pieces) == 0 { // the end of the connection fails every exchange that was still open
+	if err == nil && len(m.frame.Pieces) == 0 { // m is the connection's end, which fails every exchange that was still open
 		err = errGone
 	}
 	if err == nil {
@@ -35,7 +35,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 }
 
 // handOver gives the clients m's text, or an error if m could not be committed. This is the one place where the
-// operator's bytes leave the tap.
+// operator's bytes go to a client. It skips seeds, which are exchanges of idle work and have no client.
 func (s *session) handOver(m *commit, uncommitted error) {
 	if uncommitted != nil {
 		for _, x := range m.exchanges {
@@ -45,7 +45,7 @@ func (s *session) handOver(m *commit, uncommitted error) {
 	}
 	failpoint.At("release")
 	defer s.released(time.Now())
-	for i, x := range m.exchanges { // in a tight loop, the cache misses for each exchange and its call overlap
+	for i, x := range m.exchanges { // a loop of its own for speed: the processor then fetches many exchanges at once
 		m.pieces[i].wantsReceipt = !x.isSeed() && x.wantsReceipt(&m.frame.Pieces[i])
 	}
 	var r receipts

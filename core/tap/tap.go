@@ -6,8 +6,8 @@
 // A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
-// The tap's wall clock gives each request its date, which is committed for chat templates that read one. It
-// also fills in an answer's "created" field, which is the end of its salt, and the Date header, which is not hashed.
+// The tap's wall clock has three uses. It gives each request a date, which is committed, for chat templates that read one.
+// It gives an answer's "created" field, which is committed as the last bytes of a salt. And it gives the Date header.
 //
 // To follow a request, read these files in order:
 //

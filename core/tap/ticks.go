@@ -18,7 +18,7 @@ import (
 //
 // Shortly before each tick, the tap takes what is due from every answer, and appends a tick record to the lane. That
 // record follows the records of all the frames whose text it releases, and a lane commits in order. So once it is
-// committed, so is the text, and so are the counters with every choice that the clients are about to see.
+// committed, so is the text, and so are the counts of the waits, stalls and errors that the clients are about to see.
 //
 // Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
 

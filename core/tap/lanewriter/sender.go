@@ -253,8 +253,8 @@ func (s *Sender) heldBy(set pb.Set) uint64 {
 	return held
 }
 
-// commit advances the committed size to what a majority holds whose answers count together, and frees
-// the records that are no longer needed.
+// commit advances the committed size to what a majority holds, and frees the records that are no longer needed. An
+// acknowledgement does not count beside one which says that its sender has since restarted (see [pb.ConsistentSets]).
 func (s *Sender) commit() {
 	for set := range pb.ConsistentSets(s.incarnations) {
 		if s.isMajority(set.Len()) {

@@ -53,7 +53,7 @@ func (s service) Open(ctx context.Context, req *pb.Openings) (*pb.Empty, error) 
 	if err != nil {
 		return nil, err
 	}
-	// If the tap dies with an opening, only replicas that have heard it offer the draw will give the vaults time to repeat it.
+	// The tap may crash with the opening. Replicas give the vaults time to send it again only if they knew that this tap had the draw.
 	heard := func(a reply) bool { return a.offered >= req.Epoch }
 	if !s.poll(ctx, func() bool { return s.majority(heard) }) {
 		return nil, errAskAnother

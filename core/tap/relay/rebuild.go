@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// This file decides what of a vault's opening may leave the site. Someone outside may hold the checkers' key, so
-// encryption hides nothing here: whatever the vault can vary while the opening stays sound is a way to signal.
+// This file decides what of a vault's opening may leave the site. A checker may be the operator's accomplice, and can
+// decrypt it. So whatever the vault can vary, while the opening still matches its hash, is a way to signal.
 //
 // A commitment is a digest that the tap recorded, either in an exchange record or as a leaf of a frame's tree. It covers
 // a prefix of the answer, whose length is its extent (see [link.Prefix]). The tap builds a new opening, in which:
