@@ -3,9 +3,9 @@
 A Go engineer who had not seen the project read the README and the concepts, and wrote down how it works. They then followed the guide to the tap through the code, and checked both accounts against the limits and the architecture.
 That was one reader, who ran no cluster. Whatever they got wrong counted as the documents' fault.
 
-They got right why no byte leaves uncommitted, why the draw cannot be foreseen, and the calls that take text to a client. For the last, they needed five files that the guide did not list.
+They got right why no byte leaves uncommitted, why the draw cannot be foreseen, and the calls that take text to a client. For the last, they needed several files that the guide did not list.
 
-| They believed | In fact | Mended in |
+| They believed or assumed | In fact | Mended in |
 |---|---|---|
 | The channels claim keeps signalling within a budget | It bounds nothing that was signalled | The concepts |
 | Given the seed, any honest engine has one answer | No engine does by default | The concepts |
@@ -22,6 +22,6 @@ Its second claim, that nothing else leaves, named only the relay. An auditor can
 
 ## The other pages
 
-- What a lying replica can do was in the threat model, and moved to the limits. Nine limits that were known but on no page were added, there or under signalling.
+- What a lying replica can do was in the threat model, and moved to the limits. A dozen limits that were known but on no page were added, there or under signalling.
 - The changelog had grown by one line for each change, and gave orders of upgrade that contradicted each other. No earlier cluster can be upgraded at all, which it now says once. The rest is sorted by reader.
 - The README said that every promise has a planted bug. The soak has none for P6, P8 or P10, so it no longer says so.
