@@ -36,7 +36,7 @@ func (r *replica) awaitChosen(ctx context.Context, slot evidence.Slot) (*evidenc
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("Raft has nothing for %s: %w", slot, cmp.Or(r.raft.Err(), ctx.Err()))
+			return nil, fmt.Errorf("the Raft log has nothing for %s: %w", slot, cmp.Or(r.raft.Err(), ctx.Err()))
 		}
 	}
 }

@@ -30,7 +30,7 @@ const fileName = "raft"
 const requestTimeout = 5 * time.Second
 
 // ErrUnavailable means that this store cannot commit now. A command that failed with it may have been committed, or may still be.
-var ErrUnavailable = errors.New("Raft is unavailable")
+var ErrUnavailable = errors.New("the Raft log is unavailable")
 
 var errNoLeader = fmt.Errorf("%w: no leader", ErrUnavailable)
 
