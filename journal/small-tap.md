@@ -42,6 +42,9 @@ The host took five cores during the first run of the first row. We have no such 
 | Two servers and two sockets | 3.8, 3.5, 3.7 | 23.8, 11.9, 13.3 | 156, 18, 24 | 6.3, 6.6, 6.6 |
 | One of each | 3.5, 3.7, 3.5 | 12.1, 12.2, 11.8 | 20, 18, 43 | 6.5, 6.1, 6.8 |
 
+`TestFloodsUnderAReleaseScheduleCountAgainstNobody` passed three times of three on that machine, both before and after. Ordinary clients' median wait under those floods was 0.4, 0.4 and 1.2 s before, and 1.1, 0.6 and 3.5 s after,
+which may be a loss. On three shared cores the test failed both before and after, because probes got no receipts in time.
+
 ## Why not 15,000
 
 | What could still go | Lines, estimated | Leaves | The price |
