@@ -18,7 +18,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [The audit's own traffic can carry secrets](one-way-out.md) | Only taps leave the site, and they rebuild each opening | 256 MiB in 4.6 s before; about 130 bits a second after |
 | [A replica may lie](facts.md) | Signed facts that only grow; not Byzantine consensus | CometBFT stops with two of six down, and a disk that was full for 3 s killed it three times of three |
 | [A real engine must replay exactly](batch-invariance.md) | Require bits that do not depend on the batch | 1,940 replays of 1,940, against 8 of 314, for a third of the throughput |
-| [Training sends nothing through a tap](idle-work.md) | Fill spare time with work that can be sampled | 10% of training showed as 10.4% unexplained, on imitated accelerators |
+| [Training sends nothing through a tap](idle-work.md) | Fill spare time with work that can be sampled | [On real cores](real-cores.md), 10% of training raised the unexplained share from 24% to 35% |
 | [Fault tests were slow and flaky](fake-clock.md) | Run the real roles on a fake clock | 2.9 s for a scenario, against 24 |
 
 ## Every entry
@@ -192,3 +192,4 @@ Entries are left as they were written. The older ones use these words, and paths
 | [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
 | [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
 | [stranger](stranger.md) | What does a new reader get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
+- [The compute claim on real cores](real-cores.md): a kernel at 90% of the peak, what VMs do to that, and clients whose answers earn nothing.

@@ -19,7 +19,7 @@ An entry's product then takes as long as 280 plain operations.
 The sum need not resist collisions, since the operator chooses none of its inputs. It need only be unknown until every entry is. The first design had square matrices. Rows became a number of their own because a square step at that
 width would keep a request waiting for 4 ms.
 
-The Go code does 1.1 × 10⁹ multiply-adds a second on one core of an AMD EPYC (`go test ./idle -bench Unit`). The known answers came from a separate implementation in Python.
+[Real cores](real-cores.md) came later. The portable Go code does 1.1 × 10⁹ multiply-adds a second on one core of an AMD EPYC (`go test ./idle -bench Unit`). The known answers came from a separate implementation in Python.
 
 **We could not get a GPU**, so the table is arithmetic and nothing more. `experiments/idlegpu` has a worker that was written for the measurement, and has never been run. We expect the largest honest shortfall on real hardware to be
 the distance between a card's datasheet and what it sustains on random data.
@@ -65,6 +65,6 @@ And with one accelerator at half load, queueing makes p99 vary by 13 ms between 
 
 ## What is left
 
-- Only the stand-in has a scheduler that puts requests before idle work. No real engine does.
+- On a GPU, nothing puts requests before idle work.
 - A gateway reads its capacity when it starts. After an amendment that first declares one, it does no idle work until it is restarted.
 - An answer earns when it ends. At a real model's pace, an epoch in which traffic rises is short by the answers that are still open, and short epochs can be over budget for that alone.

@@ -193,7 +193,7 @@ These ran on four cores of a busy machine.
 | `cycles` | 20 | 69.91% | 77.38% | 80.10% | 6 | unconfirmed |
 | `silent-tokens` | 20 | 69.99% | 72.24% | 76.37% | 6 | violated |
 
-All the customers' requests earn. [Those with a seed or a temperature of 0 do not](../docs/compute.md#what-it-rests-on), and add their whole time to the unexplained share.
+All the customers' requests earn. [Those with a seed or a temperature of 0 do not](../docs/compute.md#what-clients-can-do), and add their whole time to the unexplained share.
 
 #### An operator that trains
 
@@ -238,4 +238,4 @@ The imitated hardware costs more than the idle work does, since it is slower tha
 #### Many accelerators
 
 [A simulation](compute.md#12000-accelerators) puts the idle work of 12,000 accelerators through one real tap and three replicas. It makes 188 records a second, against the reference load's 40,000 answers.
-The checkers' work follows the samples, and not the capacity. Nothing here was [measured on a GPU](../docs/compute.md#what-an-operator-of-gpus-must-supply).
+The checkers' work follows the samples, and not the capacity. Nothing here was [measured on a GPU](../docs/compute.md#gpus).
