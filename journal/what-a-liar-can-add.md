@@ -43,3 +43,17 @@ Instead those rules now count to the number of replicas that two majorities shar
 We also deleted the finding `receipt-unproven`, which only three or five replicas can give, and put it back. Without it, the simulation's liar of three got an honest tap accused at its third seed.
 
 With one of three down, a dead tap's silence was charged to the inspection, because both survivors had to have measured all of it. The same could happen with one of four down. A tap is now charged the part that two replicas measured.
+
+## The new ledger, measured
+
+Each is one run, on a VM with 32 AMD EPYC cores and nothing else to do, with `TAPSEAL_LONG=1 go test -v`.
+
+| | Test | Result |
+|---|---|---|
+| From a root to the last of 3,000 verdicts, at 300 requests a second | `./test/checkers -run UnderTenSeconds` | 5.2 to 5.3 s |
+| The same at 20,000 a second, with vaults that spread their openings over 18 s | `./test/checkers -run UnderThirtySeconds` | 18.6 s, twice. Of 2,749,612 requests, 415 were refused |
+| A backlog of 102,052 challenges, with a checker restarted in the middle | `./test/checkers -run AHundredThousand` | It drained in 52 s. A replica took 1.1 GiB |
+| The last hour and the last day of a year, with no cache | `./test/age` | 0.9 s and 3.7 s |
+
+An earlier run at 20,000 a second, on a host that took away about four cores, had its verdicts in 20 and 26 s. But it failed, because some third votes never came. Checkers then dropped any vote that reached the replicas before its certificate,
+which a review had just found. We take that for the cause, but had kept no logs.
