@@ -44,6 +44,9 @@ func (e *Endpoint) Dial(name string) *grpc.ClientConn {
 	defer e.mu.Unlock()
 	if e.shared[name] == nil {
 		e.shared[name] = e.DialNew(name)
+		if e.closed {
+			e.shared[name].Close()
+		}
 	}
 	return e.shared[name]
 }

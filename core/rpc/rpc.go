@@ -76,6 +76,7 @@ type Endpoint struct {
 
 	mu     sync.Mutex
 	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name
+	closed bool
 }
 
 // Hooks let a test change whatever a node sends, and so make it lie: see test/liar.
@@ -121,12 +122,12 @@ func (e *Endpoint) CloseRetired() {
 	}
 }
 
-// Close closes the connections that Dial made.
+// Close closes the connections that Dial made, and any that it makes later: a call to a majority leaves stragglers behind.
 func (e *Endpoint) Close() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, conn := range e.shared {
 		conn.Close()
 	}
-	clear(e.shared)
+	e.closed = true
 }
