@@ -11,12 +11,15 @@ import (
 
 // WriteProcess writes the metrics of the whole process, under the names that Prometheus's own libraries give them.
 func WriteProcess(w io.Writer) {
-	fmt.Fprintln(w, "# TYPE go_goroutines gauge\ngo_goroutines", runtime.NumGoroutine())
-	fmt.Fprintln(w, "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total", CPUTime().Seconds())
+	write := func(name, kind, help string, value any) {
+		fmt.Fprintf(w, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n%[1]s %[4]v\n", name, help, kind, value)
+	}
+	write("go_goroutines", "gauge", "Goroutines that now exist.", runtime.NumGoroutine())
+	write("process_cpu_seconds_total", "counter", "Processor time used, in the process and in the kernel.", CPUTime().Seconds())
 	var pages, resident int
 	statm, _ := os.ReadFile("/proc/self/statm") // only on Linux
 	if _, err := fmt.Sscan(string(statm), &pages, &resident); err == nil {
-		fmt.Fprintln(w, "# TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes", resident*os.Getpagesize())
+		write("process_resident_memory_bytes", "gauge", "Memory that the process has in RAM.", resident*os.Getpagesize())
 	}
 }
 
