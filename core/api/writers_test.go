@@ -6,7 +6,7 @@ import (
 )
 
 func TestFirstTokensAreWrittenFirstButStarveNoStream(t *testing.T) {
-	var ws writers // the limit is zero, so no writer starts and the test reads the queues itself
+	ws := writers{running: 1} // the test is that writer, and the queues stay too short for another to start
 	queue := func(n int, begun bool) (replies []flusher) {
 		for range n {
 			r := &reply{begun: begun}
