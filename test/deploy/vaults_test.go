@@ -104,6 +104,7 @@ func TestUpResumesAfterAVaultWasReplaced(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)
 	answers := c.Chat(5)
+	harness.Eventually(t, "the vaults to know that they can spare one", func() bool { return c.Run("status").Exit == 0 })
 	harness.Must(t, "keys", "new", "--dir", c.keys(), "vault-9")
 	var public accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), "vault-9.pub"))), &public))
