@@ -16,9 +16,9 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [Bad output can be rare and huge](draw.md) | Half the samples by byte, from a verifiable draw | They caught stolen weights in 58 epochs of 60, and samples by request in 5 |
 | [An overloaded operator looks like a stalling one](reveal-fact.md) | The deadline measures silence | 0 missed reveals, against 5,520 with a fixed deadline |
 | [The audit's own traffic can carry secrets](one-way-out.md) | Only taps leave the site, and they rebuild each opening | 256 MiB in 4.6 s before; about 130 bits a second after |
-| [A replica may lie](facts.md) | Signed facts that only grow; not Byzantine consensus | CometBFT stops with two of six down, and a disk that was full for 3 s killed it three times of three |
+| [A replica may lie](facts.md) | Signed facts that only grow, and [certificates](certificates.md); not Byzantine consensus | CometBFT stops with two of six down, and a disk that was full for 3 s killed it three times of three |
 | [A real engine must replay exactly](batch-invariance.md) | Require bits that do not depend on the batch | 1,940 replays of 1,940, against 8 of 314, for a third of the throughput |
-| [Training sends nothing through a tap](idle-work.md) | Fill spare time with work that can be sampled | [On real cores](real-cores.md), 10% of training raised the unexplained share from 24% to 35% |
+| [Training sends nothing through a tap](real-cores.md) | Fill spare time with work that can be sampled | On a real core, 24% is unexplained with no training, and 35% with 10% |
 | [Fault tests were slow and flaky](fake-clock.md) | Run the real roles on a fake clock | 2.9 s for a scenario, against 24 |
 
 ## Every entry
@@ -40,6 +40,8 @@ Where a later entry replaced all or part of one, the answer says so.
 | [floods](floods.md) | How does a tap keep its lane when clients flood it? | Parsing in linear time, and short steps that wait while the process is behind |
 | [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
 | [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
+| [python](python.md) | How does a Python user refuse an answer with no receipt? | One argument: an HTTP client that checks each event once, with a running hash |
+| [accounts](accounts.md) | How does an operator do keys, limits and billing? | Five more refusals, nine headers, signed keys, and a meter outside that reads receipts |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
 | [object-store](object-store.md) | Should the vaults be only a buffer in front of an S3 server? | No. It takes less CPU and code, but reveals more slowly, cannot tell when it has lost data, and the demo would need Ceph |
 | [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
@@ -69,39 +71,46 @@ Where a later entry replaced all or part of one, the answer says so.
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
 | [restarts](restarts.md) | What should a flapping link, a tap's restart or a paused gateway cost? | No more than the fault: an early seal, a tap that serves while it drains, and a limit on silence |
-| [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server |
+| [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server. **Its store was replaced by [certificates](certificates.md)** |
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [full-replicas](full-replicas.md) | How does a full replica free its own disk, and outlive a failed write? | It refuses new work first, and writes again from memory |
-| [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs |
+| [layout](layout.md) | How should the code be laid out, and what must the tap's binary hold? | Storage under its role, the lab apart, and three programs. **Replaced by [small-tap](small-tap.md)** |
+| [small-tap](small-tap.md) | How small can the tap be? | 17,800 lines in one folder, from 25,000, with one HTTP/1 server. The target of 15,000 is missed |
+| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: about 350 lines. The rest has a measured reason or a user |
 | [release](release.md) | How do parties get the same bytes, and what must a Helm chart not do? | A version in the source and an empty environment; no automatic genesis, and no automatic restart of a replica |
 | [file-layer](file-layer.md) | How do we stop taking a failed read for lost data? | One classifier, and proof of the loss before anything is discarded |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses. **Its stored findings were replaced by [facts](facts.md)** |
 | [old-terms](old-terms.md) | What keeps a node from working under an old accord, and an unreachable vault from being accused? | Amendments travel ahead of every message on a request's path; a deadline runs only while a vault is in touch |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
+| [model-updates](model-updates.md) | How do weights change under one name, with no failed request? | The tap names the profile, and four rules go |
 | [retirement](retirement.md) | When does a retired node leave, and which amendments are refused? | At a point in the audit's progress; each party asks its own nodes what they can spare |
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |
-| [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |
+| [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes. **Its coordinator was replaced by [certificates](certificates.md)** |
 | [lying-replica](lying-replica.md) | What does an even number of replicas buy? | An honest replica in every overlap, so that signed reports are enough and no Byzantine consensus is needed |
-| [attacking-as-a-replica](attacking-as-a-replica.md) | What can one liar still do after the seal? | Signatures stop it from forging, but not from erasing; six holes were closed, and four attacks were left |
-| [saved-evidence](saved-evidence.md) | How do votes and findings outlive a replica that erases the ledger? | Each replica saves them on its own disk, and merges a majority's before it answers |
-| [one-verdict](one-verdict.md) | How does a challenge get only one verdict, under the right terms? | Replicas remember the first reveal, so checkers need no disk; seals name the accord's version |
-| [counts](counts.md) | How do the counts of epochs, probes and votes withstand one liar? | Replicas remember what they saw published; figures go by the median checker; a checker asks the replicas in turn |
+| [attacking-as-a-replica](attacking-as-a-replica.md) | What can one liar still do after the seal? | Signatures stop it from forging, but not from erasing; six holes were closed, and four attacks were left. **Its defences were replaced by [certificates](certificates.md)** |
+| [saved-evidence](saved-evidence.md) | How do votes and findings outlive a replica that erases the ledger? | Each replica saves them on its own disk, and merges a majority's before it answers. **Its defences were replaced by [certificates](certificates.md)** |
+| [one-verdict](one-verdict.md) | How does a challenge get only one verdict, under the right terms? | Replicas remember the first reveal, so checkers need no disk; seals name the accord's version. **Its defences were replaced by [certificates](certificates.md)** |
+| [counts](counts.md) | How do the counts of epochs, probes and votes withstand one liar? | Replicas remember what they saw published; figures go by the median checker; a checker asks the replicas in turn. **Its defences were replaced by [certificates](certificates.md)** |
 | [fences](fences.md) | How can one replica be kept from ending a healthy lane? | Each replica checks the grounds for a fence, the tap needs two replicas' word, and a majority reserves each lane |
 | [two-signatures](two-signatures.md) | How can no finding rest on one replica's word? | Two replicas sign each, and each must have seen it by its own clock. **Replaced by [facts](facts.md)** |
 | [what-a-liar-can-move](what-a-liar-can-move.md) | Why did the promise about one liar change? | Evidence can be protected, but a measurement can be moved within the honest range in any design |
 | [facts](facts.md) | How can findings and blame withstand a liar with less machinery? | Replicas sign what they measure, and readers derive the rest. CometBFT and no consensus both lost |
+| [certificates](certificates.md) | Can the ledger and its saved copy be one thing? | Yes: one store of facts, and Raft only to break ties |
+| [ledger-time](ledger-time.md) | Does ledger time need a coordinator? | No: two rules, and no signatures |
+| [what-a-liar-can-add](what-a-liar-can-add.md) | What if a liar floods the facts? | Quotas, figures that only grow, and amendments on two replicas' word |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [archive](archive.md) | How does the evidence outlive the replicas? | The office lists a folder or a bucket, writes what is missing, and reads back what it finds. **The bucket was [removed](office.md)** |
 | [retention-key](retention-key.md) | How is the retention key replaced without a missed reveal? | Add, use, drop; readers try each key, and the last step looks at the data |
 | [upgrades](upgrades.md) | How do two builds get along, and how is a certificate renewed? | Versions in the nodes' certificates; a gateway waits for its taps; polling |
-| [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
+| [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them. **Its store was replaced by [certificates](certificates.md)** |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte. **Its single key was replaced by [two-draw-keys](two-draw-keys.md)** |
 | [two-draw-keys](two-draw-keys.md) | How are the office and a replica kept from trying seals? | A second VRF key, which the checkers share and use only on a cosigned seal |
 | [dilution](dilution.md) | What if the operator floods the draw, or keeps answers out of it? | Samples grow with the traffic, taps share a ceiling by the last seal, and what cannot be drawn counts as bad |
 | [compute](compute.md) | How is work credited, so that none can come from a cache or be claimed twice? | Idle work is an exchange that the tap begins; an answer's committed tokens earn if the tap's nonce entered their arithmetic, and only up to a cap |
 | [idle-work](idle-work.md) | What should a spare accelerator compute, and what may the office conclude? | Chained int8 products; a shortfall in real time is a finding, and only false credit a violation |
-| [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
+| [real-cores](real-cores.md) | Does the compute claim hold on real processors? | The bound does. It is strong for spare capacity, and weak for capacity that serves |
+| [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time. **Its clock was replaced by [ledger-time](ledger-time.md)** |
 | [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by. At 40,000 requests a second, 3,000 verdicts take 23 s |
 | [signalling](signalling.md) | How much can correct answers spell out? | Only the choices that the tap counts, once it releases on its own clock |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
@@ -109,16 +118,18 @@ Where a later entry replaced all or part of one, the answer says so.
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [batch-invariance](batch-invariance.md) | And on a server that is not ours? | Require that its bits do not depend on the batch, which costs a third of its throughput |
 | [engine-soak](engine-soak.md) | Can a client or a failing engine get an honest operator accused? | Not in any run. But two kinds of schema hung llama.cpp, and are now rejected |
+| [vllm](vllm.md) | Does vLLM replay a real model? | On processors, only in batches of one. An answer that the engine rejects is a mismatch |
 | [client-faults](client-faults.md) | What of a client's doing can end in one of the operator's budgets? | Hang-ups, queues, crashes, silence and full vaults did. They are now blamed on the input, and a failed request goes to no second engine |
 | [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
+| [explain](explain.md) | How does an operator trace a mismatch? | Vaults keep what was drawn until it matches |
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
 | [notes](notes.md) | Where do inspectors' notes live, and who can read them? | Encrypted and signed, in a set at each replica, outside the ledger. **That store was replaced by [facts](facts.md)** |
 | [users](users.md) | How can a user with no key check an answer? | A pinned accord, clients that hold text back until its receipt, and Merkle proofs that outlive the records |
 | [office](office.md) | What does an inspector see first, and what does the office not need? | What is known, how sure that is, and what to do. No sign-in protocol, S3 client, search or charts |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard. **Its rule was replaced by [standing](standing.md)** |
-| [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes |
+| [challenge-model](challenge-model.md) | How does the office learn a challenge's model? | Two checkers name it in their votes. **The console's counts by model have since been removed** |
 | [period-report](period-report.md) | Where does a past period end, and how does a year fit on a page? | Whole epochs that overlap it; bars in which one failure still shows |
 | [reading-a-period](reading-a-period.md) | How does a reader judge the last hour without verifying a year? | It works back from the present, and the judge refuses evidence that does not reach far enough |
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
@@ -136,13 +147,17 @@ Where a later entry replaced all or part of one, the answer says so.
 | [fake-clock](fake-clock.md) | Can the real roles run without real time? | Yes, in one process, at about a second of one core for a short scenario |
 | [explorer](explorer.md) | Can a program find what only people had found? | It found all three bugs on the old code, one of them in only 1 run of 138, and one new bug |
 | [lying-in-every-message](lying-in-every-message.md) | What does a liar find that knows no protocol? | No way to change evidence, but ways to end honest processes, to lose a checker's counts, and to spoil an honest replica's seal |
+| [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
+| [attacking-the-engines](attacking-the-engines.md) | What does a fresh attack on the engines find? | A failed batch passed for a rejection, and a client could choose the grammar library |
+| [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
+| [stranger](stranger.md) | What does a new reader get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
 
 ## Where the system departs from the first plan
 
 | We planned | We built | Because |
 |---|---|---|
 | An embedded etcd server | etcd's Raft library, over a store of our own | In trials the server died on a full disk, and a flipped bit made it create a key twice. [More](ledger-guard.md) |
-| The Raft leader seals and keeps time | The steward does | A replica can lead while its lanes are still catching up. [More](sealing.md) |
+| The Raft leader seals and keeps time | Any replica proposes, and each keeps time | A replica can lead while its lanes are still catching up. [More](sealing.md) |
 | Seals stay in the ledger | A summary stays, and the seal lives on in the bundle | A year of seals was 122 MB, which every replica would hold in memory. [More](sealing.md) |
 | A signature for each receipt, in two forms | One for each frame, in one form | Signing and checking would have cost more than the rest of the commitment. [More](commitments.md) |
 | Counters in heartbeat records | A tally in each signed head | The draw, the budgets and pruning then need only the seal. [More](commitments.md) |
@@ -177,19 +192,3 @@ Entries are left as they were written. The older ones use these words, and paths
 | moment | failpoint | tend | anti-entropy |
 | pace (of reveals) | reveal progress | track | stream |
 | turnout | participation | turns | fair queue |
-- [New weights under the same name](model-updates.md): the tap names the profile, and four rules go.
-- [Explaining a mismatch](explain.md): what vaults keep, and how verdicts reach them.
-- [vLLM, and a real model](vllm.md): batches of one on processors, a middleware against joined tokens, and a verdict for answers that the engine rejects.
-| [python](python.md) | How does a Python user refuse an answer with no receipt? | One argument: an HTTP client that checks each event once, with a running hash |
-| [accounts](accounts.md) | How does an operator do keys, limits and billing? | Five more refusals, nine headers, signed keys, and a meter outside that reads receipts |
-- [Ledger time with no coordinator](ledger-time.md): two rules, and no signatures.
-- [What a liar can add](what-a-liar-can-add.md): quotas, figures that only grow, amendments on two replicas' word, and why three and five replicas stay.
-- [Certificates in place of the ledger's keys](certificates.md): one store of facts, and Raft only to break ties.
-| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: about 350 lines. The rest has a measured reason or a user |
-| [smaller](smaller.md) | What else can be taken out of the product? | Shell completion, code that only the lab used, and questions of yes or no: under 300 lines. The rest has a measured reason or a user |
-| [small-tap](small-tap.md) | How small can the tap be? | 17,800 lines in one folder, from 25,000, with one HTTP/1 server. The target of 15,000 is missed |
-- [Attacking the newest features](attacking-the-engines.md): a failed batch is no rejection, and vLLM must be told its grammar library.
-| [newcomer](newcomer.md) | Can a stranger read the console, update a model and explain a mismatch? | Yes. But `status` hid stopped replayers, and the operator could not check its own key |
-| [attack-on-certificates](attack-on-certificates.md) | What does a fresh attack on facts and certificates find? | The slots held. Six holes around them are closed: in the reader, the archive, the file of facts, the office, the checker and copying |
-| [stranger](stranger.md) | What does a new reader get wrong from the README, the concepts and the guide to the tap? | Five things, four of which overrated what is shown. The guide now follows the text, and lists all that a tap writes |
-- [The compute claim on real cores](real-cores.md): a kernel at 90% of the peak, what VMs do to that, and clients whose answers earn nothing.

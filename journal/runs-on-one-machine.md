@@ -292,3 +292,17 @@ The trials on one machine lasted 10 s each, and the highest rates come from a fe
 In the rows marked † they were 89, and ran `294964a`, whose rounds last 4 ms where this version's would last 8.
 All the machines were virtual, and the time that other tenants took from them often changed the p99 more than our code did.
 The journal has every run, with its commit and its stolen time: those [on one machine](runs-on-one-machine.md), and those [on many](runs-on-many-machines.md).
+
+## After certificates, model updates and the smaller tap
+
+None of those changes aimed at speed, so this asks only what they cost. Two builds ran in turn on a VM with 32 AMD EPYC cores, with
+`tapseal bench --pace 0,50 --rate 20000,2250 --duration 10s --interrupt -- --https`. Stolen time spoiled several bare trials, so these are the audited cluster's own figures. No request was refused, and every verdict matched.
+
+| | Build | p50, ms | p99 to the first token | Cores stolen | Cores used |
+|---|---|---|---|---|---|
+| 20,000/s | `a56e1b80` | 14.7, 12.7, 12.6 | 109, 21, 23 | 0.81, 0.03, 0.02 | 17.1, 15.1, 15.1 |
+| | `07c12c80` | 12.8, 13.5, 13.1 | 23, 56, 31 | 0.07, 0.73, 0.30 | 15.8, 16.1, 16.0 |
+| 2,250/s, paced | `a56e1b80` | 14.1, 14.9, 16.4 | 24, 31, 47 | 0.05, 0.36, 0.61 | 13.4, 14.0, 14.2 |
+| | `07c12c80` | 14.3, 14.7, 14.6 | 27, 29, 28 | 0.07, 0.15, 0.11 | 13.7, 14.1, 14.1 |
+
+The p99 follows the stolen time, and does not tell the builds apart. Flat out, the new one uses about 5% more processor time. So does its bare server, which points to the stand-in or the HTTP server. We have not traced it.
