@@ -1,9 +1,9 @@
 package relay
 
 import (
-	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/tapseal/tapseal/core/proto/replicapb"
@@ -20,27 +20,35 @@ const (
 )
 
 // followVerdicts asks about one epoch at a time, among those that may still gain a verdict. Every other turn goes to
-// the latest of them, and the rest go round the others.
+// the latest of them, and the rest go round the others. A turn lasts for as long as it completes epochs, so that those of
+// a backlog are not forgotten before they are asked about: the vaults would keep their samples.
 func (r *Relay) followVerdicts(ctx context.Context) {
 	for turn := 0; sleep.For(ctx, verdictsEvery); turn++ {
-		var open []uint64
-		r.mu.Lock()
-		forgotten := r.status.Settled - min(r.status.Settled, verdictsKept)
-		maps.DeleteFunc(r.verdicts, func(epoch uint64, _ []byte) bool { return epoch <= forgotten })
-		for epoch := r.status.Settled; epoch > forgotten; epoch-- {
-			if known, ok := r.verdicts[epoch]; !ok || bytes.IndexByte(known, 0) >= 0 {
-				open = append(open, epoch)
+		for open := r.unjudged(); len(open) > 0; open = r.unjudged() {
+			if !r.fetchVerdicts(ctx, open[turn%2*(turn/2%len(open))]) {
+				break
 			}
-		}
-		r.mu.Unlock()
-		if len(open) > 0 {
-			r.fetchVerdicts(ctx, open[turn%2*(turn/2%len(open))])
 		}
 	}
 }
 
-// fetchVerdicts asks every replica for an epoch's verdicts, and believes an answer that a majority gives.
-func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) {
+// unjudged returns the epochs that may still gain a verdict, the latest first. It forgets those that are too old.
+func (r *Relay) unjudged() (open []uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	forgotten := r.status.Settled - min(r.status.Settled, verdictsKept)
+	maps.DeleteFunc(r.verdicts, func(epoch uint64, _ []byte) bool { return epoch <= forgotten })
+	for epoch := r.status.Settled; epoch > forgotten; epoch-- {
+		if known, ok := r.verdicts[epoch]; !ok || slices.Contains(known, 0) {
+			open = append(open, epoch)
+		}
+	}
+	return open
+}
+
+// fetchVerdicts asks every replica for an epoch's verdicts, and believes an answer that a majority gives. It reports
+// whether it now has them all.
+func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, wire.StandbyWithin)
 	defer cancel()
 	replicas := r.self.Accord().Names(wire.Replica)
@@ -57,10 +65,11 @@ func (r *Relay) fetchVerdicts(ctx context.Context, epoch uint64) {
 			given[string(answer.Data)]++
 			if given[string(answer.Data)] == r.self.Accord().Majority() {
 				r.update(func() { r.verdicts[epoch] = answer.Data })
-				return
+				return !slices.Contains(answer.Data, 0)
 			}
 		}
 	}
+	return false
 }
 
 func (s service) Judged(_ context.Context, req *pb.JudgedRequest) (*pb.JudgedReply, error) {
