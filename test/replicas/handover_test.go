@@ -71,7 +71,7 @@ func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 			c.Stop(name)
 			c.Disk(name).Restore(earlier)
 		}},
-		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *testCluster, earlier *disktest.Disk) {
+		"a copy of the lanes alone": {handover.ErrChanged, true, func(c *testCluster, earlier *disktest.Disk) {
 			c.Stop(name)
 			d, now := c.Disk(name), c.Files(name)
 			d.Restore(earlier)
