@@ -258,7 +258,7 @@ func TestAnAmendmentAddsAnEnginesModel(t *testing.T) {
 	c.Must("accord", "terms", "--out", terms)
 	harness.Must(t, "engine", "profile", name+"="+replay.URL, "--terms", terms, "--flags=-fa off -no-kvu", "--hardware=x86-64 with AVX2")
 	harness.Eventually(t, "the amendment to come before its epoch", func() bool {
-		result := c.Run("accord", "propose", terms, "--out", proposal, fmt.Sprint("--from=", len(c.Epochs())+5))
+		result := c.Run("accord", "propose", terms, "--out", proposal, "--in=15s") // the checkers must first attest the model
 		if result.Exit == 0 {
 			result = c.Run("accord", "enact", proposal, "--sign")
 		}
