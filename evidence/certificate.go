@@ -36,7 +36,10 @@ type Slot struct {
 }
 
 func (s Slot) String() string {
-	return fmt.Sprintf("%s/%010d/%010d", [...]string{"chain", "reveals", "archive"}[s.Matter], s.Epoch, s.Number)
+	if s.Matter == Archive { // This key is kept for ever, and there is only one Number to sort.
+		return fmt.Sprintf("archive/%010d/%d", s.Epoch, s.Number)
+	}
+	return fmt.Sprintf("%s/%010d/%010d", [...]string{"chain", "reveals"}[s.Matter], s.Epoch, s.Number)
 }
 
 func (s *Slot) code(c *canon.Coder) {
