@@ -207,11 +207,10 @@ func (s State) checkSeal(seal *wire.Seal) error {
 // For example, epoch 5 is cut after 60 s, so its Length is 60 s, but its seal commits only 20 s later. Then
 // previousAge is 80 s, and 20 s are added to the Length of epoch 6.
 func (s State) servedAfterCut(previous *wire.Seal, previousAge time.Duration) time.Duration {
-	served := min(previousAge, ServiceLimit(s.policy(previous.Epoch))) - previous.Length
-	if served <= SealSlack {
+	if previousAge-previous.Length <= SealSlack {
 		return 0
 	}
-	return served
+	return max(0, min(previousAge, ServiceLimit(s.policy(previous.Epoch)))-previous.Length)
 }
 
 // DueAfter returns the age at which the open epoch is to be sealed: its usual length, unless ended lanes crowd it.
