@@ -598,3 +598,27 @@ This check had no liar, no cheat, no wrong clock, no firewall and no release sch
   A vault can still raise a brief false alarm of lost data after every node has lost power.
 - After 52 minutes and over 1,200 epochs, `tapseal standing` once [stopped answering](promise-check.md#the-check-of-format-version-1) within 30 s.
   It now [reads only its period](reading-a-period.md), but **the hour has not been repeated**.
+
+## The check of facts and certificates
+
+Someone who wrote none of the product checked commits e5704e2d to d437fc05, on 9 to 14 saturated AMD EPYC cores of a virtual machine. Each cluster was real processes: four replicas, HTTPS, and the default deadline of 10 s.
+Three requests in five were streamed. A verifier that is not in the repository recomputed every bundle and draw, and held each answer's first and last receipt against its text and its epoch.
+The faults were kills, pauses, partitions, losses of power, and hung, full, empty and old disks. Most were timed to a seal, a draw, a settlement or an archiving.
+
+| What failed | Runs | Faults | Requests | Challenges |
+|---|---|---|---|---|
+| One to four replicas. Two at once lost their disks | 4 | 139 | 117,394 | 5,207 |
+| Vaults, taps and gateways | 4 | 181 | 89,989 | 5,135 |
+| Checkers or the office, for 20 s, while replicas and vaults lost their disks | 3 | 179 | 11,152 | 3,794 |
+| Two checkers and then the office, for over a minute each, and replicas | 3 | 42 | 7,068 | 5,836 |
+| Everything, with new keys and policies | 4 | 350 | 91,506 | 5,564 |
+| All but vaults, during 12 changes of weights, each with an alias | 3 | 175 | 11,429 | 3,759 |
+| A replica lied in five ways, and the operator cheated on 20% of answers | 3 | 163 | 10,859 | 4,502 |
+
+**No promise was broken.** Every challenge of an honest operator matched. The cheat failed 19.7% of its challenges in spite of the liar, and `tapseal explain` found all 76 that it was asked about, although vaults had been killed.
+New weights never answered before their epoch, and old ones at most one epoch late. With every replica put back to an old copy, the verifier did report lost records, changed roots and reversed verdicts.
+
+Three runs had four links and 375 to 500 requests a second, and the rest two links and about 15. A first trial, with four links in each of four clusters on nine cores, was abandoned: it starved, and taps kept refusing because they could not relay the audit.
+
+This check had no firewall, so it says nothing of P8. It had no wrong clock, hostile client, lying checker, real engine, compute claim, release schedule or sixth replica, and no run lasted over six minutes.
+The liar told only the lab's lies. Of P10 it checked only that the standing named the unchecked claims, and hid no known outage, request or cheat. The proofs of the draws were left to `tapseal verify`.
