@@ -32,7 +32,9 @@ type overview struct {
 func overviewThrough(t *testing.T, c *bubble.Cluster, epoch uint64) (o overview) {
 	t.Helper()
 	bubble.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
-		return json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Claims.Answers.Through >= epoch
+		covered := json.Unmarshal([]byte(c.Page("/api/v1/overview")), &o) == nil && o.Claims.Answers.Through >= epoch
+		// An office that has just started reads the newest epochs first.
+		return covered && !strings.Contains(c.Page(fmt.Sprint("/api/v1/epochs/", epoch)), "has yet to read")
 	})
 	return o
 }
