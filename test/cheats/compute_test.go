@@ -85,7 +85,7 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 		}
 		bubble.Eventually(t, "the console to show a finding, and its gauge to pass the budget", func() bool {
 			page := c.Page("/findings?kind=" + standing.UnexplainedCompute)
-			return strings.Contains(page, "compute is unexplained") && c.Metric("office-0", "console_compute_budget_used") > 1
+			return strings.Contains(page, "compute is over budget") && c.Metric("office-0", "console_compute_budget_used") > 1
 		})
 		bubble.Eventually(t, "the gauge of the unproved share", func() bool { return c.Metric("office-0", "console_compute_unproved") > claim.Budget })
 		ran := verifyEpoch(t, c, over[0].LastEpoch)
