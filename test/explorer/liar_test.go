@@ -95,6 +95,7 @@ func exploreWithLiar(t *testing.T, seed uint64) {
 			r.judge(ctx, false)
 		}),
 		r.repeat(fork(rng), time.Second, r.complain),
+		r.repeat(rand.New(rand.NewPCG(seed, 3)), time.Millisecond, r.checkOpenEpoch),
 		r.amendMeanwhile(seed),
 	}
 	r.lie(rng)
@@ -207,15 +208,19 @@ func (r *liarRun) askLiar(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-// askEachReplica asks every replica for an epoch's bundle, or else its seal. Whatever verifies must agree with the history.
-func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
+// checkOpenEpoch checks that no node has believed a false count of seals. The next true answer would correct it, so this must run often.
+func (r *liarRun) checkOpenEpoch(context.Context, *rand.Rand) {
 	for _, name := range r.Names("checker", "tap") {
 		if self := r.Self(name); self != nil && self.Epoch() > uint64(r.Elapsed()/r.Accord().Policy.Epoch.Duration)+2 {
 			r.violate("MISLED: %s believes that epoch %d is open", name, self.Epoch())
 		}
 	}
+}
+
+// askEachReplica asks every replica for an epoch's bundle, or else its seal. Whatever verifies must agree with the history.
+func (r *liarRun) askEachReplica(ctx context.Context, rng *rand.Rand) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
 	epoch := r.someEpoch(rng)
 	var asking sync.WaitGroup
 	defer asking.Wait()
