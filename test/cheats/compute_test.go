@@ -89,7 +89,7 @@ func TestTrainingAndOutagesAreUnexplainedAndNoViolation(t *testing.T) {
 		})
 		bubble.Eventually(t, "the gauge of the unproved share", func() bool { return c.Metric("office-0", "console_compute_unproved") > claim.Budget })
 		ran := verifyEpoch(t, c, over[0].LastEpoch)
-		if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerator-hours`).MatchString(ran.Stdout) {
+		if ran.Exit != 0 || !regexp.MustCompile(`^OVER BUDGET: up to [\d.]+% (?s:.*)imitated accelerators' time`).MatchString(ran.Stdout) {
 			t.Errorf("verify exits with %d, and prints\n%s", ran.Exit, ran.Stdout)
 		}
 		if passed := claim.Through.Sub(firstSealed).Hours(); claim.CapacityHours < passed {
