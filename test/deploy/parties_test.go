@@ -133,7 +133,10 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 		}
 	}
 
-	harness.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
+	harness.Eventually(t, "every node to be well", func() bool {
+		// Only the operator can see whether its engines are in service.
+		return c.Run("status").Exit == 0 && harness.Run(t, "status", "--dir", string(party("operator"))).Exit == 0
+	})
 	tap, _ := must(config.LoadAccord(accordFile)).Node("tap-0")
 	var answers []harness.Answer
 	for _, protocol := range []string{"--http1.1", "--http2"} {
