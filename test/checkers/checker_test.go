@@ -1,6 +1,7 @@
 package checkers
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -100,8 +101,16 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, "--samples=50")
+		var replays atomic.Int64
 		for n := range wire.Checkers { // or the drain would have no middle, since work takes no time
-			c.replaceReplayer(n, func(*link.Exchange) bool { time.Sleep(20 * time.Millisecond); return false })
+			c.replaceEngine(n, func(ctx context.Context, x *link.Exchange) bool {
+				time.Sleep(20 * time.Millisecond)
+				salted := x.TextSalt != wire.Salt{}           // as samples are, and few of the known answers
+				if n == 2 && salted && replays.Add(1) == 10 { // This one is under way until its checker restarts.
+					<-ctx.Done()
+				}
+				return false
+			})
 		}
 		if !c.drainBacklog(c, 200, func() func() *load.Result { return c.load("nano", 50) }) {
 			t.Error("the backlog had drained before the restart")
