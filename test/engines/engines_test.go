@@ -48,14 +48,6 @@ func startBoth(t *testing.T, first, second enginetest.Config) (_, _ *enginetest.
 	return a, b
 }
 
-// pace returns the flags of a cluster that an engine can keep up with.
-func pace(c enginetest.Config) []string {
-	if c.SmolLM2 {
-		return []string{"--epoch=10s", "--samples=4", "--policy=probe=30s"}
-	}
-	return nil
-}
-
 func engineFlags(serve, replay *enginetest.Server, more ...string) []string {
 	return append([]string{"--engine=" + name + "=" + serve.URL, "--replay-engine=" + name + "=" + replay.URL}, more...)
 }
@@ -171,10 +163,16 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 			if kind == "quantised" {
 				other.Weights = enginetest.Quantised(t)
 			}
+			questions, flags := 12, []string(nil)
+			if declared.SmolLM2 { // Its known answers take ten seconds, so each checker needs an engine of its own, and few samples.
+				questions = 3
+				second, third := startBoth(t, declared, declared)
+				flags = []string{"--replay-engine=" + name + "=" + second.URL, "--replay-engine=" + name + "=" + third.URL, "--epoch=10s", "--samples=2", "--policy=probe=60s"}
+			}
 			serve, replay := startBoth(t, other, declared)
 
 			// The gateways' own check keeps an operator from serving them by mistake.
-			c.Up(engineFlags(serve, replay, pace(declared)...)...)
+			c.Up(engineFlags(serve, replay, flags...)...)
 			wantError(t, harness.Post(c.Links[0], question(0, false)), http.StatusServiceUnavailable, "unavailable")
 			if log, _ := os.ReadFile(c.Node("gateway-0").Log); !strings.Contains(string(log), "known answers") || !strings.Contains(string(log), serve.URL) {
 				t.Errorf("the gateway does not say why it refuses:\n%s", log)
@@ -182,7 +180,7 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 			c.Down()
 
 			c.Up("--node-flag=gateway=--skip-engine-check")
-			ask(t, c, 12)
+			ask(t, c, questions)
 			if sum := c.Settle(); sum.Mismatch == 0 || sum.RevealMissed > 0 {
 				t.Errorf("verdicts: %+v", sum)
 			}
