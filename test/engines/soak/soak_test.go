@@ -51,7 +51,8 @@ type setup struct {
 func chosenSetup() setup {
 	quick := []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"}
 	// SmolLM2 takes a second or two over an answer, and the checkers' usual probes alone would keep its engines busy.
-	slow := []string{"--epoch=10s", "--policy=probe=30s", "--node-flag=gateway=--engine-timeout=30s", "--node-flag=replayer=--engine-timeout=2m"}
+	// A run can outlast the usual receipt window.
+	slow := []string{"--epoch=10s", "--receipt-window=3h", "--policy=probe=30s", "--node-flag=gateway=--engine-timeout=30s", "--node-flag=replayer=--engine-timeout=2m"}
 	switch {
 	case *onSmolLM2 && *onVLLM: // which replays only without batches
 		return setup{slots: 1, clients: 2, replay: []int{1, 1, 1, 1, 1, 1}, flags: slow}
