@@ -22,6 +22,9 @@ import (
 // Each retry takes a slot, perhaps until an engine times out. So a replay that has failed twice waits in a queue of its
 // own, with few retriers. It then delays neither new replays nor those whose failure will pass.
 //
+// Retries are few, and are for the oldest epochs, so they take a free slot ahead of new replays. If each waited behind a
+// backlog, the epochs of an engine's outage would stay open for as long as that backlog lasted.
+//
 // Setting a challenge aside does not help the operator. It has no verdict meanwhile, so it counts as bad in the bound.
 
 const (
@@ -144,7 +147,7 @@ func (c *checker) retryQueue(ctx context.Context, failedAgain bool, retriers int
 			}
 			wg.Go(func() {
 				defer room.Release(1)
-				rs, err := c.judgeBlob(ctx, ch)
+				rs, err := c.judgeBlob(ctx, ch, true)
 				c.endRetry(ctx, ch, rs, err)
 			})
 		}

@@ -265,7 +265,7 @@ func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 	if j.done {
 		return j, nil
 	}
-	rs, err := c.judgeBlob(ctx, ch)
+	rs, err := c.judgeBlob(ctx, ch, false)
 	failure, replayFailed := errors.AsType[*replayError](err)
 	if replayFailed {
 		c.fault(err)
@@ -276,7 +276,7 @@ func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 	return j, nil
 }
 
-func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) {
+func (c *checker) judgeBlob(ctx context.Context, ch challenge, retry bool) (rulings, error) {
 	blob, release, err := c.fetch(ctx, &ch.reveal)
 	if err != nil {
 		return nil, err
@@ -286,7 +286,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	return judge(a, accord.SecretsAt(c.self.Secrets, a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *inference.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
-		return c.pool.replay(ctx, j, confirm)
+		return c.pool.replay(ctx, j, confirm, retry)
 	})
 }
 

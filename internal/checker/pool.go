@@ -78,13 +78,15 @@ var noProfile wire.Hash
 
 // A queue is where one profile's jobs meet its slots.
 type queue struct {
-	offers chan offer
-	slots  atomic.Int64
+	offers  chan offer
+	retries chan offer // slots take these first
+	slots   atomic.Int64
 }
 
 // An offer is a job that is waiting for a slot. The slot that takes it sends exactly one answer.
 type offer struct {
 	exchange exchangeID
+	retry    bool // the job was set aside
 	job      *checkerpb.Job
 	answer   chan *checkerpb.Report // receives nil if the slot was lost
 }
@@ -100,7 +102,7 @@ func (p *pool) queueOf(id queueID) *queue {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.queues[id] == nil {
-		p.queues[id] = &queue{offers: make(chan offer)}
+		p.queues[id] = &queue{offers: make(chan offer), retries: make(chan offer)}
 	}
 	return p.queues[id]
 }
@@ -148,11 +150,11 @@ func (p *pool) server() *rpc.Server {
 //
 // It waits for a slot while all are busy, or while there is no replayer at all. It returns errLacking if
 // the replayers do not have the job's profile, or if the job is pinned to one that does not have it now.
-func (p *pool) replay(ctx context.Context, j *inference.Job, confirm bool) (result, error) {
+func (p *pool) replay(ctx context.Context, j *inference.Job, confirm, retry bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
 	o := offer{
-		exchange: exchangeID{j.Exchange.TextSalt, j.Exchange.Number},
-		job:      &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1),
+		exchange: exchangeID{j.Exchange.TextSalt, j.Exchange.Number}, retry: retry,
+		job: &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1),
 	}
 	if err := p.hand(ctx, queueID{j.Profile, p.pinnedTo(o.exchange)}, o); err != nil {
 		return result{}, err
@@ -181,8 +183,12 @@ func (p *pool) hand(ctx context.Context, id queueID, o offer) error {
 		}
 	}
 	watch()
+	line := q.offers
+	if o.retry {
+		line = q.retries
+	}
 	select {
-	case q.offers <- o:
+	case line <- o:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -239,10 +245,17 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	for {
 		var o offer
 		select {
-		case o = <-shared.offers:
-		case o = <-pinned.offers:
-		case <-ctx.Done():
-			return ctx.Err()
+		case o = <-shared.retries:
+		case o = <-pinned.retries:
+		default:
+			select {
+			case o = <-shared.retries:
+			case o = <-pinned.retries:
+			case o = <-shared.offers:
+			case o = <-pinned.offers:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		p.begun.Add(1)
 		p.busy.Add(1)

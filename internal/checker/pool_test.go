@@ -64,10 +64,10 @@ func (b bench) start(p *pool, number byte) <-chan error {
 	done := make(chan error, 1)
 	go func() {
 		job := &inference.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)}
-		r, err := p.replay(b.t.Context(), job, false)
+		r, err := p.replay(b.t.Context(), job, false, false)
 		for errors.Is(err, errLacking) { // a replayer has connected, and is still checking its known answers
 			time.Sleep(time.Millisecond)
-			r, err = p.replay(b.t.Context(), job, false)
+			r, err = p.replay(b.t.Context(), job, false, false)
 		}
 		if err == nil && r.hashes[0].Text[0] != number {
 			err = errors.New("the result of another job")
@@ -113,7 +113,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 		})}
 		b.run(r)
 		nodetest.Eventually(t, "the pool to see the replayer", p.connected)
-		if _, err := p.replay(t.Context(), &inference.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
+		if _, err := p.replay(t.Context(), &inference.Job{Profile: huge.Digest(), Extents: job.Extents}, false, false); !errors.Is(err, errLacking) {
 			t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
 		}
 		if n := p.begun.Load(); n != 0 {
@@ -121,7 +121,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 		}
 
 		engine.Store(model.Reseeded(model.Named("nano"), 1))
-		if _, err := p.replay(t.Context(), job, true); err == nil {
+		if _, err := p.replay(t.Context(), job, true, false); err == nil {
 			t.Error("other weights confirmed a replay")
 		}
 		nodetest.Eventually(t, "the replayer to abstain", func() bool {
@@ -130,7 +130,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 
 		engine.Store(model.Named("nano"))
 		nodetest.Eventually(t, "the replayer to resume", func() bool { return p.offers(nano.Digest()) && r.self.Ready() == nil })
-		if _, err := p.replay(t.Context(), job, true); err != nil {
+		if _, err := p.replay(t.Context(), job, true, false); err != nil {
 			t.Error(err)
 		}
 	})
@@ -200,6 +200,25 @@ func TestJobsAreTakenInTheOrderInWhichTheyCame(t *testing.T) {
 	})
 }
 
+func TestARetryDoesNotWaitBehindABacklog(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		b, release, taken := newBench(t), make(chan struct{}), make(chan uint64, 20)
+		p := b.pool()
+		b.replayer(1, func(ctx context.Context, j *inference.Job) { taken <- j.Exchange.Number; hold(ctx, release) })
+		for number := range byte(10) {
+			b.start(p, number)
+		}
+		<-taken
+		synctest.Wait()
+		go p.replay(t.Context(), &inference.Job{Exchange: link.Exchange{Number: 99}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)}, false, true)
+		synctest.Wait()
+		close(release)
+		if next := <-taken; next != 99 {
+			t.Errorf("job %d went ahead of the retry", next)
+		}
+	})
+}
+
 func TestALostReplayerGivesItsJobBack(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		b := newBench(t)
@@ -242,7 +261,7 @@ func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.
 		}
 		nodetest.Eventually(t, "both replayers", func() bool { return p.queue(noProfile).slots.Load() == 2 })
 		tryFatal := func() {
-			if _, err := p.replay(t.Context(), fatal, false); err == nil {
+			if _, err := p.replay(t.Context(), fatal, false, false); err == nil {
 				t.Fatal("the job was replayed")
 			}
 		}
@@ -258,7 +277,7 @@ func TestAJobThatEndsAnEngineIsGivenToNoOtherWhileItsReplayerIsThere(t *testing.
 			if other.dead.Load() {
 				t.Fatal("the job has ended a second engine")
 			}
-			if _, err := p.replay(t.Context(), &harmless, false); err != nil {
+			if _, err := p.replay(t.Context(), &harmless, false, false); err != nil {
 				t.Fatal(err)
 			}
 			engines[hit].dead.Store(false)
