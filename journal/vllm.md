@@ -57,10 +57,27 @@ so the adapter would have had to parse every prompt. `repetition_penalty` must b
 
 It ends once three answers have differed, and then tries them again alone. A plain second try would find the prefix that the first had computed in a batch, so it bypasses the prompt cache.
 
+With SmolLM2 on two servers that take batches of 16, and no flags, it failed 4 runs of 4, after 7 to 20 answers and about 100 s. Of those 46 answers, 15 differed, and all 15 replayed alone.
+A fifth run, against a server with batches of one, failed in the same way. We tried no other data type or kernel.
+
 A pass bounds the share of differing answers at about 3/n. At the default 200 samples in 10 s, 1,000 matches leave one false accusation every 17 s possible, and once a day would take five million.
 So no check of a practical size can stand in for an engine that is batch-invariant by design, and the command says so.
 
 ## The soak
 
-We gave up the first run on the test model, after 64,316 matches and no mismatch. One checker's engine had one slot, as it has on llama.cpp, and the backlog of replays grew for as long as clients sent.
-A step of vLLM costs about as much for one request as for sixteen. Its default executor also spun on a second core for each server.
+The command is `go test ./test/engines/soak -run Failing -seed 4`, with the flags below. No run had a mismatch. The host was busy, and at times lost a third of its processor time.
+
+| Flags | Distinct matches | How it ended |
+|---|---|---|
+| `-vllm -answers 3000` | | Given up after 64,316 matching challenges. One checker's engine had one slot, as on llama.cpp, and fell ever further behind. The checkers now have 3, 8 and 16 |
+| The same | | **Failed**, with 503 from taps that could not relay the audit. We had started it on the cores of the SmolLM2 run |
+| The same | 3,235 | **Failed**: epoch 51 did not close for two minutes. See below |
+| The same, after that was mended | 3,479 | All 45,508 challenges matched by every vote, and all 3,563 receipts were sealed. We stopped it while it read the findings, which is its last step |
+| `-vllm -smollm2 -answers 1000` | 1,009 | All 80,806 challenges matched by every vote, through 110 faults. It **failed** because it took 78 minutes, and 347 receipts had expired after their hour. The test now keeps them for three, and was not run again |
+| `-smollm2 -answers 1000` | | Twice given up. With a fault every second, no engine had time to give its known answers, so that run now waits 20 s more. The next had no free cores |
+
+**Retries waited behind the backlog.** While a replay engine restarts, its checker sets challenges aside, and later retries eight at a time. Each of those joined the end of a queue of hundreds of new replays.
+So the epochs of the outage, 51 to 110, stayed open while 111 to 198 closed. llama-server restarts too quickly to show that. Retries now take a free slot first.
+
+Changed weights are caught on both engines and with both models, by flipping the lowest bit of 1,000 weights (`TestOtherWeightsAreCaught`). With SmolLM2 on vLLM that takes six minutes, since every mismatch is confirmed
+between two rounds of known answers.
