@@ -64,13 +64,20 @@ func TestALiarCannotMakeTheReplicasPassForOldCopies(t *testing.T) {
 	withALiar(t, func(t *testing.T, c *cluster) {
 		c.await(func(s quorum.Status) bool { return s.Published >= 2 })
 		liar := c.restartLiar(Options{})
-		slot, chosen := c.endorsedSeal()
-		_, err := liar.breakTie(c.ctx, chosen)
-		must(t, err)
-		chosen.Cosigned = true
-		signatures, err := liar.gather(c.ctx, chosen)
-		must(t, err)
-		hidden := rules.Certify(chosen, signatures).(*wire.Published)
+		var slot evidence.Slot
+		var hidden *wire.Published
+		c.eventually("the liar has the cosignatures", func() bool { // An honest proposal may win the slot first.
+			var chosen *evidence.Certificate
+			slot, chosen = c.endorsedSeal()
+			_, err := liar.breakTie(c.ctx, chosen)
+			must(t, err)
+			chosen.Cosigned = true
+			signatures, err := liar.gather(c.ctx, chosen)
+			if err == nil {
+				hidden = rules.Certify(chosen, signatures).(*wire.Published)
+			}
+			return err == nil
+		})
 		c.tamper(slot, []byte("nothing that can be finished"))
 		c.restartLiar(forgetful)
 
