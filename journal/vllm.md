@@ -75,6 +75,7 @@ The command is `go test ./test/engines/soak -run Failing -seed 4`, with the flag
 | The same, after that was mended | 3,479 | All 45,508 challenges matched by every vote, and all 3,563 receipts were sealed. We stopped it while it read the findings, which is its last step |
 | `-vllm -smollm2 -answers 1000` | 1,009 | All 80,806 challenges matched by every vote, through 110 faults. It **failed** because it took 78 minutes, and 347 receipts had expired after their hour. The test now keeps them for three, and was not run again |
 | `-smollm2 -answers 1000` | | Twice given up. With a fault every second, no engine had time to give its known answers, so that run now waits 20 s more. The next had no free cores |
+| The same, with `-context 512`, on 8 cores of another VM | 1,045 | Passed, through 23 faults, in 14 minutes. The checkers fell behind, which gave 92 `overdue` findings |
 
 **Retries waited behind the backlog.** While a replay engine restarts, its checker sets challenges aside, and later retries eight at a time. Each of those joined the end of a queue of hundreds of new replays.
 So the epochs of the outage, 51 to 110, stayed open while 111 to 198 closed. llama-server restarts too quickly to show that. Retries now take a free slot first.
