@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -98,6 +99,15 @@ func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *cata
 			c.err = cmp.Or(c.err, err)
 		}
 		stopped = append(stopped, err)
+	}
+	if proved == nil { // A withdrawal may not have begun, so clients must be told to try again, and not that the model is unknown.
+		for terms := range a.Since(0) {
+			for i, m := range terms.Models {
+				if !slices.ContainsFunc(c.declared, func(d *wire.Model) bool { return d.Name == m.Name }) {
+					c.declared = append(c.declared, &terms.Models[i])
+				}
+			}
+		}
 	}
 	if len(c.admitted) == 0 {
 		c.err = cmp.Or(c.err, errors.Join(stopped...))

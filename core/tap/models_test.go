@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tapseal/tapseal/core/wire"
@@ -59,5 +60,25 @@ func TestModelsChangeOnlyOnTheWordOfASeal(t *testing.T) {
 	// A model that no amendment touches need not wait for a seal.
 	if got := newCatalogue(c.Accord, nil, &attestations); got.admitted[nano.Name] == nil || got.err != nil {
 		t.Errorf("under the first terms, a tap without a seal admits %d models, and its readiness is %v", len(got.admitted), got.err)
+	}
+}
+
+// A model that is not declared gets 404, which clients do not retry.
+func TestATapWithoutASealDoesNotCallAModelUnknownThatMayStillBeInForce(t *testing.T) {
+	c := nodetest.New(t, nil)
+	m := &wire.Amendment{Number: 1, From: 1000, Terms: c.Accord.Terms}
+	m.Terms.Models = []wire.Model{nodetest.Model("other")}
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	a, err := c.Accord.Amend(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	withdrawn := c.Accord.Models[0].Name
+	declares := func(proved *wire.Accord) bool {
+		return slices.ContainsFunc(newCatalogue(a, proved, nil).declared, func(m *wire.Model) bool { return m.Name == withdrawn })
+	}
+	if !declares(nil) || !declares(a.At(999)) || declares(a.At(1000)) {
+		t.Errorf("declared with no seal: %t; before the withdrawal: %t; after it: %t", declares(nil), declares(a.At(999)), declares(a.At(1000)))
 	}
 }
