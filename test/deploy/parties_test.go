@@ -38,6 +38,15 @@ func write(path, text string) string {
 
 func copyFile(from, to string) { write(to, string(must(os.ReadFile(from)))) }
 
+// freeRun returns the first of n free ports in a row. [cluster.FreePorts] skips those in use, and wraps round.
+func freeRun(n int) int {
+	for {
+		if ports := must(cluster.FreePorts(n)); ports[n-1] == ports[0]+n-1 {
+			return ports[0]
+		}
+	}
+}
+
 // wantFailure runs a command that must fail in a certain way.
 func wantFailure(t *testing.T, exit int, message string, args ...string) {
 	t.Helper()
@@ -81,7 +90,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	hosts := write(filepath.Join(public, "hosts"), "127.0.0.1 replica-0..2 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	accordFile := filepath.Join(public, "accord.toml")
 	assemble := []string{"accord", "assemble", "--hosts", hosts, "--keys", public, "--out", accordFile,
-		"--models", profile, "--name=test", fmt.Sprint("--first-port=", must(cluster.FreePorts(40))[0]), "--epoch=1s", "--samples=20", "--https"}
+		"--models", profile, "--name=test", fmt.Sprint("--first-port=", freeRun(40)), "--epoch=1s", "--samples=20", "--https"}
 	wantFailure(t, 2, "training is seen only if", assemble...)
 	assemble = append(assemble, "--no-capacity")
 	wantFailure(t, 2, "opening.pub", assemble...)
