@@ -622,3 +622,10 @@ Three runs had four links and 375 to 500 requests a second, and the rest two lin
 
 This check had no firewall, so it says nothing of P8. It had no wrong clock, hostile client, lying checker, real engine, compute claim, release schedule or sixth replica, and no run lasted over six minutes.
 The liar told only the lab's lies. Of P10 it checked only that the standing named the unchecked claims, and hid no known outage, request or cheat. The proofs of the draws were left to `tapseal verify`.
+
+### Repeated after the last fixes
+
+The same eight runs were repeated on 5536cf6f, b66abd73 and e8f03dcf, each time with about 395 faults, 24,500 requests and 10,000 challenges. Every honest challenge matched, and the control was caught.
+
+The first two had no violation. **The last reported one:** that a finding had changed. It was an outage of one lane, whose date moved 419 ms earlier after two of the replicas had been restarted. Its cause, subject and epoch stayed the same.
+[The specification](../docs/spec/findings.md#how-a-reader-derives-them) allows that, since a date can only get earlier as measurements arrive, and this checker demands the very same date. We changed neither, and did not run it again.
