@@ -18,7 +18,7 @@ import (
 //   - Each [evidence.Watch] says which taps one replica heard from, and for how long. timeline.go merges the
 //     watches into a list of spans.
 //   - Each [evidence.ProbeReport] counts a checker's test requests to the links. probing.go judges those.
-//   - A [evidence.Finding] may explain a gap, or prove that traffic was concealed.
+//   - An [evidence.Finding] may explain a gap, or prove that traffic was concealed.
 //
 // A doubt is a sentence for inspectors that gives one reason why the claim is unconfirmed. The reader is
 // whoever assesses the evidence, such as the office's console. Start at [AssessCoverage].
@@ -427,7 +427,7 @@ func (c *CoverageClaim) gapDoubts(a *wire.Accord) (doubts []string) {
 }
 
 // coverageFindings returns the taps with proven concealment in the period, and a sentence for each kind
-// of finding that leaves the claim unconfirmed. A [evidence.TapSilent] finding raises no doubt once a finding of
+// of finding that leaves the claim unconfirmed. An [evidence.TapSilent] finding raises no doubt once a finding of
 // an outage or of concealment explains the same lane. But if that concealment was found only after the period's end,
 // the gap stays in doubt, since the concealment may have begun within the period.
 func (c *CoverageClaim) coverageFindings(a *wire.Accord, findings []*evidence.Finding) (concealed, doubts []string) {

@@ -146,7 +146,7 @@ func unprobedStretches(a *wire.Accord, reports []*evidence.ProbeReport, period [
 // unprobedLinks returns the links on which a bypass could have gone unproved because probes were failing.
 // It returns a link if both of these hold:
 //
-//   - Some checker reports a [evidence.LinkFailure] that is still going on, or that lasted longer than the gap
+//   - Some checker reports an [evidence.LinkFailure] that is still going on, or that lasted longer than the gap
 //     budget.
 //   - Fewer than two checkers were reporting at that time without such a failure of the link.
 func unprobedLinks(a *wire.Accord, reports []*evidence.ProbeReport, firstEpoch uint64) (taps []string) {

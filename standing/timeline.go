@@ -11,7 +11,7 @@ import (
 )
 
 // This file turns the replicas' watches into a timeline in real time, for the coverage claim
-// (coverage.go). A [evidence.Watch] is one replica's statement of which taps it heard from during a stretch of
+// (coverage.go). An [evidence.Watch] is one replica's statement of which taps it heard from during a stretch of
 // ledger time. Start at the method spans.
 //
 // Ledger time stops while the replicas cannot write, so it does not show how long an outage of the

@@ -23,7 +23,7 @@ type Dialect interface {
 	NewEncoder(q *Request, salt wire.Salt) Encoder
 }
 
-// An Encoder writes the body of one response. Each method appends to b. A [api.Call] uses either whole alone, or
+// An Encoder writes the body of one response. Each method appends to b. An [api.Call] uses either whole alone, or
 // else part for each release, and at last done or failure. It writes the receipts between them itself.
 type Encoder interface {
 	// Whole appends an unstreamed response. The piece is the entire answer, which is complete and collated.

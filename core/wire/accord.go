@@ -81,7 +81,7 @@ type Policy struct {
 	// clock that stands still while the replicas cannot write. See also [Draw.Due].
 	Deadline Duration `toml:"deadline"`
 	// Overdue is how late a stage of the audit may be. A seal or openings that are later than this stop
-	// the operator's service. A draw or a verdict that is later than this is reported in a [evidence.Finding].
+	// the operator's service. A draw or a verdict that is later than this is reported in an [evidence.Finding].
 	Overdue Duration `toml:"overdue"`
 	// Grace is how long the replicas wait for the third checker's votes after an epoch's last verdict.
 	Grace Duration `toml:"grace"`

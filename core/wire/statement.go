@@ -34,7 +34,7 @@ type Statement interface {
 }
 
 // A Fact is a statement that the replicas keep under the fact's Key. Once
-// written, a fact never changes. The exceptions are a [evidence.Watch], a [evidence.ProbeReport], a [evidence.Measurement] and an
+// written, a fact never changes. The exceptions are an [evidence.Watch], an [evidence.ProbeReport], an [evidence.Measurement] and an
 // [Attestation], whose signer may replace them with a later version.
 type Fact interface {
 	Statement

@@ -8,7 +8,7 @@ import (
 )
 
 // If a majority of the replicas' disks is lost, an accord cannot go on. The office and the operator then
-// both sign an [wire.Loss], which ends that accord and starts a successor with a new identity. This file
+// both sign a [wire.Loss], which ends that accord and starts a successor with a new identity. This file
 // reads and writes the successor's file while it passes between them to be signed.
 
 // SaveLoss writes a successor accord with its loss, replacing any file at path. The loss may still lack

@@ -21,7 +21,7 @@ import (
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
-// This file is the checker's end of a replay. A [inference.Job] asks for one exchange to be run through the
+// This file is the checker's end of a replay. An [inference.Job] asks for one exchange to be run through the
 // model again. The work is done by replayers, which are separate processes that connect to their checker.
 // replayer.go is their end.
 

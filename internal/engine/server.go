@@ -129,7 +129,7 @@ func (r *refusal) Is(target error) bool {
 }
 
 // A brokenRule is why the adapter rejects a request without asking a server. That depends only on the exchange and the
-// profile, so no honest gateway can have answered the request, and the error is a [inference.ErrImpossible].
+// profile, so no honest gateway can have answered the request, and the error is an [inference.ErrImpossible].
 //
 // A gateway and a replayer must therefore have the same rules. Raise rulesVersion with any change to them.
 type brokenRule string

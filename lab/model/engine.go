@@ -49,7 +49,7 @@ type Options struct {
 	Hardware *hardware.Pool
 }
 
-// An Engine is a inference.Engine that serves models with continuous batching: exchanges can join and leave a
+// An Engine is an inference.Engine that serves models with continuous batching: exchanges can join and leave a
 // batch between any two steps. It is safe for concurrent use.
 //
 // A streamed answer's first token is emitted at once, and later tokens are emitted several at a time. An

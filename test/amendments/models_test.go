@@ -66,7 +66,7 @@ func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
 	})
 }
 
-// An engineFunc is a [inference.Engine].
+// An engineFunc is an [inference.Engine].
 type engineFunc func(*link.Exchange, func(*link.Piece)) func()
 
 func (f engineFunc) Start(x *link.Exchange, emit func(*link.Piece)) func() { return f(x, emit) }

@@ -84,7 +84,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	return r.self.RPC.Serve(ctx, r.server())
 }
 
-// standBy keeps sending one replica an [wire.Standby], which says that the tap is offering certain draws to the vaults
+// standBy keeps sending one replica a [wire.Standby], which says that the tap is offering certain draws to the vaults
 // and would post their openings. From the replies it learns how far that replica's ledger has got.
 func (r *Relay) standBy(ctx context.Context, replica string) {
 	// A connection of its own keeps the statements from waiting behind large openings.

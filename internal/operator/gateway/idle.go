@@ -31,7 +31,7 @@ const (
 // retryWorker is how long a worker that has failed is left alone.
 const retryWorker = time.Second
 
-// An Idler is a [inference.Engine] for seeds, which it answers with the results of its workers.
+// An Idler is an [inference.Engine] for seeds, which it answers with the results of its workers.
 type Idler struct {
 	self    *node.Self
 	arrived chan struct{} // has a value if a seed may be waiting

@@ -14,7 +14,7 @@ import (
 )
 
 // This file takes a cut that others can check. It is the cut of cut.go, except that each replica signs its answer to the
-// survey, as an wire.HeadReport. It also has the check by which a cosigner makes sure that it holds a seal's records.
+// survey, as a wire.HeadReport. It also has the check by which a cosigner makes sure that it holds a seal's records.
 
 // stragglerTimeout is how long a cut that closes a lane waits for more reports than a bare majority's, if that would be
 // too few to prove where the lane ended (see wire.Accord.ConclusiveReports).

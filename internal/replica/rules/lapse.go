@@ -11,7 +11,7 @@ import (
 )
 
 // A missed deadline accuses the operator, so it must count only time in which the vaults could have delivered. Each
-// replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [wire.Lapse] for each
+// replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs a [wire.Lapse] for each
 // challenge that stays unopened for a whole deadline ([evidence.RevealWindow]). A miss needs the lapses of a majority
 // (deadline.go, rule 5).
 //
