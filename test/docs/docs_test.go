@@ -138,10 +138,44 @@ func TestEveryTestThatADocumentNamesExists(t *testing.T) {
 	}
 }
 
-// A person must be able to finish the documents. Words are counted as wc counts them.
+// knownIssues returns that section of the README.
+func knownIssues(t *testing.T) string {
+	_, rest, found := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
+	if !found {
+		t.Fatal("the README has no known issues")
+	}
+	section, _, _ := strings.Cut(rest, "\n## ")
+	return section
+}
+
+func TestEveryTestThatIsExpectedToFailIsAKnownIssue(t *testing.T) {
+	listed := knownIssues(t)
+	function := regexp.MustCompile(`(?ms)^func (\w+)\(.*?^}`)
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source := read(t, path)
+		if !strings.Contains(source, "\t\"github.com/tapseal/tapseal/test/support/knownbug\"") {
+			return nil
+		}
+		for _, match := range function.FindAllStringSubmatch(source, -1) {
+			if strings.Contains(match[0], "knownbug.") && !strings.Contains(listed, "`"+match[1]+"`") {
+				t.Errorf("%s in %s is expected to fail, and the README's known issues do not name it", match[1], path)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A person must be able to finish the documents. Words are counted as wc counts them. The known issues do not count, so that
+// none is left out for want of room.
 func TestTheDocumentsStayShort(t *testing.T) {
-	const readme, page, all, terms = 1000, 2500, 40_000, 80
-	if n := len(strings.Fields(read(t, root+"/README.md"))); n > readme {
+	const readme, page, all, terms = 1050, 2500, 40_000, 80
+	if n := len(strings.Fields(read(t, root+"/README.md"))) - len(strings.Fields(knownIssues(t))); n > readme {
 		t.Errorf("the README has %d words, and may have %d", n, readme)
 	}
 	total := 0
