@@ -28,6 +28,10 @@ type AccordFile struct {
 	wire.Terms
 	Loss       *wire.Loss        `toml:"loss,omitempty"`
 	Amendments []signedAmendment `toml:"amendment,omitempty"`
+
+	// PredecessorAmendments are those of the accord that ended, as from [EncodeAmendment]. They are only in the file that is
+	// handed out after a loss, for the hosts that lost theirs.
+	PredecessorAmendments []string `toml:"predecessor_amendments,omitempty"`
 }
 
 type signedAmendment struct {

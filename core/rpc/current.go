@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 )
@@ -40,7 +41,16 @@ type accordVersion struct {
 	Amendments uint32
 }
 
-var errOtherTerms = errors.New("the two ends hold different accords, or different amendments under one number")
+// A statement is a version that a peer has stated, and when.
+type statement struct {
+	accordVersion
+	at time.Time
+}
+
+// statementLasts is how long a statement can keep a node unready. A peer that runs repeats it with each attempt at a stream.
+const statementLasts = 2 * connectTimeout
+
+var errOtherTerms = errors.New("the two ends hold different amendments under one number")
 
 // compareVersions begins a stream, at either end. It ends the stream if that fails, or if ctx ends first.
 func (s *Stream) compareVersions(ctx context.Context) error {
@@ -57,8 +67,9 @@ func (s *Stream) compareVersions(ctx context.Context) error {
 	if n, err := binary.Decode(body, binary.BigEndian, &theirs); err != nil || n != len(body) || kind != versionPacket {
 		return s.check(errMalformed)
 	}
-	if e.node().Role.Inside() && theirs.Amendments >= own.Amendments {
-		e.ahead.Store(s.peer.Name, theirs)
+	// Of two different versions with as many amendments, only a tap's is known to be the ledger's.
+	if e.node().Role.Inside() && (theirs.Amendments > own.Amendments || theirs.Amendments == own.Amendments && s.peer.Role == wire.Tap) {
+		e.ahead.Store(s.peer.Name, statement{theirs, time.Now()})
 	}
 	if theirs.Amendments <= own.Amendments && !a.Includes(theirs.Hash) {
 		return s.check(errOtherTerms)
@@ -112,11 +123,11 @@ func (e *Endpoint) introduce(ctx context.Context, name string) {
 	}
 }
 
-// Behind returns an error while this node is a gateway or a vault, and lacks a version of the accord that a peer has stated.
+// Behind returns an error while this node is a gateway or a vault, and lacks a version of the accord that a peer has lately stated.
 // Other nodes do not let one peer's unproved word make them unready.
 func (e *Endpoint) Behind() error {
 	for name, stated := range e.ahead.Range {
-		if v, a := stated.(accordVersion), e.config.Accord(); !a.Includes(v.Hash) {
+		if v, a := stated.(statement), e.config.Accord(); time.Since(v.at) < statementLasts && !a.Includes(v.Hash) {
 			return fmt.Errorf("behind the accord: %s has a version with %d amendments, and this node has another with %d; if this lasts, restart it with the current accord.toml",
 				name, v.Amendments, len(a.Amendments()))
 		}

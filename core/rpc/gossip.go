@@ -182,6 +182,9 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *wire.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
+	if err := e.checkAccord(state); err != nil {
+		return nil, false, err
+	}
 	a := e.config.Accord()
 	mine := a.Amendments()
 	if err := binary.Write(conn, binary.BigEndian, uint32(len(mine))); err != nil {

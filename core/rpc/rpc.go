@@ -2,7 +2,8 @@
 // role, address and public key.
 //
 // Every connection is mutual TLS, pinned to the public keys that the accord lists. There is no
-// certificate authority and certificates do not expire, so no clock matters (tls.go).
+// certificate authority and certificates do not expire, so no clock matters (tls.go). A certificate also
+// names its node's accord, and nodes of two accords refuse each other even if both list the same keys (version.go).
 //
 // Most calls are ordinary gRPC. But three two-way streams are on a request's path: tap to gateway,
 // gateway to vault, and tap to replica. Those use a cheaper protocol, the framed stream, which sends
@@ -69,7 +70,7 @@ type Endpoint struct {
 	accounts  sync.Map     // from a caller's name to its *account
 	throttled atomic.Int64 // how often a caller has been held to its quota
 	versions  versionChecks
-	ahead     sync.Map // from a peer's name to the last accordVersion that it stated and that was not the older of the two; see Behind
+	ahead     sync.Map // from a peer's name to its last statement that may show this node to be behind; see Behind
 	heard     sync.Map // from a peer's name to the last *wire.Accord that it was found to hold; see Hear
 
 	vaultThrottled atomic.Bool // see VaultThrottled
@@ -88,7 +89,7 @@ type Hooks struct {
 
 // NewEndpoint returns an endpoint that has no connections yet.
 func NewEndpoint(config Config) (*Endpoint, error) {
-	cert, err := selfSigned(config.Key)
+	cert, err := selfSigned(config.Key, config.Accord().ID())
 	if err != nil {
 		return nil, err
 	}

@@ -12,9 +12,10 @@ import (
 	"github.com/tapseal/tapseal/core/wire"
 )
 
-// selfSigned wraps a key in a certificate. Peers read nothing from it but the key and the protocol versions (version.go).
-func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: spoken.commonName()}}
+// selfSigned wraps a key in a certificate. Peers read nothing from it but the key, the protocol versions and the
+// accord's identity (version.go).
+func selfSigned(key ed25519.PrivateKey, accord wire.Hash) (tls.Certificate, error) {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: spoken.commonName(), SerialNumber: accord.String()}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,6 +18,10 @@ import (
 // A change that an older build would misread needs a new version. One release speaks both the old and the new, so that a
 // cluster can be upgraded a node at a time, and a later release may drop the old. The names of the protocols in the TLS
 // handshake (ALPN) must stay as they are, since a handshake that fails over those never gets as far as the certificates.
+//
+// The certificate states the accord's identity too. A successor accord keeps every key, name and address, and its hosts
+// switch to it in any order, so a key does not show which accord its holder works under. Every call travels on a connection
+// that has passed this check, so nothing that a node does under one accord has an effect under another.
 
 // versions is a range of versions of the protocol between nodes.
 type versions struct{ oldest, newest uint16 }
@@ -44,24 +49,39 @@ func (v versions) String() string {
 	return fmt.Sprintf("versions %d to %d", v.oldest, v.newest)
 }
 
-// versionChecks remembers the peers that were refused for their versions. The zero value is ready to use.
+// versionChecks remembers the peers that were refused for their versions or their accord. The zero value is ready to use.
 type versionChecks struct {
 	refused sync.Map  // from a peer's name to the error of its latest connection
 	logs    sync.Map  // from a peer's name to its *rate.Sometimes
 	inside  sync.Once // logs the first of the operator's nodes that a tap refuses
 }
 
-// checkVersion returns an error unless this node and an authenticated peer speak some version in common. Both ends call
-// it once the handshake is complete, so both can say what is wrong.
+// ErrOtherAccord refuses a peer that works under an accord with another identity.
+var ErrOtherAccord = errors.New("it works under another accord")
+
+// checkAccord returns an error unless a peer's certificate states this node's accord.
+func (e *Endpoint) checkAccord(state tls.ConnectionState) error {
+	var theirs wire.Hash
+	_ = theirs.UnmarshalText([]byte(state.PeerCertificates[0].Subject.SerialNumber)) // Whatever is malformed differs.
+	if own := e.config.Accord().ID(); theirs != own {
+		return fmt.Errorf("%w, %s, and this is accord %s", ErrOtherAccord, theirs, own)
+	}
+	return nil
+}
+
+// checkVersion returns an error unless this node and an authenticated peer speak some version in common, and work under
+// one accord. Both ends call it once the handshake is complete, so both can say what is wrong.
 func (e *Endpoint) checkVersion(peer wire.Node, state tls.ConnectionState) error {
-	theirs := versionsOf(state)
-	if max(theirs.oldest, spoken.oldest) <= min(theirs.newest, spoken.newest) {
+	err, message := e.checkAccord(state), "a node works under another accord than this one; restart whichever has the wrong accord.toml"
+	if theirs := versionsOf(state); max(theirs.oldest, spoken.oldest) > min(theirs.newest, spoken.newest) {
+		err = fmt.Errorf("it speaks protocol %s, and this build speaks %s", theirs, spoken)
+		message = "a node speaks a protocol version that this one cannot; upgrade the older of the two"
+	}
+	if err == nil {
 		e.versions.refused.Delete(peer.Name)
 		return nil
 	}
-	err := fmt.Errorf("it speaks protocol %s, and this build speaks %s", theirs, spoken)
 	e.versions.refused.Store(peer.Name, err)
-	const message = "a node speaks a protocol version that this one cannot; upgrade the older of the two"
 	if peer.Role.Inside() && !e.node().Role.Inside() {
 		// The operator must not be able to write to a tap's log, not even by its choice of numbers and times.
 		e.versions.inside.Do(func() { e.config.Log.Error(message, "peer", "a gateway or a vault, whose own log says more") })
@@ -72,7 +92,8 @@ func (e *Endpoint) checkVersion(peer wire.Node, state tls.ConnectionState) error
 	return err
 }
 
-// Incompatible returns an error if the latest connection with the named node was refused for its protocol version.
+// Incompatible returns an error if the latest connection with the named node was refused for its protocol version,
+// or with [ErrOtherAccord].
 func (e *Endpoint) Incompatible(name string) error {
 	refusal, _ := e.versions.refused.Load(name)
 	err, _ := refusal.(error)

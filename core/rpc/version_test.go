@@ -17,7 +17,7 @@ import (
 
 // admits reports whether a server says anything to a caller whose certificate has the given subject.
 func admits(t *testing.T, server, caller *node.Self, subject string) bool {
-	template := &x509.Certificate{Subject: pkix.Name{CommonName: subject}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: subject, SerialNumber: caller.Accord().ID().String()}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, caller.Key.Public(), caller.Key)
 	if err != nil {
 		t.Fatal(err)

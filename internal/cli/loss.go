@@ -122,7 +122,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	loss.Office = loss.Sign(successor, self.Secrets.SigningKey())
-	if err := accord.SaveLoss(c.Out, successor, loss); err != nil {
+	if err := accord.SaveLoss(c.Out, a, successor, loss); err != nil {
 		return err
 	}
 	describe(successor)
@@ -142,7 +142,7 @@ func (c lossAcceptCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	successor, loss, err := accord.LoadLoss(c.File)
+	a, successor, loss, err := accord.LoadLoss(c.File, a)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (c lossAcceptCmd) Run() error {
 	if _, err := successor.WithLoss(loss); err != nil {
 		return fmt.Errorf("the key here is not the operator's key in the accord: %w", err)
 	}
-	if err := accord.SaveLoss(c.File, successor, loss); err != nil {
+	if err := accord.SaveLoss(c.File, a, successor, loss); err != nil {
 		return err
 	}
 	fmt.Printf("Give %s to every party, for \"tapseal loss resume\".\n", c.File)
@@ -180,7 +180,7 @@ func (c lossResumeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	successor, loss, err := accord.LoadLoss(c.File)
+	a, successor, loss, err := accord.LoadLoss(c.File, a)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ const (
 	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Lost       State = "lost"           // some confirmed data is gone
 
-	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does
+	Incompatible State = "incompatible" // it speaks no version of the protocol that this build does, or works under another accord
 )
 
 // A Line is the health of one node, of the ledger, or of the stored data.
@@ -89,6 +89,16 @@ var advice = map[wire.Role]map[State]string{
 const amendmentAdvice = "check its network, over which it gets amendments within seconds; or restart it with the current accord.toml"
 
 const versionAdvice = "upgrade the older of the two, by way of a release that speaks both versions; nodes with no version in common refuse each other"
+
+const accordAdvice = `restart it with this accord.toml, after "tapseal loss resume" on its host if this is a successor; or else this accord.toml is the wrong one`
+
+// incompatibleAdvice says what to do about a refusal from [incompatible].
+func incompatibleAdvice(refusal error) string {
+	if errors.Is(refusal, rpc.ErrOtherAccord) {
+		return accordAdvice
+	}
+	return versionAdvice
+}
 
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
@@ -140,7 +150,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 				line.Advice = fmt.Sprintf("amendment %d replaced its key: if it still has the old one, restart it with the new key and the amended accord.toml; otherwise, %s", number, line.Advice)
 			}
 			if refusal := incompatible(n, outside, inside); refusal != nil {
-				line = Line{n.Name, Incompatible, refusal.Error(), versionAdvice}
+				line = Line{n.Name, Incompatible, refusal.Error(), incompatibleAdvice(refusal)}
 			}
 			lines[i] = line
 		})
@@ -164,8 +174,8 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	refused := func(n wire.Node) bool {
 		return n.Role == rpc.Upstream(self.Node().Role) && incompatible(n, self) != nil
 	}
-	if err != nil && slices.ContainsFunc(nodes, refused) {
-		first = Line{"ledger", Incompatible, "this build cannot read it from the nodes that are incompatible; they may be serving all the same", versionAdvice}
+	if i := slices.IndexFunc(nodes, refused); err != nil && i >= 0 {
+		first = Line{"ledger", Incompatible, "this build cannot read it from the nodes that are incompatible; they may be serving all the same", incompatibleAdvice(incompatible(nodes[i], self))}
 	}
 	if errors.Is(err, quorum.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
@@ -187,7 +197,7 @@ func lastNewKey(a *wire.Accord, name string) int {
 	return 0
 }
 
-// incompatible returns the error with which any of the identities, which may be nil, refused a node's protocol version.
+// incompatible returns the error with which any of the identities, which may be nil, refused a node's protocol version or accord.
 func incompatible(n wire.Node, selves ...*node.Self) (err error) {
 	for _, self := range selves {
 		if self != nil {

@@ -160,6 +160,18 @@ func (c *Cluster) Amend(edit func(*wire.Terms)) *wire.Accord {
 	return amended
 }
 
+// Successor returns a cluster under another accord with the same terms, keys and machines, as after a declared loss.
+func (c *Cluster) Successor() *Cluster {
+	c.t.Helper()
+	next, terms := *c, c.Accord.Terms
+	terms.Nonce[0]++
+	var err error
+	if next.Accord, err = wire.NewAccord(terms); err != nil {
+		c.t.Fatal(err)
+	}
+	return &next
+}
+
 // Eventually waits until done returns true, and fails the test if that takes a minute.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
