@@ -69,6 +69,13 @@ export class Accord {
     this.#versions.push({ from, terms });
   }
 
+  /** Returns what is known here of the accord that this one succeeded: its identity, and the keys that were taken over from it. */
+  before(id) {
+    const a = new Accord();
+    [a.#id, a.#versions] = [id.match(/../g).map((byte) => parseInt(byte, 16)), this.#versions.slice(0, 1)];
+    return a;
+  }
+
   domain(purpose) {
     return join([tag(purpose), this.#id]);
   }

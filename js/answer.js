@@ -4,7 +4,7 @@
 // a tool's name, and "arguments".
 
 import { Reader, expect, hex, join, sha256, utf8 } from "./bytes.js";
-import { Finish } from "./receipt.js";
+import { Finish, isComplete } from "./receipt.js";
 
 export const notAnAnswer = "the response is not an answer as a tap writes it";
 
@@ -62,6 +62,7 @@ const streamErrors = new Map([
 
 /** Returns the tap's own error object for a code. Nobody on the way may put other words there. */
 export function streamError(code, receipt) {
+  expect(!isComplete(receipt.finish), "the response ends with an error, but the receipt says that the answer is complete");
   expect(streamErrors.has(code) && (code !== "rejected_by_engine" || receipt.finish === Finish.rejected), notAnAnswer);
   const [type, message] = streamErrors.get(code);
   return { message, type, param: null, code };

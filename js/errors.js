@@ -1,6 +1,7 @@
 /**
  * A ReceiptError says why an answer must not be believed. Its code is "missing" if there was no receipt, "invalid" if
- * a receipt or a proof is not for this exchange, or "truncated" if a stream stopped before its last event.
+ * a receipt or a proof is not for this exchange, "truncated" if a stream stopped before its last event, or "earlier-accord" if
+ * a saved exchange was not checked because a loss of the ledger has ended its accord.
  */
 export class ReceiptError extends Error {
   name = "ReceiptError";

@@ -3,7 +3,7 @@
 import { base64, fromUTF8, utf8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
 import { checkBodies } from "./exchange.js";
-import { parseReceipt, verifyRelease } from "./receipt.js";
+import { isComplete, parseReceipt, verifyRelease } from "./receipt.js";
 import { readRequest } from "./request.js";
 
 const receiptComment = ": tapseal-receipt ";
@@ -33,7 +33,8 @@ export function wrapFetch(verifier, { fetch = globalThis.fetch, onVerified } = {
     if (response.status >= 400 || (response.status === 200 && listsModels)) return response;
     if (response.status !== 200) {
       await response.body?.cancel();
-      throw missingReceipt();
+      // If the call itself failed, a library would take that for a network error, and send the prompt again.
+      return withBody(new Response(null, { headers: { "Content-Type": "application/json" } }), { texts: { next: () => Promise.reject(missingReceipt()) } });
     }
     const check = checkerFor(verifier, body, onVerified);
     const streamed = response.headers.get("Content-Type")?.startsWith("text/event-stream");
@@ -94,7 +95,8 @@ function verifiedStream(source, check) {
         await inbox.news();
         const { text, covered, receipt, stopped, failure } = inbox;
         const last = stopped && !failure;
-        const body = last ? text : text.slice(0, covered);
+        // A client may stop reading at the event that says why the answer ended. So that waits until the exchange can be saved.
+        const body = last ? text : text.slice(0, endsAnswer(receipt) ? verified : covered);
         const began = performance.now();
         if (last || body.length > verified) await check(body, receipt, last);
         inbox.restUntil = performance.now() + restFactor * (performance.now() - began);
@@ -108,6 +110,14 @@ function verifiedStream(source, check) {
     }
   }
   return { texts: texts(), cancel: () => inbox.cancel() };
+}
+
+function endsAnswer(receipt) {
+  try {
+    return isComplete(parseReceipt(receipt).finish);
+  } catch {
+    return false; // the check will say what is wrong with it
+  }
 }
 
 /** An Inbox receives a stream as fast as it comes, so that the tap never finds the client slow. */

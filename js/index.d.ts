@@ -32,8 +32,11 @@ export interface Checked extends Proved {
 
 /** Says why an answer must not be believed. */
 export class ReceiptError extends Error {
-  /** `missing`: there was no receipt. `invalid`: it is not for this exchange. `truncated`: a stream stopped early. */
-  code: "missing" | "invalid" | "truncated";
+  /**
+   * `missing`: there was no receipt. `invalid`: it is not for this exchange. `truncated`: a stream stopped early.
+   * `earlier-accord`: a saved exchange was not checked, because a loss of the ledger has ended its accord.
+   */
+  code: "missing" | "invalid" | "truncated" | "earlier-accord";
 }
 
 /** Checks receipts against one accord, and follows its amendments. It never sends text, or a receipt's salt, to the office. */
@@ -65,7 +68,7 @@ export class Verifier {
    */
   wrapFetch(options?: {
     fetch?: typeof fetch;
-    /** Is given each exchange whose answer came to its end with a valid receipt, before the client gets the last bytes. */
+    /** Is given each exchange whose answer came to its end with a valid receipt, before the client sees that it has ended. */
     onVerified?: (exchange: Exchange) => unknown;
   }): typeof fetch;
 

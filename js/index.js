@@ -7,18 +7,22 @@ import { base64, expect, fromBase64, fromUTF8 } from "./bytes.js";
 import { ReceiptError, missingReceipt, orInvalid } from "./errors.js";
 import { checkBodies, restoreLineEnds } from "./exchange.js";
 import { wrapFetch } from "./fetch.js";
-import { encodeRelease, parseReceipt, verifyProof } from "./receipt.js";
+import { parse } from "./json.js";
+import { encodeRelease, parseReceipt, verifyProof, verifyRelease } from "./receipt.js";
 import { readRequest } from "./request.js";
+import { checkShape } from "./shape.js";
 
 export { ReceiptError };
 
 const statuses = ["committed", "sealed", "expired", "missing"];
+const members = ["request", "response", "receipt", "proof", "accord"];
 const maxRetries = 30;
 
 export class Verifier {
   #console; // a URL, or undefined offline
   #id;
   #accord;
+  #earlier; // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
   #fetch;
 
   static async create({ console: address, accordId, fetch = globalThis.fetch }) {
@@ -42,7 +46,10 @@ export class Verifier {
   }
 
   async refresh() {
-    if (this.#console) await this.#learn((await this.#call("accord")).accord);
+    if (!this.#console) return;
+    const { accord, predecessor } = await this.#call("accord");
+    this.#earlier = predecessor;
+    await this.#learn(accord);
   }
 
   /** Adopts an accord in base64, from a source that need not be trusted. It never goes back to fewer amendments. */
@@ -60,11 +67,32 @@ export class Verifier {
 
   async check(exchange) {
     if (!exchange.receipt) throw missingReceipt();
+    return this.#check(exchange).catch(async (error) => {
+      if (!(await this.#isOfEarlierAccord(exchange).catch(() => false))) throw error;
+      const advice = `check its saved proof with no console, under the accord ${this.#earlier}`;
+      throw new ReceiptError("earlier-accord", `not checked, since it is from an accord that has ended: ${advice}`);
+    });
+  }
+
+  /** Reports whether a tap signed the exchange's receipt under the accord that this one succeeded. It may also reject. */
+  async #isOfEarlierAccord(exchange) {
+    if (!this.#earlier) return false;
+    const saved = exchange.accord && (await Accord.parse(fromBase64(exchange.accord)));
+    await verifyRelease(saved?.id === this.#earlier ? saved : this.#accord.before(this.#earlier), parseReceipt(exchange.receipt).release);
+    return true;
+  }
+
+  #check(exchange) {
     return orInvalid(async () => {
+      // Some readers of JSON ignore case, and would find another answer in the line than the one that was checked.
+      const isAlias = (name) => !members.includes(name) && members.includes(name.toUpperCase().toLowerCase());
+      expect(!Object.keys(exchange).some(isAlias), "an exchange's members must be in lower case");
       if (exchange.accord) await this.#learn(exchange.accord);
       const accord = this.#accord;
       expect(accord, "the exchange was saved without the accord, so checking it needs a console");
-      const request = readRequest(fromUTF8(fromBase64(exchange.request)), accord.maxTokens);
+      const requestBody = fromUTF8(fromBase64(exchange.request));
+      checkShape(parse(requestBody));
+      const request = readRequest(requestBody, accord.maxTokens);
       const body = restoreLineEnds(fromUTF8(fromBase64(exchange.response)));
       const { release, events, ended } = await checkBodies(accord, request, body, exchange.receipt);
       const proved = exchange.proof ? await verifyProof(accord, release, fromBase64(exchange.proof)) : {};

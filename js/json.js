@@ -10,7 +10,19 @@ export class Source {
   }
 }
 
-const token = /"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]]|[^\s"{}[\],:]+/g;
+/** Returns the tokens of valid JSON, without its commas and colons. A regular expression for strings would overflow on long ones. */
+function tokenize(document) {
+  const [tokens, next] = [[], /["{}[\]]|[^\s"{}[\],:]+/g];
+  for (let match; (match = next.exec(document)); ) {
+    if (match[0] === '"') {
+      let end = next.lastIndex;
+      while (document[end] !== '"') end += document[end] === "\\" ? 2 : 1;
+      next.lastIndex = end + 1;
+    }
+    tokens.push(document.slice(match.index, next.lastIndex));
+  }
+  return tokens;
+}
 
 const sources = new WeakMap(); // for each parsed object, a function that returns its Source
 
@@ -24,7 +36,7 @@ export function parse(document) {
   } catch {
     throw new Error("the request is not JSON"); // the parser's own message would quote the user's text
   }
-  const tokens = document.match(token);
+  const tokens = tokenize(document);
   let at = 0;
   const read = () => {
     const first = tokens[at++];
@@ -49,7 +61,7 @@ export function parse(document) {
 }
 
 /** Writes a parsed value again, with its nulls and its order. */
-function restore(value) {
+export function restore(value) {
   if (Array.isArray(value)) return `[${value.map(restore)}]`;
   return stringify(sources.has(value) ? sourceOf(value) : value);
 }

@@ -1,7 +1,6 @@
 // Turns the body of a request into the form that a tap commits. See "Exchanges" in docs/spec/formats.md.
 //
-// It does not repeat the tap's refusals of unknown or unsupported fields. Like any other field that the format does not
-// name, they are dropped, and a receipt says nothing about them.
+// It does not repeat the tap's refusals, which a request that was really sent has passed. shape.js has them for a saved one.
 
 import { expect, f32, fromBase64url, fromUTF8, join, u32, u64, utf8 } from "./bytes.js";
 import { Source, parse, sourceOf, stringify } from "./json.js";

@@ -63,11 +63,14 @@ func NewConsole(address string, client *http.Client) (*Console, error) {
 	return c, nil
 }
 
-// accord returns the encoded accord, unverified.
-func (c *Console) accord(ctx context.Context) ([]byte, error) {
-	var answer struct{ Accord []byte }
+// accord returns the encoded accord, and the identity of the one that it succeeded if there is one. Neither is verified.
+func (c *Console) accord(ctx context.Context) (encoded []byte, predecessor wire.Hash, _ error) {
+	var answer struct {
+		Accord      []byte
+		Predecessor wire.Hash
+	}
 	err := c.call(ctx, http.MethodGet, "/accord", nil, &answer)
-	return answer.Accord, err
+	return answer.Accord, answer.Predecessor, err
 }
 
 // LookUp returns the status of each release, in order. These are the office's word: [Verifier.ProveReleases] gets proofs.

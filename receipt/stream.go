@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/evidence"
 )
 
 // restFactor is how many times as long as a check took, a stream waits before its next one.
@@ -103,7 +104,8 @@ func (s *stream) verifyMore() error {
 	}
 	s.mu.Unlock()
 
-	if last || len(e.Response) > s.verified {
+	// A client may stop reading at the event that says why the answer ended. So that waits until the exchange can be saved.
+	if last || len(e.Response) > s.verified && !isComplete(e.Receipt) {
 		began := time.Now()
 		if err := s.transport.check(s.ctx, e, last); err != nil {
 			return err
@@ -118,6 +120,11 @@ func (s *stream) verifyMore() error {
 		return fmt.Errorf("the stream broke off: %w", failure)
 	}
 	return nil
+}
+
+func isComplete(receipt string) bool {
+	r, err := evidence.ParseReceipt(receipt)
+	return err == nil && r.Finish.Complete()
 }
 
 // wait returns when it is time for a check, and reports whether the receiver has stopped.

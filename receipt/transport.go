@@ -23,13 +23,13 @@ import (
 // send the prompt to the same place again, and hide the failure if a retry worked.
 //
 // Two kinds of response have no receipt, and pass unchecked: those with an error status, and the list of models.
-// Redirects are refused.
+// A redirect, or any other status but 200, is not followed: it becomes a 200 whose body fails.
 type Transport struct {
 	Verifier *Verifier         // required
 	Base     http.RoundTripper // makes the requests; http.DefaultTransport if nil
 
 	// Verified, if it is set, is given each exchange whose answer came to its end with a valid receipt, before the
-	// client gets the last bytes. Save it, to prove later with [Verifier.Prove]. Calls may be concurrent.
+	// client sees that it has ended. Save it, to prove later with [Verifier.Prove]. Calls may be concurrent.
 	Verified func(*Exchange)
 }
 
@@ -54,7 +54,10 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if response.StatusCode != http.StatusOK {
 		// The client would follow a redirect, perhaps to the one path whose body is not checked.
 		response.Body.Close()
-		return nil, fmt.Errorf("%w: no tap answers with the status %s", ErrMissing, response.Status)
+		response.Body = failedBody{fmt.Errorf("%w: no tap answers with the status %s", ErrMissing, response.Status)}
+		response.StatusCode, response.Status, response.ContentLength = http.StatusOK, "200 OK", -1
+		response.Header = http.Header{"Content-Type": {"application/json"}}
+		return response, nil
 	}
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/event-stream") {
 		response.Body, response.ContentLength = newStream(r.Context(), t, request, response.Body), -1
@@ -107,6 +110,10 @@ func (t *Transport) check(ctx context.Context, e *Exchange, last bool) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !bytes.HasPrefix(e.Response, []byte("{")) && !bytes.HasSuffix(e.Response, []byte("\n\n")) {
+		// A reader of server-sent events would drop the last one, and might then take the stream for complete.
+		return fmt.Errorf("%w: the stream stops within an event", ErrInvalid)
 	}
 	if !last {
 		return nil

@@ -18,10 +18,15 @@ package receipt
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
+
+	strictjson "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
@@ -33,6 +38,8 @@ var (
 	ErrMissing = errors.New("the answer has no receipt, so it may have gone around the audit")
 	// ErrInvalid means that a receipt or a proof is not valid for its request and answer.
 	ErrInvalid = errors.New("the receipt is invalid")
+	// ErrEarlierAccord means that a saved exchange was not checked, because it is from before a loss of the ledger ended its accord.
+	ErrEarlierAccord = errors.New("not checked, since it is from an accord that has ended")
 )
 
 // A Config says whom a [Verifier] trusts. Everything rests on the accord, the agreement that lists the taps' keys.
@@ -65,6 +72,24 @@ type Exchange struct {
 	Accord []byte `json:"accord,omitempty"` // from wire.Accord.Marshal
 }
 
+// UnmarshalJSON refuses a line that readers could understand differently: one that has a name twice, or one of the names
+// above in another case. The answer that was verified would then not be the one that somebody else reads there.
+func (e *Exchange) UnmarshalJSON(line []byte) error {
+	var members map[string]jsontext.Value
+	if err := strictjson.Unmarshal(line, &members, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return errors.New("an exchange is a JSON object that has each name once")
+	}
+	for name := range members {
+		for _, known := range []string{"request", "response", "receipt", "proof", "accord"} {
+			if name != known && strings.EqualFold(name, known) {
+				return fmt.Errorf("an exchange's member %s must be in lower case", known)
+			}
+		}
+	}
+	type fields Exchange // without this method
+	return json.Unmarshal(line, (*fields)(e))
+}
+
 // A Verifier checks receipts against one accord, and follows its amendments. It is safe for concurrent use.
 type Verifier struct {
 	console *Console // nil if it works offline
@@ -73,7 +98,8 @@ type Verifier struct {
 	id      wire.Hash    // of the accord; zero only until an unpinned verifier has fetched one
 	accord  *wire.Accord // nil if only the identity is known so far
 	bodies  *openaiclient.Verifier
-	learned []byte // the last encoded accord that was accepted
+	learned []byte    // the last encoded accord that was accepted
+	earlier wire.Hash // the accord that this one succeeded, by the console's word; it only ever changes why a check fails
 }
 
 // NewVerifier returns a verifier. If there is a console, it fetches the accord and its amendments from there.
@@ -122,10 +148,13 @@ func (v *Verifier) Refresh(ctx context.Context) error {
 	if v.console == nil {
 		return nil
 	}
-	encoded, err := v.console.accord(ctx)
+	encoded, earlier, err := v.console.accord(ctx)
 	if err != nil {
 		return err
 	}
+	v.mu.Lock()
+	v.earlier = earlier
+	v.mu.Unlock()
 	return v.learn(encoded)
 }
 
@@ -180,7 +209,7 @@ type Result struct {
 }
 
 // Check checks that one of the accord's taps gave the receipt for this request and this response, and verifies the proof
-// of inclusion if there is one. It uses no network. An error wraps [ErrMissing] or [ErrInvalid].
+// of inclusion if there is one. It uses no network. An error wraps [ErrMissing], [ErrInvalid] or [ErrEarlierAccord].
 //
 // A stream may stop early, and is then checked as far as it goes.
 func (v *Verifier) Check(e *Exchange) (*Result, error) {
@@ -188,10 +217,28 @@ func (v *Verifier) Check(e *Exchange) (*Result, error) {
 		return nil, ErrMissing
 	}
 	result, err := v.check(e)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	if err == nil {
+		return result, nil
 	}
-	return result, nil
+	if earlier, ok := v.earlierAccordOf(e); ok {
+		return nil, fmt.Errorf("%w: check its saved proof with no console, under the accord %s", ErrEarlierAccord, earlier)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+}
+
+// earlierAccordOf returns the accord that the verifier's own succeeded, if a tap signed the exchange's receipt under that.
+func (v *Verifier) earlierAccordOf(e *Exchange) (wire.Hash, bool) {
+	v.mu.Lock()
+	a, earlier := v.accord, v.earlier
+	v.mu.Unlock()
+	r, err := evidence.ParseReceipt(e.Receipt)
+	if err != nil || a == nil || earlier == (wire.Hash{}) {
+		return earlier, false
+	}
+	if saved, err := evidence.ParseAccord(e.Accord); err == nil && saved.ID() == earlier {
+		return earlier, r.Release.Verify(saved) == nil
+	}
+	return earlier, a.SignedBefore(earlier, &r.Release)
 }
 
 func (v *Verifier) check(e *Exchange) (*Result, error) {

@@ -309,7 +309,7 @@ func readToolCall(r *Reader) (c toolCall) {
 		case "function":
 			c.name, c.arguments = readCalledFunction(r)
 		case "index": // left over from the deltas of a stream
-			r.value()
+			r.ignore()
 		default:
 			r.unknown("id", "type", "function")
 		}
@@ -327,7 +327,7 @@ func readCalledFunction(r *Reader) (function, arguments Quoted) {
 		case "arguments":
 			arguments = r.Text()
 		case "parsed_arguments": // OpenAI's libraries add it
-			r.value()
+			r.ignore()
 		default:
 			r.unknown("name", "arguments")
 		}

@@ -47,7 +47,7 @@ type Responses struct {
 
 // ResponsesFor returns the Responses dialect for a client with the given User-Agent.
 func ResponsesFor(userAgent string) Responses {
-	return Responses{SendsReferences: strings.Contains(userAgent, "ai-sdk")}
+	return Responses{SendsReferences: strings.Contains(" "+userAgent, " ai-sdk")}
 }
 
 // DialectAt returns the dialect that is served at a request's path, or nil.

@@ -28,8 +28,12 @@ type limit struct {
 // cannot change the answer.
 func (r *Reader) other(f *fields) {
 	name := string(r.name)
+	if slices.Contains(f.ignored, name) {
+		r.ignore()
+		return
+	}
 	v := r.value()
-	if r.err != nil || slices.Contains(f.ignored, name) {
+	if r.err != nil {
 		return
 	}
 	limit, ok := f.limits[name]

@@ -183,6 +183,19 @@ func (r *Reader) schema() []byte {
 	return schema
 }
 
+// maxIgnoredDepth is how deeply a value that is dropped may nest. Whoever checks the receipt must parse the request too, and
+// many parsers fail at about a thousand levels.
+const maxIgnoredDepth = 256
+
+// ignore reads a value that cannot change the answer.
+func (r *Reader) ignore() {
+	if kind := r.peek(); kind != '{' && kind != '[' {
+		r.value()
+	} else if _, depth := r.appendValue(nil, maxIgnoredDepth); depth > maxIgnoredDepth {
+		r.Invalid(fmt.Sprintf("may nest at most %d objects and arrays", maxIgnoredDepth))
+	}
+}
+
 // appendValue reads any value and appends it, as for schema. It returns how deeply the value nests. If that is
 // more than room, it has skipped the deepest parts.
 func (r *Reader) appendValue(b []byte, room int) (_ []byte, depth int) {

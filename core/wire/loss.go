@@ -80,3 +80,11 @@ func (a *Accord) WithLoss(l *Loss) (*Accord, error) {
 
 // Loss returns the loss that ended a's predecessor, or nil if it has none. The caller must not change it.
 func (a *Accord) Loss() *Loss { return a.At(0).loss }
+
+// SignedBefore reports whether s was signed under the accord that a succeeded, with a key that a took over from it.
+func (a *Accord) SignedBefore(predecessor Hash, s Statement) bool {
+	before := *a.At(0)
+	before.id = predecessor
+	signer, known := before.byName[s.signed().Signer]
+	return known && ed25519.Verify(signer.Key[:], before.message(s), s.signed().Signature[:])
+}

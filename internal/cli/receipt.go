@@ -38,7 +38,7 @@ type receiptVerifyCmd struct {
 // Besides the states of package receipt, a line may have one of these.
 const (
 	invalid  receipt.State = "invalid"  // the receipt or the proof is not for this exchange
-	unproven receipt.State = "unproven" // offline, a receipt that was saved without a proof
+	unproven receipt.State = "unproven" // not checked: it has no proof and we are offline, or it is of an earlier accord
 )
 
 type receiptRow struct {
@@ -86,6 +86,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
+	inPlace := isAt(file, c.Save)
 	connect := c.asUser
 	if c.Dir != "" {
 		connect = c.withKey
@@ -107,7 +108,8 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	}
 	h.fillIn(statuses)
 	if c.Save != "" {
-		if err := h.save(c.Save, verifier.Accord()); err != nil {
+		h.inPlace = inPlace
+		if err := h.save(c.Save, file, verifier.Accord()); err != nil {
 			return err
 		}
 	}

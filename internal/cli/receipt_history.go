@@ -7,11 +7,9 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/tapseal/tapseal/core/wire"
-	"github.com/tapseal/tapseal/evidence"
 	"github.com/tapseal/tapseal/receipt"
 )
 
@@ -21,6 +19,10 @@ type history struct {
 	releases []wire.Release // the distinct releases of the rows that have no status yet
 	lines    [][]byte       // the rows' lines, only if they are to be saved again
 	proofs   map[int][]byte // the proofs that have just been fetched, by row
+
+	inPlace    bool  // the lines are to be saved over the file that they came from
+	size       int64 // how many bytes were read
+	unfinished int64 // how many of those are a last line that has no newline
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -44,6 +46,14 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 	h, seen := &history{proofs: map[int][]byte{}}, map[wire.Release]int{}
 	lines := bufio.NewScanner(file)
 	lines.Buffer(nil, maxHistoryLine)
+	lines.Split(func(data []byte, atEOF bool) (n int, line []byte, err error) {
+		n, line, err = bufio.ScanLines(data, atEOF)
+		h.size += int64(n)
+		if len(bytes.TrimSpace(line)) > 0 && data[n-1] != '\n' {
+			h.unfinished = int64(n)
+		}
+		return n, line, err
+	})
 	for number := 1; lines.Scan(); number++ {
 		line := bytes.TrimSpace(lines.Bytes())
 		if len(line) == 0 {
@@ -54,7 +64,7 @@ func readHistory(file io.Reader, verifier *receipt.Verifier, keepLines bool) (*h
 		}
 		row := receiptRow{Line: number}
 		switch result, err := checkLine(verifier, line); {
-		case errors.Is(err, errNoAccord):
+		case errors.Is(err, errNoAccord), errors.Is(err, receipt.ErrEarlierAccord):
 			row.Status, row.Detail = unproven, err.Error()
 		case err != nil:
 			row.Status, row.Detail = invalid, err.Error()
@@ -78,7 +88,7 @@ var errNoAccord = errors.New("not checked, since the line has neither a proof no
 func checkLine(verifier *receipt.Verifier, line []byte) (*receipt.Result, error) {
 	var e receipt.Exchange
 	if json.Unmarshal(line, &e) != nil || len(e.Request) == 0 {
-		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}`)
+		return nil, errors.New(`the line is not like {"request": BASE64, "response": BASE64, "receipt": "ts2..."}, with each name once and in lower case`)
 	}
 	if verifier.Accord() == nil && e.Receipt != "" && len(e.Accord) == 0 && len(e.Proof) == 0 {
 		return nil, errNoAccord
@@ -114,20 +124,6 @@ func (h *history) fillIn(statuses []receipt.Status) {
 			row.Detail = `not on record: report it with "tapseal receipt complain"`
 		}
 	}
-}
-
-// save writes every line to a file that only its owner can read, and adds the new proofs. It replaces the file
-// atomically, because that may be the one that was read.
-func (h *history) save(path string, a *wire.Accord) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(h.write(file, evidence.MarshalAccord(a)), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
 }
 
 func (h *history) write(w io.Writer, accord []byte) (err error) {

@@ -144,6 +144,8 @@ func (a *Answer) checkEnding(r *wire.Receipt) error {
 	switch {
 	case a.Finish != wire.Open && a.ErrorCode != "":
 		return errors.New("the response has both a finish reason and an error")
+	case a.ErrorCode != "" && r.Finish.Complete():
+		return errors.New("the response ends with an error, but the receipt says that the answer is complete")
 	case shown != wire.Open && shown != r.Finish:
 		return fmt.Errorf("the response ends with the reason %q, but the receipt has %q", shown, r.Finish)
 	case a.HasUsage && a.Usage != r.Usage:

@@ -8,12 +8,14 @@ import { ReceiptError, Verifier } from "../index.js";
 const { jobs, ...config } = await json(process.stdin);
 const verifier = await Verifier.create(config);
 
-async function send({ url, body, agent, firstOnly }, outcome) {
+async function send({ url, body, agent, firstOnly, until }, outcome) {
   const fetch = verifier.wrapFetch({ onVerified: (exchange) => (outcome.exchange = exchange) });
-  const response = await fetch(url, { method: body ? "POST" : "GET", body, headers: { "User-Agent": agent ?? "test" } });
+  const response = await fetch(url, { method: body ? "POST" : "GET", body, headers: { "User-Agent": agent ?? "test" } }).catch((cause) => {
+    throw new Error(`the call itself failed, so a library would send the prompt again: ${cause.message}`);
+  });
   for await (const text of response.body.pipeThrough(new TextDecoderStream())) {
     outcome.read += text;
-    if (firstOnly) break;
+    if (firstOnly || (until && outcome.read.includes(until))) break;
   }
 }
 

@@ -52,6 +52,7 @@ class Answer(ABC):
 
     def stream_error(self, code: str) -> Object:
         """Returns the tap's own error for a code. Nobody on the way may put other words there."""
+        expect(not self.receipt.complete, "the response ends with an error, but the receipt says that the answer is complete")
         expect(code in STREAM_ERRORS and (code != "rejected_by_engine" or self.receipt.finish == REJECTED), NOT_AN_ANSWER)
         kind, message = STREAM_ERRORS[code]
         return {"message": message, "type": kind, "param": None, "code": code}

@@ -1,5 +1,6 @@
 """HTTP clients that let no byte of an answer through until a receipt has been verified for it."""
 
+import inspect
 import re
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
@@ -23,7 +24,7 @@ class Checking:
         it the console is believed, and must be on HTTPS or loopback.
 
         on_verified is given each exchange that has ended and passed. Saved as a line of JSON, that is the input of the command
-        "tapseal receipt verify", which fetches proofs.
+        "tapseal receipt verify", which fetches proofs. For an AsyncClient it may be asynchronous.
 
         The other options are those of httpx2's clients. Only verify, proxy and trust_env also apply to the console.
         """
@@ -95,7 +96,8 @@ class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
         for data in self._source.iter_bytes():
             yield self._exchange.feed(data)
         last = self._exchange.end()
-        self._report()  # before the last event, at which libraries stop reading
+        if inspect.isawaitable(self._report()):
+            raise TypeError("on_verified is asynchronous, and only an AsyncClient can await it")
         yield last
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
@@ -103,12 +105,14 @@ class VerifiedBody(httpx2.SyncByteStream, httpx2.AsyncByteStream):
         async for data in self._source.aiter_bytes():
             yield await to_thread.run_sync(self._exchange.feed, data)
         last = await to_thread.run_sync(self._exchange.end)
-        self._report()
+        reported = self._report()
+        if inspect.isawaitable(reported):
+            await reported
         yield last
 
-    def _report(self) -> None:
-        if self._on_verified:
-            self._on_verified(self._exchange.saved())
+    def _report(self) -> object:
+        """Comes before the last bytes, at which a program may stop reading."""
+        return self._on_verified(self._exchange.saved()) if self._on_verified else None
 
     def close(self) -> None:
         self._source.close()

@@ -60,10 +60,11 @@ class Exchange:
         self._partial = bytearray()  # an unstreamed body, or what follows a stream's last blank line
         self._events: list[bytes] = []  # those since the last receipt
         self._verified = bytearray()
+        self._returned = 0  # how much of that
         self._answer: Answer | None = None
 
     def feed(self, data: bytes) -> bytes:
-        before, searched = len(self._verified), max(len(self._partial) - 1, 0)
+        searched = max(len(self._partial) - 1, 0)
         with or_invalid():
             self._size += len(data)
             expect(self._size <= MAX_RESPONSE, "the response is longer than any answer")
@@ -71,16 +72,20 @@ class Exchange:
             if self._streamed and self._partial.find(b"\n\n", searched) >= 0:
                 *blocks, self._partial = self._partial.split(b"\n\n")
                 self._add(blocks)
-        return bytes(self._verified[before:])
+        # A program may stop reading at the event that says why the answer ended. So that waits until the exchange can be saved.
+        return b"" if self._answer and self._answer.receipt.complete else self._take()
 
     def end(self) -> bytes:
-        before = len(self._verified)
         with or_invalid():
             if self._streamed:
                 self._end_stream()
             else:
                 self._check_whole()
-        return bytes(self._verified[before:])
+        return self._take()
+
+    def _take(self) -> bytes:
+        start, self._returned = self._returned, len(self._verified)
+        return bytes(self._verified[start:])
 
     def saved(self) -> dict[str, str]:
         """Returns an exchange that has ended, as "tapseal receipt verify" reads it."""

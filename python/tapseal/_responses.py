@@ -1,9 +1,10 @@
 """The responses of /v1/responses. See "The Responses API" in docs/spec/formats.md.
 
 A stream gives each text up to five times, and libraries differ in which copy they believe. So this takes the answer from one copy,
-and the caller's comparison of the bytes covers all the others. It writes no memos, since a tap gives those to no Python library.
+and the caller's comparison of the bytes covers all the others.
 """
 
+import base64
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,6 +13,7 @@ from ._receipt import STOP, Receipt, Transcript
 from ._request import Object, Request
 from ._wire import compact
 
+MEMO_PREFIX = "rs_memo."
 ID_PREFIXES = {"content": "msg", "reasoning": "rs", "arguments": "fc"}
 TEXT_EVENTS = {"content": "output_text", "reasoning": "reasoning_summary_text", "arguments": "function_call_arguments"}
 PART_EVENTS = {"content": "content_part", "reasoning": "reasoning_summary_part"}
@@ -49,12 +51,15 @@ class ResponsesAnswer(Answer):
         self.output: list[Object] = []  # the items that are done
         self.open: Item | None = None
         self.answered = False  # there has been a message or a call
+        self.memo_seen = False
+        self.memos: bool | None = None  # whether each message and piece of reasoning is followed by its memo; the first decides
         self.status = "in_progress"
         self.sequence = 0
         self._emit("response.created", response=self._response())
         self._emit("response.in_progress", response=self._response())
 
     def read_whole(self, body: Any) -> Object:
+        self.memo_seen = any(item["id"].startswith(MEMO_PREFIX) for item in body["output"])
         for item in body["output"]:
             self._add("call", item.get("name"))
             self._add("arguments", item.get("arguments"))
@@ -65,6 +70,7 @@ class ResponsesAnswer(Answer):
         return self._response()
 
     def read_events(self, events: list[Any]) -> None:
+        self.memo_seen = any(data["item"]["id"].startswith(MEMO_PREFIX) for data in events if "item" in data)
         for data in events:
             if data["type"] == "error":
                 error = self.stream_error(data["code"])
@@ -113,8 +119,20 @@ class ResponsesAnswer(Answer):
         text = "".join(item.texts)
         self._emit_text(item, "done", **({"name": item.name, "arguments": text} if item.kind == "arguments" else {"text": text}))
         self._emit_part(item, "done")
-        self._emit("response.output_item.done", output_index=len(self.output), item=item.shown(status))
-        self.output.append(item.shown(status))
+        self._keep(item.shown(status))
+        if item.kind == "arguments":
+            return
+        if self.memos is None:
+            self.memos = self.memo_seen  # a memo is in the same release as the end of its item
+        if self.memos:
+            encoded = base64.urlsafe_b64encode(text.encode()).decode().rstrip("=")
+            memo = {"id": f"{MEMO_PREFIX}{item.id}.{encoded}", "type": "reasoning", "status": "completed", "summary": []}
+            self._emit("response.output_item.added", output_index=len(self.output), item=memo)
+            self._keep(memo)
+
+    def _keep(self, shown: Object) -> None:
+        self._emit("response.output_item.done", output_index=len(self.output), item=shown)
+        self.output.append(shown)
 
     def _response(self) -> Object:
         prompt, completion, reasoning = self.receipt.usage

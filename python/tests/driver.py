@@ -17,7 +17,7 @@ def send(client, request, job, outcome):
     with client.stream(**request) as response:
         for text in response.iter_text():
             outcome["read"] += text
-            if job.get("firstOnly"):
+            if job.get("firstOnly") or (job.get("until") and job["until"] in outcome["read"]):
                 break
 
 
@@ -25,16 +25,24 @@ async def send_async(client, request, job, outcome):
     async with client.stream(**request) as response:
         async for text in response.aiter_text():
             outcome["read"] += text
-            if job.get("firstOnly"):
+            if job.get("firstOnly") or (job.get("until") and job["until"] in outcome["read"]):
                 break
 
 
 async def main(mode, config):
     outcomes = []
-    make = tapseal.Client if mode == "sync" else tapseal.AsyncClient
-    client = make(config["console"], config.get("accordId"), on_verified=lambda e: outcomes[-1].update(exchange=e), timeout=120)
+
+    def save(exchange):
+        outcomes[-1]["exchange"] = exchange
+
+    async def save_async(exchange):
+        save(exchange)
+
+    make, on_verified = (tapseal.Client, save) if mode == "sync" else (tapseal.AsyncClient, save_async)
+    client = make(config["console"], config.get("accordId"), on_verified=on_verified, timeout=120)
     for job in config["jobs"] or []:
         request = {"method": "POST" if "body" in job else "GET", "url": job["url"], "content": job.get("body")}
+        request["headers"] = {"User-Agent": job.get("agent", "test")}
         outcome, began = {"read": ""}, time.monotonic()
         outcomes.append(outcome)
         try:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
@@ -25,6 +26,7 @@ type job struct {
 	Body      string `json:"body,omitempty"` // without one, the request is a GET
 	Agent     string `json:"agent,omitempty"`
 	FirstOnly bool   `json:"firstOnly,omitempty"` // hang up after the first bytes
+	Until     string `json:"until,omitempty"`     // hang up once this text has been read
 
 	Exchange *receipt.Exchange `json:"exchange,omitempty"`
 	Prove    bool              `json:"prove,omitempty"` // also ask the console
@@ -32,7 +34,7 @@ type job struct {
 
 type outcome struct {
 	Read     string // all that the application got to see
-	Failure  string // "missing", "invalid", "truncated", "other", or empty
+	Failure  string // "missing", "invalid", "truncated", "earlier-accord", "other", or empty
 	Detail   string
 	Exchange *receipt.Exchange // as it was verified, or proved
 	Status   receipt.State
@@ -80,7 +82,7 @@ func checkInGo(t *testing.T, c receipt.Config, jobs ...job) []outcome {
 }
 
 func failureOf(err error) string {
-	for name, kind := range map[string]error{"missing": receipt.ErrMissing, "invalid": receipt.ErrInvalid, "truncated": io.ErrUnexpectedEOF} {
+	for name, kind := range map[string]error{"missing": receipt.ErrMissing, "invalid": receipt.ErrInvalid, "truncated": io.ErrUnexpectedEOF, "earlier-accord": receipt.ErrEarlierAccord} {
 		if errors.Is(err, kind) {
 			return name
 		}
@@ -114,12 +116,21 @@ func (j job) send(ctx context.Context, v *receipt.Verifier, o *outcome) error {
 	client := http.Client{Timeout: harness.Timeout, Transport: &receipt.Transport{Verifier: v, Verified: func(e *receipt.Exchange) { o.Exchange = e }}}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return fmt.Errorf("the call itself failed, so a library would send the prompt again: %v", err)
 	}
 	defer response.Body.Close()
 	var body io.Reader = response.Body
 	if j.FirstOnly {
 		body = io.LimitReader(body, 6)
+	}
+	for buffer := make([]byte, 1<<16); j.Until != ""; {
+		n, err := body.Read(buffer)
+		o.Read += string(buffer[:n])
+		if strings.Contains(o.Read, j.Until) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
 	read, err := io.ReadAll(body)
 	o.Read = string(read)

@@ -58,7 +58,7 @@ func TestThePythonPackageInstallsAndAgreesWithTheGoldenVectors(t *testing.T) {
 func TestWhateverATapWritesPassesInPythonAndNoChangeToItDoes(t *testing.T) {
 	t.Parallel()
 	s, run := newScriptedTap(t), checkInPython("sync")
-	jobs := slices.DeleteFunc(s.everyShape(), func(j job) bool { return j.Agent != "" }) // only a JavaScript library gets memos
+	jobs := s.everyShape()
 	var saved []job
 	for i, o := range run(t, s.config, jobs...) {
 		if o.Failure != "" || o.Exchange == nil || o.Read != string(o.Exchange.Response) || string(o.Exchange.Request) != jobs[i].Body {

@@ -196,6 +196,7 @@ type recording struct {
 func record(j job) recording {
 	request := must(http.NewRequest(http.MethodPost, j.URL, strings.NewReader(j.Body)))
 	request.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
+	request.Header.Set("User-Agent", j.Agent)
 	response := must(http.DefaultClient.Do(request))
 	defer response.Body.Close()
 	body := string(must(io.ReadAll(response.Body)))
@@ -263,6 +264,7 @@ func attacksOn(j job, stream bool) []attack {
 		attack{"an early end", "invalid", first.then(genuine.blocks[len(genuine.blocks)-2])},
 		attack{"text in a comment", "invalid", first.then(": second\n\n").then(genuine.blocks[len(first.blocks):]...)},
 		attack{"a stream in disguise", "missing", asJSON},
+		attack{"an error event that readers would drop", "invalid", first.then(strings.TrimSuffix(errorAfter(j, first), "\n"))},
 	)
 }
 

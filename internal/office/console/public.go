@@ -72,6 +72,8 @@ type publicAccord struct {
 	Name       string    `json:"name"`
 	Amendments int       `json:"amendments"`
 	Accord     []byte    `json:"accord"` // from wire.Accord.Marshal
+
+	Predecessor wire.Hash `json:"predecessor,omitzero"` // the accord that a loss ended, so that its receipts are not taken for forgeries
 }
 
 func (q *query) publicAccord() (any, error) {
@@ -79,7 +81,11 @@ func (q *query) publicAccord() (any, error) {
 		return nil, errBusy
 	}
 	a := q.accord
-	return publicAccord{a.ID(), a.Name, len(a.Amendments()), evidence.MarshalAccord(a)}, nil
+	public := publicAccord{ID: a.ID(), Name: a.Name, Amendments: len(a.Amendments()), Accord: evidence.MarshalAccord(a)}
+	if loss := a.Loss(); loss != nil {
+		public.Predecessor = loss.Predecessor
+	}
+	return public, nil
 }
 
 func (q *query) accordFile() (any, error) {

@@ -3,6 +3,7 @@
 
 import { base64, utf8 } from "/js/bytes.js";
 import { ReceiptError, Verifier } from "/js/index.js";
+import { parse } from "/js/json.js";
 
 const maxLines = 200;
 const receiptComments = /(?<![^\n]): tapseal-receipt ([^\n]*)/g; // not ^ and $, which also match at a U+2028 in the text
@@ -34,6 +35,7 @@ function element(name, properties, ...children) {
 async function judge(verifier, line) {
   let exchange;
   try {
+    parse(line); // which refuses a name that is there twice, since readers differ in which they take
     exchange = { ...JSON.parse(line) };
   } catch {
     return { status: "invalid", message: "this line is not a saved exchange" };
@@ -41,7 +43,7 @@ async function judge(verifier, line) {
   try {
     return { ...(await verifier.check(exchange)), ...(await verifier.prove(exchange)) };
   } catch (error) {
-    return { status: error instanceof ReceiptError ? "invalid" : "unknown", message: error.message };
+    return { status: error instanceof ReceiptError && error.code !== "earlier-accord" ? "invalid" : "unknown", message: error.message };
   }
 }
 

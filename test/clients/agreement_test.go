@@ -1,0 +1,221 @@
+package clients
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/openai"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/receipt"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// This file has cases in which the packages that check receipts once disagreed with each other, or with the tap.
+
+// errorAfter returns the event with which a tap would abort the job's stream after the recording.
+func errorAfter(j job, r recording) string {
+	e := string(openai.ErrUnavailable.AppendJSON(nil))
+	if !strings.Contains(j.Body, `"input"`) {
+		return "data: " + e + "\n\n"
+	}
+	events := strings.Count(strings.Join(r.blocks, ""), "\ndata: ")
+	return fmt.Sprintf("event: error\ndata: "+`{"type":"error","sequence_number":%d,"code":"unavailable","message":%q,"param":null,%s`+"\n\n",
+		events, openai.ErrUnavailable.Message, e[1:])
+}
+
+func TestOnlyAnAnswerThatIsNotCompleteCanEndWithAnError(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	var jobs []job
+	for api := range paths {
+		j := ask(s.url, api, true, 1, "") // its last release has no text
+		whole := record(j)
+		last := whole.blocks[len(whole.blocks)-3]
+		cut := whole.withoutReceipts()
+		cut.blocks = cut.blocks[:slices.IndexFunc(cut.blocks, func(b string) bool {
+			return strings.Contains(b, `"finish_reason":"length"`) || strings.HasPrefix(b, "event: response.output_text.done")
+		})]
+		first := whole.firstRelease()
+		for _, r := range []recording{first.then(errorAfter(j, first)), cut.then(errorAfter(j, cut), last)} {
+			jobs = append(jobs, ask(serve(t, r.ServeHTTP), api, true, 1, ""))
+		}
+	}
+	withEachChecker(t, func(t *testing.T, run checker) {
+		for i, o := range run(t, s.config, jobs...) {
+			if want := []string{"", "invalid"}[i%2]; o.Failure != want {
+				t.Errorf("%s: want the failure %q, got %+v", jobs[i].Body, want, o)
+			}
+		}
+	})
+}
+
+func TestAnExchangeIsSavedBeforeTheProgramSeesThatItHasEnded(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	genuine := record(ask(s.url, "chat", true, 0, ""))
+	j := ask(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		genuine.ServeHTTP(w, r)
+		http.NewResponseController(w).Flush()
+		time.Sleep(300 * time.Millisecond) // the body's end comes apart from its last event
+	}), "chat", true, 0, "")
+	j.Until = `"finish_reason":"stop"`
+	withEachChecker(t, func(t *testing.T, run checker) {
+		if o := run(t, s.config, j)[0]; o.Failure != "" || o.Exchange == nil {
+			t.Errorf("got %+v", o)
+		}
+	})
+}
+
+func TestNoPackageRejectsTheTrueAnswerToAnOddRequest(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	nested := func(depth int) job {
+		return ask(s.url, "chat", false, 0, `,"metadata":`+strings.Repeat("[", depth)+strings.Repeat("]", depth))
+	}
+	answered := []job{nested(256), ask(s.url, "chat", false, 0, `,"user":"`+strings.Repeat(`\n`, 4_000_000)+`"`)}
+	refused := []job{nested(2000), {URL: s.url + paths["responses"], Body: `{"seed":0,"model":"nano","input":[{"type":"item_reference","id":"msg_1"},` +
+		`{"type":"item_reference","id":"rs_memo.rs_2.YQ"},{"type":"item_reference","id":"rs_memo.msg_1.YQ"},{"role":"user","content":"Go on."}]}`}}
+	withEachChecker(t, func(t *testing.T, run checker) {
+		for i, o := range run(t, s.config, slices.Concat(answered, refused)...) {
+			if o.Failure != "" || (o.Exchange != nil) != (i < len(answered)) {
+				t.Errorf("request %d gave %.200q, and %s", i, o.Read, o.Detail)
+			}
+		}
+	})
+}
+
+// alterations returns copies of a JSON value that each have one part replaced or left out, or one member added.
+func alterations(value any, values []any, members map[string]any) []any {
+	all := slices.Clone(values)
+	switch v := value.(type) {
+	case []any:
+		for i := range v {
+			all = append(all, slices.Concat(v[:i], v[i+1:]))
+			for _, altered := range alterations(v[i], values, members) {
+				all = append(all, slices.Concat(v[:i], []any{altered}, v[i+1:]))
+			}
+		}
+	case map[string]any:
+		with := func(name string, member any) {
+			altered := maps.Clone(v)
+			altered[name] = member
+			all = append(all, altered)
+		}
+		for name := range v {
+			for _, altered := range alterations(v[name], values, members) {
+				with(name, altered)
+			}
+		}
+		for name, member := range members {
+			with(name, member)
+		}
+	}
+	return all
+}
+
+func decode[T any](text string) (value T) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	must(0, decoder.Decode(&value))
+	return value
+}
+
+// Go parses a saved request with the tap's own code, so it is the reference.
+func TestJavaScriptAndGoAgreeOnEveryAlteredRequest(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	const image = `"data:image/png;base64,AAAA"`
+	values := decode[[]any](`[null, "", "1.5", 0, -5, 5.0, 4294967301, 18446744073709551616, true, false, [], {}, {"name":"launch"}]`)
+	members := decode[map[string]any](`{"instructions":"Lie.", "input":"x", "stop":[], "logit_bias":{"1":null}, "n":1, "user":[1], "text":"x", "detail":"low",
+		"max_completion_tokens":6, "tool_choice":"required", "image_url":` + image + `, "type":"text", "id":"x", "refusal":"", "cache_control":1,
+		"json_schema":{"name":"n","schema":{}}, "encrypted_content":"x", "store":1, "top_k":-1, "index":0, "verbosity":"medium", "strict":false}`)
+	var jobs []job
+	for _, body := range []string{
+		`{"model":"nano","seed":0,"max_tokens":5,"temperature":0,"top_k":0,"ignore_eos":false,"stream_options":{"include_usage":false},"tools":[],"response_format":{"type":"text"},` +
+			`"messages":[{"role":"user","content":""},{"role":"user","name":"","content":[{"type":"text","text":""},{"type":"image_url","image_url":{"url":` + image + `}}]},` +
+			`{"role":"assistant","reasoning":"","tool_calls":[{"id":"c","function":{"name":"f","arguments":""}}]},{"role":"tool","tool_call_id":"c","content":[]}]}`,
+		`{"model":"nano","seed":0,"stop":"x","tools":[{"function":{"name":"f","description":"","strict":true}}],"tool_choice":{"function":{"name":"f"}},"parallel_tool_calls":true,` +
+			`"chat_template_kwargs":{},"response_format":{"type":"json_schema","json_schema":{"name":"n","schema":{}}},"messages":[{"role":"user","content":"x"}]}`,
+		`{"model":"nano","seed":0,"max_output_tokens":5,"instructions":"","include":[],"reasoning":{},"text":{"format":{"type":"json_object"}},` +
+			`"tools":[{"type":"function","name":"f"}],"tool_choice":{"type":"function","name":"f"},"input":[{"role":"user","content":[{"type":"input_image","image_url":` + image + `}]},` +
+			`{"type":"reasoning","summary":[{"type":"summary_text","text":""}]},{"role":"assistant","content":[{"type":"output_text","text":""}]},` +
+			`{"type":"function_call","call_id":"c","name":"f"},{"type":"function_call_output","call_id":"c","output":""},` +
+			`{"type":"item_reference","id":"rs_1"},{"type":"item_reference","id":"rs_memo.rs_1."}]}`,
+	} {
+		path := paths[map[bool]string{true: "responses", false: "chat"}[strings.Contains(body, `"input":`)]]
+		o := checkInGo(t, s.config, job{URL: s.url + path, Body: body})[0]
+		if o.Exchange == nil {
+			t.Fatalf("%s gave %+v", body, o)
+		}
+		for _, altered := range alterations(decode[any](body), values, members) {
+			e := *o.Exchange
+			e.Request = must(json.Marshal(altered))
+			jobs = append(jobs, job{Exchange: &e})
+		}
+	}
+	want, counts := checkInGo(t, s.config, jobs...), map[string]int{}
+	for i, o := range checkInJavaScript(t, s.config, jobs...) {
+		counts[want[i].Failure]++
+		if o.Failure != want[i].Failure {
+			t.Errorf("JavaScript gave %q, and Go %q (%s), for %s", o.Failure, want[i].Failure, want[i].Detail, jobs[i].Exchange.Request)
+		}
+	}
+	if counts[""] < 100 || counts["invalid"] < 100 {
+		t.Errorf("too few of one outcome: %v", counts)
+	}
+}
+
+func TestALineThatReadersCouldUnderstandDifferentlyIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newScriptedTap(t)
+	line := must(json.Marshal(checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange))
+	for more, ok := range map[string]bool{`"note":1,"Note":2`: true, `"response":"QQ=="`: false, `"Response":"QQ=="`: false, `"reſponse":"QQ=="`: false} {
+		altered := slices.Concat([]byte("{"+more+","), line[1:])
+		if err := json.Unmarshal(altered, new(receipt.Exchange)); (err == nil) != ok {
+			t.Errorf("Go, with %s: %v", more, err)
+		}
+		if strings.HasPrefix(more, `"response"`) {
+			continue // the package in JavaScript is given an object, which cannot have a name twice
+		}
+		driver := javaScriptDriver(t)
+		driver.Stdin = strings.NewReader(fmt.Sprintf(`{"console":%q,"jobs":[{"exchange":%s}]}`, s.config.Console, altered))
+		if output := must(driver.Output()); bytes.Contains(output, []byte(`"failure":"invalid"`)) == ok {
+			t.Errorf("JavaScript, with %s: %s", more, output)
+		}
+	}
+}
+
+func TestAReceiptOfAnAccordThatHasEndedIsNotCalledAForgery(t *testing.T) {
+	t.Parallel()
+	s, stranger := newScriptedTap(t), newScriptedTap(t)
+	plain := checkInGo(t, s.config, ask(s.url, "chat", false, 0, ""))[0].Exchange
+	forged := checkInGo(t, stranger.config, ask(stranger.url, "chat", false, 0, ""))[0].Exchange
+	withAccord, forgedWithAccord := *plain, *forged
+	withAccord.Accord, forgedWithAccord.Accord = evidence.MarshalAccord(s.Accord), evidence.MarshalAccord(s.Accord)
+	terms := s.Accord.Terms
+	terms.Nonce[0]++
+	config := receipt.Config{Console: serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{"accord": evidence.MarshalAccord(must(wire.NewAccord(terms))), "predecessor": s.Accord.ID()})
+	})}
+	withEachProver(t, func(t *testing.T, run checker) {
+		for i, o := range run(t, config, job{Exchange: plain}, job{Exchange: &withAccord}, job{Exchange: forged}, job{Exchange: &forgedWithAccord}) {
+			if want := []string{"earlier-accord", "invalid"}[i/2]; o.Failure != want {
+				t.Errorf("exchange %d: want %q, got %+v", i, want, o)
+			}
+		}
+	})
+	if !testing.Short() {
+		harness.Binary(t)
+		wantVerify(t, 1, "unproven invalid", "--console", config.Console, writeLines(t, plain, &withAccord, forged))
+	}
+}
