@@ -59,7 +59,7 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 		}
 		return wire.Marshal(bundle), nil
 	}
-	bundle, err := ledger.New(self).Bundle(ctx, c.Epoch)
+	bundle, err := ledger.New(self).FinalBundle(ctx, c.Epoch)
 	if err != nil {
 		return nil, err
 	}

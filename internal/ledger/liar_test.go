@@ -110,3 +110,23 @@ func TestOneReplicaCannotRefuseAComplaint(t *testing.T) {
 		}
 	})
 }
+
+func TestABundleWithOtherAmendmentsThanTheLedgerIsPassedOver(t *testing.T) {
+	c := nodetest.New(t, nil)
+	enacted, refused := amended(t, c, 5, 7), amended(t, c, 5, 8)
+	for name, v := range map[string]struct {
+		ledger, sealed, bundle *wire.Accord
+		ok                     bool
+	}{
+		"the same":                     {enacted, enacted, enacted, true},
+		"one that came later":          {enacted, c.Accord, c.Accord, true},
+		"one that was never enacted":   {c.Accord, c.Accord, refused, false},
+		"a rival of the ledger's":      {enacted, c.Accord, refused, false},
+		"none, though the seal has it": {enacted, enacted, c.Accord, false},
+	} {
+		b := &evidence.Bundle{Amendments: v.bundle.Amendments(), Published: wire.Published{Seal: wire.Seal{Version: v.sealed.Version()}}}
+		if hasTheAmendmentsOf(v.ledger, b) != v.ok {
+			t.Errorf("%s: want %t", name, v.ok)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -55,17 +56,75 @@ func (c *Client) CatchUp(ctx context.Context) error {
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. Of a majority's bundles, it is the fullest
 // that passes [evidence.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [evidence.Bundle.Verify] would fail.
+//
+// It also learns the amendments that the bundle has, so the caller's accord is then the one to read the bundle with.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
+	answers, err := c.bundles(ctx, epoch, false)
+	if err != nil {
+		return nil, err
+	}
+	return c.fullestBundle(epoch, answers)
+}
+
+// FinalBundle is [Client.Bundle] for a copy that is handed over or kept. Once the epoch is archived, it returns the one
+// bundle whose SHA-256 is in the epoch's summary, without any vote that came too late for that.
+func (c *Client) FinalBundle(ctx context.Context, epoch uint64) (*evidence.Bundle, error) {
+	answers, err := c.bundles(ctx, epoch, true)
+	if err != nil {
+		return nil, err
+	}
+	// Until then each replica signs its own. So two answers that are the same bytes are the archived bundle, unless a liar has
+	// copied an honest replica's, which is then as good as any.
+	for i, data := range answers {
+		if slices.ContainsFunc(answers[:i], func(other []byte) bool { return bytes.Equal(data, other) }) {
+			return c.fullestBundle(epoch, answers[i:i+1])
+		}
+	}
+	return c.fullestBundle(epoch, answers)
+}
+
+// bundles returns a majority's encoded bundles of an epoch, unverified. It leaves out any whose amendments are not the ledger's:
+// a liar can add one that both parties signed but never enacted, or leave one out, and the copy would later fail to verify.
+func (c *Client) bundles(ctx context.Context, epoch uint64, asArchived bool) ([][]byte, error) {
 	// A large bundle takes seconds to verify, which must not count against a call's timeout. So it is verified afterwards.
 	answers, err := fromMajority(ctx, c, func(ctx context.Context, replica *Client) ([]byte, error) {
 		return call(ctx, replica, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-			return c.ReadEpoch(ctx, r.Bundle, epoch)
+			return c.ReadEpoch(ctx, func(ctx context.Context, req *replicapb.Epoch, _ ...grpc.CallOption) (grpc.ServerStreamingClient[replicapb.Data], error) {
+				req.AsArchived = asArchived
+				return r.Bundle(ctx, req)
+			}, epoch)
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return c.fullestBundle(epoch, answers)
+	var kept [][]byte
+	caughtUp := false
+	for _, data := range answers {
+		var b evidence.Bundle
+		if wire.Unmarshal(data, &b) != nil {
+			continue
+		}
+		if !caughtUp && uint64(len(b.Amendments)) > c.Self.Accord().AmendmentCount() {
+			if err := c.CatchUp(ctx); err != nil {
+				return nil, err
+			}
+			caughtUp = true
+		}
+		if hasTheAmendmentsOf(c.Self.Accord(), &b) {
+			kept = append(kept, data)
+		}
+	}
+	if len(kept) == 0 {
+		return nil, fmt.Errorf("the bundle of epoch %d is malformed, or has other amendments than the ledger", epoch)
+	}
+	return kept, nil
+}
+
+// hasTheAmendmentsOf reports whether a bundle has only amendments that a has, and all of those that its seal rests on.
+func hasTheAmendmentsOf(a *wire.Accord, b *evidence.Bundle) bool {
+	own, err := a.At(0).Merge(b.Amendments)
+	return err == nil && a.Includes(own.Version()) && own.Includes(b.Published.Seal.Version)
 }
 
 // SavedBundle is like [Client.Bundle], but needs only one replica, which need not have caught up.

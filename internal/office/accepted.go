@@ -3,6 +3,7 @@ package office
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/core/node"
@@ -23,7 +24,8 @@ func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accep
 
 // LastAccepted returns the last accepted seal, or nil if there is none. If the file is damaged,
 // LastAccepted renames the file and returns nil. The office then checks the chain of roots from the first
-// epoch, as it does with an empty disk.
+// epoch, as it does with an empty disk. An intact file of another accord is an error, and is left alone: it may be all
+// that remembers that accord's last root.
 func LastAccepted(self *node.Self) (*wire.Published, error) {
 	folder := nodedisk.Of(self)
 	content, err := disk.Load(folder, acceptedFile)
@@ -38,9 +40,11 @@ func LastAccepted(self *node.Self) (*wire.Published, error) {
 		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && wire.Unmarshal(body, seal) == nil {
 			return seal, nil
 		}
+		return nil, fmt.Errorf(`%s is intact, but of another accord or another version of Tapseal: check --accord and --data, `+
+			`or after a loss run "tapseal loss resume"`, filepath.Join(self.Dir, acceptedFile))
 	}
-	self.Log.Warn("the last accepted seal is damaged or of another accord; checking every epoch again", "file", filepath.Join(self.Dir, acceptedFile))
-	return nil, disk.SetAside(folder, content.Corrupt("it is damaged or of another accord"))
+	self.Log.Warn("the last accepted seal is damaged; checking every epoch again", "file", filepath.Join(self.Dir, acceptedFile))
+	return nil, disk.SetAside(folder, content.Corrupt("it is damaged"))
 }
 
 // saveAccepted durably replaces the last accepted seal. The file's rename is the commit point: a crash

@@ -95,3 +95,18 @@ func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfficeWithAnotherAccordLeavesTheLastRootAlone(t *testing.T) {
+	self, other := nodetest.New(t, nil).Self("office-0"), nodetest.New(t, nil).Self("office-0")
+	seal := history(self.Accord(), 3, time.Second)[3]
+	if err := saveAccepted(self, &wire.Published{Seal: *seal}); err != nil {
+		t.Fatal(err)
+	}
+	other.Dir = self.Dir
+	if got, err := LastAccepted(other); err == nil {
+		t.Errorf("under another accord, loaded %v", got)
+	}
+	if got, err := LastAccepted(self); err != nil || got == nil || got.Seal.Root() != seal.Root() {
+		t.Errorf("back under its own, loaded %v, %v", got, err)
+	}
+}

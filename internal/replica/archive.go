@@ -101,6 +101,15 @@ func (r *replica) archived(ctx context.Context, a *rules.Archive) (data []byte, 
 	return data, nil
 }
 
+func (r *replica) archivedBundle(ctx context.Context, a *rules.Archive) (*evidence.Bundle, error) {
+	data, err := r.archived(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	bundle := new(evidence.Bundle)
+	return bundle, wire.Unmarshal(data, bundle)
+}
+
 // bundleSoFar returns the signed evidence of an epoch that is not archived.
 func (r *replica) bundleSoFar(ctx context.Context, state rules.State, epoch uint64) (*evidence.Bundle, error) {
 	proofs, err := r.proofs(ctx, state, epoch)
@@ -117,12 +126,8 @@ func (r *replica) bundle(ctx context.Context, state rules.State, epoch uint64) (
 	if archive == nil {
 		return r.bundleSoFar(ctx, state, epoch)
 	}
-	data, err := r.archived(ctx, archive)
-	if err != nil {
-		return nil, err
-	}
-	bundle := new(evidence.Bundle)
-	if err := wire.Unmarshal(data, bundle); err != nil || !state.HasVotes(epoch) {
+	bundle, err := r.archivedBundle(ctx, archive)
+	if err != nil || !state.HasVotes(epoch) {
 		return bundle, err
 	}
 	state.AddVotes(epoch, bundle.Challenges)

@@ -258,6 +258,9 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 		read = func(context.Context) (rules.State, error) { return s.local(), nil }
 	}
 	bundle, err := answerQueued(out.Context(), s, read, func(state rules.State) (*evidence.Bundle, error) {
+		if archive := state.Archive(req.Epoch); archive != nil && req.AsArchived {
+			return s.archivedBundle(out.Context(), archive)
+		}
 		return s.bundle(out.Context(), state, req.Epoch)
 	})
 	if err != nil {

@@ -214,7 +214,8 @@ func (x *Data) GetData() []byte {
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Alone         bool                   `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"` // for Bundle: answer from this replica's own disk, without asking the others
+	Alone         bool                   `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`                              // for Bundle: answer from this replica's own disk, without asking the others
+	AsArchived    bool                   `protobuf:"varint,15,opt,name=as_archived,json=asArchived,proto3" json:"as_archived,omitempty"` // for Bundle: once the epoch is archived, send those very bytes, without any later votes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *Epoch) GetEpoch() uint64 {
 func (x *Epoch) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *Epoch) GetAsArchived() bool {
+	if x != nil {
+		return x.AsArchived
 	}
 	return false
 }
@@ -1188,10 +1196,12 @@ const file_core_proto_replicapb_replica_proto_rawDesc = "" +
 	"\"core/proto/replicapb/replica.proto\x12\x0ftapseal.replica\"\a\n" +
 	"\x05Empty\"\x1a\n" +
 	"\x04Data\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"3\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"T\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05alone\x18\x02 \x01(\bR\x05alone\"\x97\x02\n" +
+	"\x05alone\x18\x02 \x01(\bR\x05alone\x12\x1f\n" +
+	"\vas_archived\x18\x0f \x01(\bR\n" +
+	"asArchived\"\x97\x02\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +

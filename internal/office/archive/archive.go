@@ -14,7 +14,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +34,8 @@ const (
 	maxPause = time.Minute
 	// callTimeout limits the work on one file.
 	callTimeout = 10 * time.Minute
-	// checksPerPass is how many files of earlier runs a pass reads back, so that they hold up no new bundle for long.
+	// checksPerPass is how many files a pass verifies, so that they hold up no new bundle for long. It also reads as many
+	// again, to see that they have not changed.
 	checksPerPass = 50
 )
 
@@ -52,8 +55,10 @@ type archiver struct {
 	ledger *ledger.Client
 	folder disk.Folder
 
-	sound  map[string]bool // for each file that this process has written or read back: whether it is what its name says
-	frozen uint64          // the last epoch that is known to take no more votes
+	sound  map[string]bool      // for each file that this process has written or read back: whether it is what its name says
+	hashes map[string]wire.Hash // of the content that each of those had then
+	reread string               // the last file that was read again, in the order of names
+	frozen uint64               // the last epoch that is known to take no more votes
 
 	missing, unsound atomic.Int64
 }
@@ -61,7 +66,7 @@ type archiver struct {
 // Run archives until ctx ends. accepted returns the last epoch whose root the office has accepted. Each accord numbers its
 // epochs from 1, so each gets a folder of its own in dir, which must be on a file system that has hard links.
 func Run(ctx context.Context, self *node.Self, dir string, accepted func() uint64) {
-	a := &archiver{self: self, ledger: ledger.New(self), folder: disk.Folder(filepath.Join(dir, self.Accord().ID().String())), sound: map[string]bool{}}
+	a := &archiver{self: self, ledger: ledger.New(self), folder: disk.Folder(filepath.Join(dir, self.Accord().ID().String())), sound: map[string]bool{}, hashes: map[string]wire.Hash{}}
 	self.Gauge("archive_missing_objects", "Bundles and copies of the accord that the archive should hold, and is not known to.",
 		func() float64 { return float64(a.missing.Load()) })
 	self.Gauge("archive_unsound_objects", "Objects in the archive that are not the evidence that their names say.",
@@ -113,7 +118,7 @@ func (a *archiver) documents() ([]document, error) {
 }
 
 func (a *archiver) fetchBundle(ctx context.Context, epoch uint64) ([]byte, error) {
-	bundle, err := a.ledger.Bundle(ctx, epoch)
+	bundle, err := a.ledger.FinalBundle(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -154,13 +159,16 @@ func (a *archiver) pass(ctx context.Context, documents []document) (firstErr err
 	for _, name := range names {
 		listed[name] = true
 	}
+	a.forgetChanged()
 	var checks, missing, unsound int64
 	for _, d := range documents {
 		name := d.name
 		for n := 2; listed[name]; n++ {
 			if _, checked := a.sound[name]; !checked && checks < checksPerPass {
 				checks++
-				firstErr = cmp.Or(firstErr, a.readBack(ctx, d, name))
+				if err := a.readBack(ctx, d, name); err != nil {
+					firstErr, missing = cmp.Or(firstErr, err), missing+1
+				}
 			}
 			if sound, checked := a.sound[name]; sound || !checked {
 				break
@@ -177,6 +185,19 @@ func (a *archiver) pass(ctx context.Context, documents []document) (firstErr err
 	a.missing.Store(missing)
 	a.unsound.Store(unsound)
 	return firstErr
+}
+
+// forgetChanged reads the next few of the files that have been judged. It forgets any that has changed or cannot be read,
+// which is then verified again.
+func (a *archiver) forgetChanged() {
+	names := slices.Sorted(maps.Keys(a.sound))
+	next, _ := slices.BinarySearch(names, a.reread+"\x00")
+	for i := range min(checksPerPass, len(names)) {
+		a.reread = names[(next+i)%len(names)]
+		if data, err := disk.ReadFile(a.folder, a.reread); err != nil || sha256.Sum256(data) != a.hashes[a.reread] {
+			delete(a.sound, a.reread)
+		}
+	}
 }
 
 // write verifies a document and stores it. The commit point is the link from a synced draft, which unlike a rename fails
@@ -204,12 +225,12 @@ func (a *archiver) write(ctx context.Context, d document, name string) error {
 	if err = errors.Join(err, a.folder.Remove(draft), a.folder.SyncNames()); err != nil {
 		return err
 	}
-	a.sound[name] = true
+	a.sound[name], a.hashes[name] = true, sha256.Sum256(data)
 	a.self.Log.Info("archived", "file", name, "bytes", len(data))
 	return nil
 }
 
-// readBack finds out whether a file that this process did not write is the document.
+// readBack finds out whether a file is the document.
 func (a *archiver) readBack(ctx context.Context, d document, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -220,7 +241,7 @@ func (a *archiver) readBack(ctx context.Context, d document, name string) error 
 	if err != nil && !errors.Is(err, errUnsound) {
 		return fmt.Errorf("reading back %s: %w", name, err)
 	}
-	a.sound[name] = err == nil
+	a.sound[name], a.hashes[name] = err == nil, sha256.Sum256(data)
 	if err != nil {
 		a.self.Log.Error("a file in the archive is unsound; leaving it, and writing the evidence beside it", "file", name, "error", err)
 	}

@@ -3,12 +3,14 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 )
@@ -26,7 +28,7 @@ func doc(name, fetched string) document {
 }
 
 func newArchiver(t *testing.T, dir string) *archiver {
-	return &archiver{self: nodetest.New(t, nil).Self("office-0"), folder: disk.Folder(dir), sound: map[string]bool{}}
+	return &archiver{self: nodetest.New(t, nil).Self("office-0"), folder: disk.Folder(dir), sound: map[string]bool{}, hashes: map[string]wire.Hash{}}
 }
 
 func TestOnlyWhatVerifiesIsWrittenAndOneBadDocumentHoldsUpNoOther(t *testing.T) {
@@ -54,5 +56,21 @@ func TestNothingIsOverwritten(t *testing.T) {
 	theirs, _ := disk.ReadFile(a.folder, "a")
 	if err != nil || string(theirs) != "theirs" || !a.sound["a.2"] || a.unsound.Load() != 1 {
 		t.Errorf("%v; the first file has %q, and the archiver knows %v", err, theirs, a.sound)
+	}
+}
+
+func TestDamageIsFoundAndMendedWhileTheArchiverRuns(t *testing.T) {
+	dir := t.TempDir()
+	var documents []document
+	for i := range 2*checksPerPass + 1 {
+		documents = append(documents, doc(fmt.Sprint(1000+i), fmt.Sprint(1000+i)))
+	}
+	a, last := newArchiver(t, dir), documents[len(documents)-1].name
+	err := errors.Join(a.pass(t.Context(), documents), os.WriteFile(filepath.Join(dir, last), []byte("cut"), 0o600))
+	for range 3 {
+		err = errors.Join(err, a.pass(t.Context(), documents))
+	}
+	if beside, _ := disk.ReadFile(a.folder, last+".2"); err != nil || string(beside) != last || a.unsound.Load() != 1 {
+		t.Errorf("%v; beside the damaged file is %q, and %d are counted as unsound", err, beside, a.unsound.Load())
 	}
 }

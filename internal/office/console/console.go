@@ -36,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/notes"
 	"github.com/tapseal/tapseal/internal/office/recount"
@@ -69,18 +70,22 @@ type console struct {
 
 	log       *epochlog.Log
 	witnesses []*epochlog.Witness
+	// The log is rebuilt at each start. Until it has reached the newest epoch, its latest checkpoint would pass for a
+	// shorter history than the one that the office has shown before.
+	logIsWhole atomic.Bool
 
-	snapshot atomic.Pointer[snapshot]
-	replicas atomic.Pointer[[]Replica]
-	bundles  bundleCache
-	public   *publicLimits
+	snapshot  atomic.Pointer[snapshot]
+	replicas  atomic.Pointer[[]Replica]
+	bundles   bundleCache
+	public    *publicLimits
+	signedOut signedOut
 }
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
 		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self), notes: notes.New(self),
 		pages:  parsePages(),
-		public: newPublicLimits(),
+		public: newPublicLimits(), signedOut: signedOut{expires: map[string]int64{}},
 	}
 	var replicas []Replica
 	for _, name := range self.Accord().Names(wire.Replica) {
@@ -106,6 +111,9 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		l = tls.NewListener(l, o.TLS)
 	}
 	c := newConsole(self, o, alarm)
+	if err := c.signedOut.load(nodedisk.Of(self)); err != nil {
+		return err
+	}
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})
@@ -136,14 +144,14 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		if err != nil {
 			return err
 		}
-		background = append(background, hook.run)
+		background = append(background, hook.run, hook.watchStanding)
 	}
 	for _, keyAtURL := range o.Witnesses {
 		witness, err := c.addWitness(keyAtURL)
 		if err != nil {
 			return err
 		}
-		background = append(background, witness.Run)
+		background = append(background, func(ctx context.Context) { c.runWitness(ctx, witness) })
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -152,7 +160,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	for _, run := range background {
 		wg.Go(func() { run(running) })
 	}
-	srv := &http.Server{Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 2 * time.Minute, IdleTimeout: time.Minute}
+	srv := newServer(c.handler())
 	context.AfterFunc(running, func() { srv.Close() })
 	if err := srv.Serve(l); ctx.Err() == nil {
 		return err
@@ -204,13 +212,13 @@ func (c *console) handler() http.Handler {
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
 	mux.HandleFunc("GET /tile/", c.tile)
-	return c.withPublicRoutes(http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return c.slowGuesses(c.withPublicRoutes(http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r))
 		mux.ServeHTTP(w, r)
-	})))
+	}))))
 }
 
 const apiPrefix = "/api/v1"
@@ -301,6 +309,9 @@ type refusal struct {
 
 func (r *refusal) Error() string { return r.Message }
 
+// errUnread takes the place of "there is none", until the office has read enough to know.
+var errUnread = &refusal{http.StatusServiceUnavailable, "The office has not yet been able to read all of the ledger. Try again shortly."}
+
 func notFound(message string) error   { return &refusal{http.StatusNotFound, message} }
 func badRequest(message string) error { return &refusal{http.StatusBadRequest, message} }
 
@@ -325,6 +336,9 @@ func (c *console) api(v view) http.HandlerFunc {
 		if unread := q.snapshot.Range.Skip; unread > 0 {
 			w.Header().Set("Tapseal-Unread-Through-Epoch", strconv.FormatUint(unread, 10))
 		}
+		if q.snapshot.Complete.IsZero() {
+			w.Header().Set("Tapseal-Incomplete", "true")
+		}
 		value, refused := q.answer(v)
 		f, isFile := value.(file)
 		switch {
@@ -338,10 +352,15 @@ func (c *console) api(v view) http.HandlerFunc {
 	}
 }
 
+// writeJSON encodes before it sends the status, so that a value with no encoding cannot pass for an empty success.
 func writeJSON(w http.ResponseWriter, status int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		status, body = http.StatusInternalServerError, []byte(`{"error":"The answer could not be encoded."}`)
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	json.NewEncoder(w).Encode(value)
+	w.Write(append(body, '\n'))
 }
 
 // page returns a handler that renders a view with the named template, or sends the file that the view returns.

@@ -126,6 +126,7 @@ func (w *world) console(t testing.TB, o Options) *console {
 	}
 	c.snapshot.Store(newSnapshot(c.self.Accord(), r))
 	c.log.Extend(r.Epochs) // a test that replaces an epoch gets a log that ends before it
+	c.logIsWhole.Store(!w.read.IsZero())
 	for i := range *c.replicas.Load() {
 		(*c.replicas.Load())[i].Running = true
 	}

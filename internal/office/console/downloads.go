@@ -3,6 +3,7 @@ package console
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"path"
 	"strings"
@@ -48,7 +49,11 @@ func (q *query) epochDownload() (any, error) {
 	if counted := e.Count(e.accord); !counted.Closed() && counted.Failures() == 0 {
 		return nil, notFound("The evidence is complete once every challenge has a verdict. Try again shortly.")
 	}
-	return q.withAccord(bundleFile(e.Bundle))
+	bundle, err := q.bundleFile(e.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	return q.withAccord(bundle)
 }
 
 // findingDownload packs a finding that the ledger holds.
@@ -60,8 +65,19 @@ func (q *query) findingDownload() (any, error) {
 	return q.withAccord(finding.(file))
 }
 
-func bundleFile(b *evidence.Bundle) file {
-	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", b.Draw.Epoch), wire.Marshal(b)}
+// bundleFile returns the file of an epoch whose pages show b. Once a report gives the epoch's SHA-256, the file has that.
+func (q *query) bundleFile(b *evidence.Bundle) (file, error) {
+	epoch, data := b.Draw.Epoch, wire.Marshal(b)
+	if e := q.snapshot.Epoch(epoch); e.Archived() && sha256.Sum256(data) != e.Bundle {
+		final, err := q.console.ledger.FinalBundle(q.Context(), epoch)
+		if err != nil {
+			return file{}, err
+		}
+		if data = wire.Marshal(final); sha256.Sum256(data) != e.Bundle {
+			return file{}, fmt.Errorf("the replicas gave another bundle of epoch %d than the one that they archived", epoch)
+		}
+	}
+	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", epoch), data}, nil
 }
 
 func (q *query) withAccord(evidence file) (any, error) {

@@ -1,12 +1,14 @@
 package console
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/internal/office/epochlog"
 )
 
@@ -49,6 +51,14 @@ func (c *console) addWitness(keyAtURL string) (*epochlog.Witness, error) {
 	return w, nil
 }
 
+// runWitness runs a witness's client, from when the log is whole until ctx ends.
+func (c *console) runWitness(ctx context.Context, w *epochlog.Witness) {
+	for !c.logIsWhole.Load() && ctx.Err() == nil {
+		sleep.For(ctx, refresh/10)
+	}
+	w.Run(ctx)
+}
+
 func (c *console) epochLog() (EpochLog, error) {
 	key, err := c.log.Key()
 	l := EpochLog{Origin: c.self.Accord().Origin(), Key: key, Size: c.log.Size(), Witnesses: []epochlog.WitnessStatus{}}
@@ -64,6 +74,9 @@ func (q *query) checkpoint() (any, error) {
 	var size uint64
 	switch q.PathValue("epoch") {
 	case "":
+		if !q.console.logIsWhole.Load() {
+			return nil, errUnread
+		}
 		size = q.console.log.Size()
 	case "witnessed":
 		for _, w := range q.console.witnesses {

@@ -62,6 +62,9 @@ type EpochList struct {
 
 func (q *query) epochs() (any, error) {
 	s := q.snapshot
+	if s.Last() == 0 && s.Complete.IsZero() {
+		return nil, errUnread
+	}
 	to := max(min(q.number("to", s.Last()), s.Last()), s.Range.Skip)
 	var epochs []Epoch
 	for _, e := range slices.Backward(s.Epochs[:to-s.Range.Skip]) {
@@ -211,5 +214,5 @@ func (q *query) bundle() (any, error) {
 	if !q.snapshot.Epoch(epoch).Closed() {
 		return nil, notFound("The evidence is complete once every challenge has a verdict.")
 	}
-	return bundleFile(e.Bundle), nil
+	return q.bundleFile(e.Bundle)
 }

@@ -222,6 +222,9 @@ func (q *query) findings() (any, error) {
 	all := slices.DeleteFunc(append([]*Finding{}, q.snapshot.findings...), func(f *Finding) bool {
 		return !passes("kind", f.Kind) || !passes("subject", f.Subject) || !passes("cause", f.Cause)
 	})
+	if len(all) == 0 && q.snapshot.Complete.IsZero() {
+		return nil, errUnread
+	}
 	list := FindingList{Total: len(all), Cause: q.FormValue("cause"), Cases: cases(all)}
 	list.Findings, list.Next = paginate(q, all)
 	return list, nil
@@ -288,6 +291,9 @@ const reportChallenges = 5
 
 func (q *query) finding() (*Finding, error) {
 	i := slices.IndexFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == q.PathValue("id") })
+	if i < 0 && q.snapshot.Complete.IsZero() {
+		return nil, errUnread
+	}
 	if i < 0 {
 		return nil, notFound("There is no such finding.")
 	}

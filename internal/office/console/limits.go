@@ -22,6 +22,9 @@ const (
 	callerRate = 500  // units a second from one address, with a burst of twice that
 	totalRate  = 2000 // likewise from all addresses together
 
+	freeGuesses = 20          // wrong tokens from one address, and then one a minute, before it is slowed
+	guessDelay  = time.Second // what each of its tokens then waits
+
 	complaintRate = 100             // complaints a second; counted apart, so that lookups cannot crowd them out
 	replicaCalls  = 4               // how many lookups may be at the replicas at once
 	queueTimeout  = 5 * time.Second // how long a lookup waits to be one of those
@@ -33,8 +36,8 @@ var errBusy = &refusal{http.StatusTooManyRequests, "Too many requests at once. T
 type publicLimits struct {
 	// Addresses share a fixed number of buckets, so that no number of callers can use up memory. The seed keeps an
 	// attacker from choosing whose bucket it shares.
-	callers [1024]*rate.Limiter
-	seed    maphash.Seed
+	callers, guessers [1024]*rate.Limiter
+	seed              maphash.Seed
 
 	total, complaints *rate.Limiter
 	calls             chan struct{} // holds one element for each lookup at the replicas
@@ -48,6 +51,7 @@ func newPublicLimits() *publicLimits {
 	}
 	for i := range l.callers {
 		l.callers[i] = rate.NewLimiter(callerRate, 2*callerRate)
+		l.guessers[i] = rate.NewLimiter(rate.Every(time.Minute), freeGuesses)
 	}
 	return l
 }
@@ -61,14 +65,24 @@ func (l *publicLimits) allowCaller(r *http.Request, cost int) bool {
 	return l.bucket(r.RemoteAddr).AllowN(l.now(), cost)
 }
 
-// bucket returns a caller's bucket. An IPv6 caller is known by its /64, because it can use any address in that.
-func (l *publicLimits) bucket(hostPort string) *rate.Limiter {
+// bucket returns a caller's bucket.
+func (l *publicLimits) bucket(hostPort string) *rate.Limiter { return l.callers[l.slot(hostPort)] }
+
+// guesses returns the bucket that a caller's wrong guesses at the token are taken from.
+func (l *publicLimits) guesses(hostPort string) *rate.Limiter { return l.guessers[l.slot(hostPort)] }
+
+func (l *publicLimits) slot(hostPort string) uint64 {
+	return maphash.Comparable(l.seed, callerAt(hostPort)) % uint64(len(l.callers))
+}
+
+// callerAt returns who is at an address. An IPv6 caller is known by its /64, because it can use any address in that.
+func callerAt(hostPort string) netip.Addr {
 	remote, _ := netip.ParseAddrPort(hostPort)
 	caller := remote.Addr().Unmap()
 	if caller.Is6() {
 		caller = netip.PrefixFrom(caller, 64).Masked().Addr()
 	}
-	return l.callers[maphash.Comparable(l.seed, caller)%uint64(len(l.callers))]
+	return caller
 }
 
 // takeTurn waits until a lookup may call the replicas. Unless it fails, the caller must call done afterwards.

@@ -2,6 +2,7 @@ package console
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"net"
@@ -12,6 +13,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/nodedisk"
 )
 
 // This file decides who may use the console. The token is a secret that the office is given when it
@@ -35,6 +39,21 @@ func (c *console) user(r *http.Request) string {
 		return ""
 	}
 	return r.Header.Get("X-Forwarded-User")
+}
+
+// slowGuesses holds up every token from a caller who has sent too many wrong ones. A right one waits too, or else a prompt
+// answer would show it. It is never refused, since the inspectors may share a proxy's address with the guesser.
+func (c *console) slowGuesses(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		guesses, hasHeader := c.public.guesses(r.RemoteAddr), r.Header.Get("Authorization") != ""
+		if c.Token != "" && (hasHeader || r.URL.Path == "/login") && guesses.Tokens() < 1 && !sleep.For(r.Context(), guessDelay) {
+			panic(http.ErrAbortHandler) // it may have closed only its own half of the connection, to be answered at once
+		}
+		if hasHeader && !c.bearsToken(r) {
+			guesses.Allow()
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (c *console) bearsToken(r *http.Request) bool {
@@ -84,23 +103,34 @@ func (c *console) isToken(guess string) bool {
 	return c.Token != "" && hmac.Equal(a[:], b[:])
 }
 
-// session returns the value of a session cookie: the expiry time, and its MAC under the token. Sessions
+// session returns the value of a new session cookie: the expiry time, a random name, and their MAC under the token. Sessions
 // therefore survive a restart without being stored, and all end when the token changes.
 func (c *console) session(expiry int64) string {
-	text := strconv.FormatInt(expiry, 10)
+	text := strconv.FormatInt(expiry, 10) + "-" + rand.Text()
+	return text + "." + c.sessionMAC(text)
+}
+
+func (c *console) sessionMAC(text string) string {
 	mac := hmac.New(sha256.New, []byte(c.Token))
 	mac.Write(append(c.self.Accord().Domain("session"), text...))
-	return text + "." + hex.EncodeToString(mac.Sum(nil))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// sessionOf returns a request's session cookie and its expiry time, if that session is under way.
+func (c *console) sessionOf(r *http.Request) (value string, expiry int64, ok bool) {
+	cookie, err := r.Cookie(sessionCookie)
+	if err != nil || c.Token == "" {
+		return "", 0, false
+	}
+	text, mac, _ := strings.Cut(cookie.Value, ".")
+	seconds, _, _ := strings.Cut(text, "-")
+	expiry, _ = strconv.ParseInt(seconds, 10, 64)
+	return cookie.Value, expiry, time.Now().Unix() < expiry && hmac.Equal([]byte(mac), []byte(c.sessionMAC(text))) && !c.signedOut.has(cookie.Value)
 }
 
 func (c *console) inSession(r *http.Request) bool {
-	cookie, err := r.Cookie(sessionCookie)
-	if err != nil || c.Token == "" {
-		return false
-	}
-	text, _, _ := strings.Cut(cookie.Value, ".")
-	expiry, _ := strconv.ParseInt(text, 10, 64)
-	return time.Now().Unix() < expiry && hmac.Equal([]byte(cookie.Value), []byte(c.session(expiry)))
+	_, _, ok := c.sessionOf(r)
+	return ok
 }
 
 type loginForm struct {
@@ -127,7 +157,9 @@ func ownPageOrHome(path string) string {
 func (c *console) login(w http.ResponseWriter, r *http.Request) {
 	next := ownPageOrHome(r.PostFormValue("next"))
 	if !c.isToken(strings.TrimSpace(r.PostFormValue("token"))) {
-		c.self.Log.Warn("a login to the console failed", "from", r.RemoteAddr)
+		if c.public.guesses(r.RemoteAddr).Allow() { // so that a guesser cannot fill the log
+			c.self.Log.Warn("a login to the console failed", "from", r.RemoteAddr)
+		}
 		c.askToSignIn(w, r, loginForm{Next: next, Problem: "That is not the token."})
 		return
 	}
@@ -137,6 +169,14 @@ func (c *console) login(w http.ResponseWriter, r *http.Request) {
 
 func (c *console) logout(w http.ResponseWriter, r *http.Request) {
 	c.setSession(w, "", -1)
+	if cookie, expiry, ok := c.sessionOf(r); ok {
+		if err := c.signedOut.add(nodedisk.Of(c.self), cookie, expiry); err != nil {
+			c.self.Log.Error("cannot save that a session has ended", "error", err)
+			c.render(w, c.query(r), http.StatusInternalServerError, "error", &refusal{http.StatusInternalServerError,
+				"You are signed out, but the office could not save that. If somebody may have copied your session, change the token."})
+			return
+		}
+	}
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 

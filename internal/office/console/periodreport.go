@@ -71,14 +71,25 @@ func parseTime(text string, intoDay time.Duration) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	if t, err := time.Parse(time.DateOnly, text); err == nil {
-		return t.Add(intoDay), nil
+		return within(t.Add(intoDay)), nil
 	}
 	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05", time.RFC3339} {
 		if t, err := time.Parse(layout, text); err == nil {
-			return t.UTC(), nil
+			return within(t.UTC()), nil
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a date: write a day as 2027-03-31, or a time in UTC as 2027-03-31T14:30", text)
+}
+
+// within returns the nearest time that JSON can hold, which is one in the years from 0 to 9999.
+func within(t time.Time) time.Time {
+	switch {
+	case t.Year() > 9999:
+		return time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+	case t.Year() < 0:
+		return time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC)
+	}
+	return t
 }
 
 // ReportFile returns the report of the period between from and to, as one HTML file. The standing must be the

@@ -75,6 +75,9 @@ func (c *console) readNews(ctx context.Context, reader *recount.Reader) (err err
 	}
 	if err == nil && c.log.Size() >= next.Range.Skip {
 		err = c.log.Extend(next.Epochs)
+		if err == nil {
+			c.logIsWhole.Store(true)
+		}
 	}
 	if err != nil {
 		return err
@@ -167,6 +170,9 @@ func (s *snapshot) began(e *evidence.Summary) time.Time {
 }
 
 func (s *snapshot) epoch(n uint64) (*evidence.Summary, error) {
+	if n > s.Last() && s.Complete.IsZero() {
+		return nil, errUnread
+	}
 	if n < 1 || n > s.Last() {
 		return nil, notFound("That epoch has not been published.")
 	}

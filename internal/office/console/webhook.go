@@ -19,8 +19,6 @@ import (
 
 	"github.com/tapseal/tapseal/core/rpc"
 	"github.com/tapseal/tapseal/core/sleep"
-	"github.com/tapseal/tapseal/internal/office/recount"
-	"github.com/tapseal/tapseal/standing"
 )
 
 // A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and again whenever its
@@ -33,7 +31,7 @@ type webhook struct {
 	path      string
 	delivered map[string]bool // the lines of the file
 	waiting   atomic.Int64
-	announced string // the line for the last standing that was accepted
+	changes   changeQueue // see announce.go
 	started   time.Time
 }
 
@@ -50,11 +48,11 @@ func newWebhook(c *console) (*webhook, error) {
 	for line := range strings.Lines(string(data)) {
 		h.delivered[line] = true // with its newline, so that a torn line matches nothing
 		if strings.HasPrefix(line, standingPrefix) {
-			h.announced = line
+			h.changes.latest = line
 		}
 	}
 	c.self.Gauge("console_webhook_waiting", "Findings that the webhook has not taken yet.", func() float64 { return float64(h.waiting.Load()) })
-	return h, os.MkdirAll(c.self.Dir, 0o700)
+	return h, errors.Join(os.MkdirAll(c.self.Dir, 0o700), h.loadChanges())
 }
 
 // run posts what is new every second, with exponential backoff after a failure, until ctx ends.
@@ -98,44 +96,6 @@ func (f *Finding) version() string {
 		return f.ID + "\n"
 	}
 	return fmt.Sprintln(f.ID, bits.Len64(uint64(f.recorded.Length/time.Second)))
-}
-
-const standingPrefix = "standing/"
-
-// announce posts the standing over the inspection's whole life, if any claim's state differs from the last one posted.
-func (h *webhook) announce(ctx context.Context) error {
-	s, now := h.snapshot.Load(), time.Now()
-	if s.Complete.IsZero() && now.Sub(h.started) < recount.StaleAfter {
-		return nil // give an office that has just started time to read the ledger
-	}
-	judged := h.assess(s, time.Time{}, now)
-	if judged.UnreadThrough > 0 && judged.Overall != standing.NotCompliant && s.Doubt(now) == "" {
-		return nil // and time to read the earlier epochs
-	}
-	line := standingPrefix + string(judged.Overall)
-	for _, claim := range judged.Claims.All() {
-		line += "/" + string(claim.State)
-	}
-	line += "\n"
-	if line == h.announced {
-		return nil
-	}
-	page := h.url("/?period=all")
-	status, err := h.post(ctx, struct {
-		ID   string `json:"id"`
-		Kind string `json:"kind"`
-		standing.Standing
-		URL  string `json:"url"`
-		Text string `json:"text"`
-	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", judged, page, fmt.Sprintf("%s. %s %s", Summarise(h.self.Accord(), judged).Headline, judged.Because, page)})
-	if err != nil {
-		return err
-	}
-	if status/100 != 2 {
-		return fmt.Errorf("status %d for the standing", status)
-	}
-	h.announced = line
-	return h.remember(line)
 }
 
 func (h *webhook) url(path string) string {

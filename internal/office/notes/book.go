@@ -22,7 +22,10 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
-const readEvery = 2 * time.Second
+const (
+	readEvery    = 2 * time.Second
+	repeatWithin = 30 * time.Second // the same words after longer than this are a new note
+)
 
 // A Book is the office's copy of all the notes. It is safe for concurrent use.
 type Book struct {
@@ -106,15 +109,23 @@ func (b *Book) Add(ctx context.Context, n Note) (Note, error) {
 }
 
 // On returns the notes on the findings whose IDs start with prefix, oldest first. It leaves out a note that only repeats
-// the one before, as happens when somebody sends a form twice.
+// the one just before, as happens when somebody sends a form twice.
 func (b *Book) On(prefix string) []Note {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	notes := slices.DeleteFunc(append([]Note{}, b.notes...), func(n Note) bool { return !strings.HasPrefix(n.Finding, prefix) })
-	return slices.CompactFunc(notes, func(x, y Note) bool {
-		x.Time = y.Time
-		return x == y
-	})
+	notes := []Note{}
+	for _, n := range b.notes {
+		if strings.HasPrefix(n.Finding, prefix) && (len(notes) == 0 || !n.repeats(notes[len(notes)-1])) {
+			notes = append(notes, n)
+		}
+	}
+	return notes
+}
+
+func (n Note) repeats(earlier Note) bool {
+	apart := n.Time.Sub(earlier.Time)
+	earlier.Time = n.Time
+	return n == earlier && apart <= repeatWithin
 }
 
 // Missing says why a book may lack some notes. Its zero value means that it lacks none.

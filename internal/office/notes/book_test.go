@@ -190,6 +190,18 @@ func TestAFormThatIsSentTwiceShowsOnce(t *testing.T) {
 	}
 }
 
+func TestTheSameWordsLaterAreANewNote(t *testing.T) {
+	b := New(nodetest.New(t, nil).Self("office-0"))
+	for _, second := range []int64{0, 20, 40, 7 * 24 * 3600} {
+		n := remark("Rang the operator again. No reply.")
+		n.Time = time.Unix(second, 0)
+		b.insert(*b.encrypt(n))
+	}
+	if got := b.On(finding); len(got) != 3 || got[1].Time.Unix() != 40 {
+		t.Errorf("the notes are %+v", got)
+	}
+}
+
 // FuzzNote checks that what a replica sends has only one encoding, and that only the office's signature passes.
 func FuzzNote(f *testing.F) {
 	c := nodetest.New(f, nil)

@@ -1,0 +1,131 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/office/recount"
+	"github.com/tapseal/tapseal/standing"
+)
+
+// This file posts the changes of the standing to the webhook. A finding can be read from the ledger again, but a standing
+// that has changed back cannot. So each change is noticed whatever the receiver does, and waits on disk until that takes it.
+
+const (
+	changesFile    = "changes.v1" // the queue, as JSON
+	standingPrefix = "standing/"
+)
+
+// A change is a standing that differs from the one before.
+type change struct {
+	Line string          // the states of the standing and its claims
+	Post json.RawMessage // always sent as it is, so that its id shows a repeat
+}
+
+// A changeQueue holds the changes that the receiver has not accepted, oldest first.
+type changeQueue struct {
+	mu      sleep.Mutex
+	waiting []change
+	latest  string // the Line of the last change that was noticed
+}
+
+func (h *webhook) loadChanges() error {
+	data, err := disk.ReadFile(nodedisk.Of(h.self), changesFile)
+	if disk.Classify(err) == disk.Absent {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if json.Unmarshal(data, &h.changes.waiting) != nil {
+		h.self.Log.Warn("the webhook's queue is damaged, so some past changes of the standing will not be posted", "file", changesFile)
+		h.changes.waiting = nil
+	}
+	if n := len(h.changes.waiting); n > 0 {
+		h.changes.latest = h.changes.waiting[n-1].Line
+	}
+	return nil
+}
+
+// saveChanges writes the queue. The caller holds its lock.
+func (h *webhook) saveChanges() error {
+	data, err := json.Marshal(h.changes.waiting)
+	if err != nil {
+		return err
+	}
+	return errors.Join(nodedisk.Of(h.self).Mkdir(), disk.Replace(nodedisk.Of(h.self), changesFile, data))
+}
+
+// watchStanding looks for a change every second, until ctx ends.
+func (h *webhook) watchStanding(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
+		if err := h.noticeChange(); err != nil {
+			h.self.Log.Warn("a change of the standing was not saved, so the webhook will miss it if the office stops first", "error", err)
+		}
+	}
+}
+
+// noticeChange queues the standing over the inspection's whole life, if any claim's state differs from the last one queued.
+func (h *webhook) noticeChange() error {
+	s, now := h.snapshot.Load(), time.Now()
+	if s.Complete.IsZero() && now.Sub(h.started) < recount.StaleAfter {
+		return nil // give an office that has just started time to read the ledger
+	}
+	judged := h.assess(s, time.Time{}, now)
+	if judged.UnreadThrough > 0 && judged.Overall != standing.NotCompliant && s.Doubt(now) == "" {
+		return nil // and time to read the earlier epochs
+	}
+	line := standingPrefix + string(judged.Overall)
+	for _, claim := range judged.Claims.All() {
+		line += "/" + string(claim.State)
+	}
+	line += "\n"
+	h.changes.mu.Lock()
+	defer h.changes.mu.Unlock()
+	if line == h.changes.latest {
+		return nil
+	}
+	page := h.url("/?period=all")
+	post, err := json.Marshal(struct {
+		ID   string `json:"id"`
+		Kind string `json:"kind"`
+		standing.Standing
+		URL  string `json:"url"`
+		Text string `json:"text"`
+	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", judged, page, fmt.Sprintf("%s. %s %s", Summarise(h.self.Accord(), judged).Headline, judged.Because, page)})
+	if err != nil {
+		return err
+	}
+	h.changes.waiting, h.changes.latest = append(h.changes.waiting, change{line, post}), line
+	return h.saveChanges()
+}
+
+// announce posts the changes that are waiting, in order.
+func (h *webhook) announce(ctx context.Context) error {
+	h.changes.mu.Lock()
+	waiting := slices.Clone(h.changes.waiting)
+	h.changes.mu.Unlock()
+	for _, c := range waiting {
+		status, err := h.post(ctx, c.Post)
+		if err != nil {
+			return err
+		}
+		if status/100 != 2 {
+			return fmt.Errorf("status %d for the standing", status)
+		}
+		h.changes.mu.Lock()
+		h.changes.waiting = h.changes.waiting[1:]
+		err = errors.Join(h.remember(c.Line), h.saveChanges())
+		h.changes.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package console
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// signedOutFile has a line for each session that was ended early: its expiry time, and the SHA-256 of its cookie.
+const signedOutFile = "signed-out.v1"
+
+// signedOut remembers the sessions that have ended before their time, so that a copy of such a cookie opens nothing.
+type signedOut struct {
+	mu      sleep.Mutex
+	expires map[string]int64 // by the cookie's hash
+}
+
+func cookieHash(cookie string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(cookie))) }
+
+func (s *signedOut) load(folder disk.Disk) error {
+	data, err := disk.ReadFile(folder, signedOutFile)
+	if err != nil && disk.Classify(err) != disk.Absent {
+		return err
+	}
+	for line := range strings.Lines(string(data)) {
+		expiry, hash, _ := strings.Cut(strings.TrimSpace(line), " ")
+		s.expires[hash], _ = strconv.ParseInt(expiry, 10, 64)
+	}
+	return nil
+}
+
+func (s *signedOut) has(cookie string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, has := s.expires[cookieHash(cookie)]
+	return has
+}
+
+// add ends a session. If it fails, the session has ended only until the office restarts.
+func (s *signedOut) add(folder disk.Disk, cookie string, expiry int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.expires, func(_ string, expiry int64) bool { return expiry < time.Now().Unix() })
+	s.expires[cookieHash(cookie)] = expiry
+	var data []byte
+	for hash, expiry := range s.expires {
+		data = fmt.Appendln(data, expiry, hash)
+	}
+	return errors.Join(folder.Mkdir(), disk.Replace(folder, signedOutFile, data))
+}

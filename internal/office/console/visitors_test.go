@@ -1,0 +1,212 @@
+package console
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/office/recount"
+)
+
+func TestStrangersHoldABoundedShareOfTheOfficeAndKeepNobodyOut(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = newServer(http.NotFoundHandler())
+	server.Config.ReadTimeout = 0 // so that only the limit closes connections
+	server.Start()
+	defer server.Close()
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		return conn
+	}
+	status := func(headers string) int {
+		conn := dial()
+		fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: office\r\n%s\r\n", headers)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response.StatusCode
+	}
+	if got := status(strings.Repeat("a:\r\n", 10_000)); got != http.StatusRequestHeaderFieldsTooLarge {
+		t.Errorf("40 KB of headers got %d", got)
+	}
+	first := dial()
+	for range maxConnections {
+		dial()
+	}
+	if _, err := first.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the oldest idle connection was not closed: %v", err)
+	}
+	if got := status(""); got != http.StatusNotFound {
+		t.Errorf("one more visitor got %d", got)
+	}
+}
+
+const testToken = "0123456789abcdef"
+
+func TestGuessesAtTheTokenAreSlowed(t *testing.T) {
+	c := newWorld(1).console(t, Options{Token: testToken})
+	try := func(from, token string) (status int, took time.Duration) {
+		began := time.Now()
+		w := c.do("GET", apiPrefix+"/findings", "", func(r *http.Request) {
+			r.RemoteAddr = from
+			r.Header.Set("Authorization", "Bearer "+token)
+		})
+		return w.Code, time.Since(began)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for range 2 * freeGuesses {
+			if status, took := try("192.0.2.1:1", testToken); status != http.StatusOK || took > 0 {
+				t.Fatalf("the right token got %d after %s", status, took)
+			}
+		}
+		for range freeGuesses / 2 {
+			try("192.0.2.1:1", "wrong")
+			c.do("POST", "/login", "token=wrong", func(r *http.Request) { r.RemoteAddr = "192.0.2.1:2" })
+		}
+		for token, want := range map[string]int{"wrong": http.StatusUnauthorized, testToken: http.StatusOK} {
+			if status, took := try("192.0.2.1:3", token); status != want || took != guessDelay {
+				t.Errorf("after many guesses, %q got %d after %s", token, status, took)
+			}
+		}
+	})
+}
+
+func TestSigningOutEndsEveryCopyOfThatSessionAndNoOther(t *testing.T) {
+	c := newWorld(1).console(t, Options{Token: testToken})
+	signIn := func() func(*http.Request) {
+		cookie := c.do("POST", "/login", "token="+testToken).Result().Cookies()[0]
+		return func(r *http.Request) { r.AddCookie(cookie) }
+	}
+	ended, other := signIn(), signIn()
+	c.do("POST", "/logout", "", ended)
+	restarted := newConsole(c.self, c.Options, c.alarm)
+	if err := restarted.signedOut.load(nodedisk.Of(c.self)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []*console{c, restarted} {
+		if copied, kept := c.do("GET", "/guide", "", ended).Code, c.do("GET", "/guide", "", other).Code; copied != http.StatusUnauthorized || kept != http.StatusOK {
+			t.Errorf("the ended session got %d, and the other %d", copied, kept)
+		}
+	}
+}
+
+func TestAnOfficeThatHasReadNothingDoesNotSayThatThereIsNothing(t *testing.T) {
+	c := newWorld(1).console(t, Options{})
+	c.snapshot.Store(newSnapshot(c.self.Accord(), new(recount.Reading)))
+	for _, path := range []string{"/findings", "/findings/mismatch/1", "/epochs", "/epochs/1"} {
+		for _, path := range []string{path, apiPrefix + path} {
+			if w := c.do("GET", path, ""); w.Code != http.StatusServiceUnavailable {
+				t.Errorf("%s got %d", path, w.Code)
+			}
+		}
+	}
+	if w := c.do("GET", apiPrefix+"/overview", ""); w.Header().Get("Tapseal-Incomplete") == "" {
+		t.Error("the overview is not marked")
+	}
+}
+
+func TestALogThatIsBeingRebuiltHasNoLatestCheckpoint(t *testing.T) {
+	c := newWorld(3).console(t, Options{})
+	c.logIsWhole.Store(false)
+	if w := c.do("GET", "/checkpoint", ""); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("got %d", w.Code)
+	}
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1) }))
+	defer server.Close()
+	witness, err := c.addWitness("witness.example+154f60e1+BONqJVDa09unQtAGPZ7sYwvS6CIAPTCJ7cqlxmTHPBgi@" + server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go c.runWitness(t.Context(), witness)
+	time.Sleep(time.Second)
+	if asked.Load() > 0 {
+		t.Error("a witness was sent part of the log")
+	}
+	c.logIsWhole.Store(true)
+	for end := time.Now().Add(time.Minute); asked.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the witness was never sent the whole log")
+		}
+	}
+}
+
+func TestAReportCanEndOnAnyDate(t *testing.T) {
+	c := newWorld(3).console(t, Options{})
+	for _, period := range []string{"to=9999-12-31", "to=9999-12-31T23:00:00-05:00", "from=0000-01-01T00:00:00%2B05:00"} {
+		if report := get[struct{ Evidence []any }](t, c, "/report?"+period); len(report.Evidence) != 3 {
+			t.Errorf("%s gave %v", period, report)
+		}
+	}
+	w := httptest.NewRecorder()
+	writeJSON(w, http.StatusOK, time.Time{}.AddDate(10_000, 0, 0))
+	if w.Code != http.StatusInternalServerError {
+		t.Errorf("a value with no encoding got %d", w.Code)
+	}
+}
+
+func TestTheWebhookHearsOfEveryChangeOfStandingThroughItsOutageAndARestart(t *testing.T) {
+	var down atomic.Bool
+	posts := make(chan [2]string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var post struct{ ID, Standing string }
+		json.NewDecoder(r.Body).Decode(&post)
+		posts <- [2]string{post.ID, post.Standing}
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer receiver.Close()
+	w := newWorld(3)
+	c := w.console(t, Options{Webhook: receiver.URL})
+	step := func(alarm error) {
+		t.Helper()
+		w.alarm = alarm
+		fresh := *c.snapshot.Load().Reading
+		fresh.Complete = time.Now()
+		c.snapshot.Store(newSnapshot(c.self.Accord(), &fresh))
+		hook, err := newWebhook(c) // as after a restart
+		if err == nil {
+			err = hook.noticeChange()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		hook.announce(t.Context())
+	}
+	step(nil)
+	down.Store(true)
+	step(io.ErrUnexpectedEOF)
+	step(nil)
+	down.Store(false)
+	step(nil)
+	step(nil)
+	var standings []string
+	ids := map[string]bool{}
+	for len(posts) > 0 {
+		post := <-posts
+		standings = append(standings, post[1])
+		if post[1] == "unconfirmed" {
+			ids[post[0]] = true
+		}
+	}
+	if got := strings.Join(standings, " "); got != "compliant unconfirmed unconfirmed unconfirmed compliant" || len(ids) != 1 {
+		t.Errorf("the receiver got %s, and the change that it refused had the ids %v", got, ids)
+	}
+}
