@@ -73,7 +73,8 @@ func (q *query) bundleFile(b *evidence.Bundle) (file, error) {
 		if err != nil {
 			return file{}, err
 		}
-		if data = wire.Marshal(final); sha256.Sum256(data) != e.Bundle {
+		data = wire.Marshal(final)
+		if sha256.Sum256(data) != e.Bundle {
 			return file{}, fmt.Errorf("the replicas gave another bundle of epoch %d than the one that they archived", epoch)
 		}
 	}
