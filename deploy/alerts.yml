@@ -59,6 +59,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk"
           runbook: docs/operate/replicas.md#a-disk-is-lost-damaged-or-restored-from-a-copy
+      - alert: TapsealEvidenceLost
+        expr: tapseal_replica_epochs_with_lost_evidence > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Evidence of {{ $value }} epochs is gone from every replica"
+          runbook: docs/operate/replicas.md#evidence-is-lost
       - alert: TapsealLinkInGap
         expr: tapseal_replica_links_in_gap > 0
         for: 30s

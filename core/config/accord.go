@@ -51,6 +51,9 @@ func LoadAccord(path string) (*wire.Accord, error) {
 	if err == nil && f.Loss != nil {
 		a, err = a.WithLoss(f.Loss)
 	}
+	if err == nil {
+		err = checkHasParties(path, a)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -64,6 +67,20 @@ func LoadAccord(path string) (*wire.Accord, error) {
 		}
 	}
 	return a, nil
+}
+
+// partyPattern finds a node's party, even an empty one.
+var partyPattern = regexp.MustCompile(`\bparty["']?[ \t]*=`)
+
+// checkHasParties refuses a file that may be from before nodes had parties. Such a file also says version 3, but the release
+// that wrote it gave the same terms another identity. Every file that is written now names each party, if only as empty.
+func checkHasParties(path string, a *wire.Accord) error {
+	data, err := os.ReadFile(path)
+	if err != nil || partyPattern.Match(data) || !versionPattern.Match(data) {
+		return err
+	}
+	return fmt.Errorf("it names no party, so it may be of an earlier format, under which it had another identity. "+
+		"If the identity that you know is %s, add the line party = '' to a node. Otherwise use the release that wrote it, or make a new accord", a.ID())
 }
 
 // UpdateAccord writes an accord with its amendments, atomically replacing any file at path.

@@ -48,8 +48,8 @@ func TestAPeerWithNoVersionInCommonIsRefusedAndNamedUnlessItIsTheOperators(t *te
 	go tap.RPC.Serve(t.Context(), tap.RPC.Server())
 
 	for _, caller := range []string{"replica-0", "gateway-0", "vault-0"} {
-		for _, subject := range []string{"tapseal protocol 700-900", "tapseal protocol 1-900", "tapseal protocol 800-800", ""} {
-			want := subject == "" || strings.Contains(subject, " 1-")
+		for _, subject := range []string{"tapseal protocol 700-900", "tapseal protocol 1-900", "tapseal protocol 800-800", "tapseal protocol 1-1", ""} {
+			want := strings.Contains(subject, " 1-900")
 			if got := admits(t, tap, c.Self(caller), subject); got != want || (tap.RPC.Incompatible(caller) == nil) != want {
 				t.Errorf("%s with %q: admitted %t, and %v", caller, subject, got, tap.RPC.Incompatible(caller))
 			}

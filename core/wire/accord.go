@@ -53,7 +53,7 @@ type Node struct {
 	Addr     string   `toml:"addr,omitempty"`     // host:port that other nodes dial
 	Public   string   `toml:"public,omitempty"`   // URL of a tap's link or the office's console
 	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
-	Party    string   `toml:"party,omitempty"`    // who runs it, for people to read
+	Party    string   `toml:"party"`              // who runs it, for people to read
 }
 
 // A Duration is a time.Duration with a text form such as "1h".

@@ -84,8 +84,8 @@ type verifyCmd struct {
 }
 
 // Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
-// shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
-// FINDING, NOTHING CHECKED or ALL MATCH.
+// has every verdict and shows no violation. The first words that Run prints say which case applies: UNSOUND, OTHER ACCORD, VIOLATION,
+// FINDING, UNFINISHED, OVER BUDGET, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	a, err := config.LoadAccord(c.Accord)
 	if err != nil {
@@ -150,11 +150,7 @@ func ofOtherAccord(a *wire.Accord, b *evidence.Bundle) bool {
 
 func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failure error) {
 	seal, counts := &bundle.Published.Seal, outcomes(bundle)
-	verify := bundle.Verify
-	if counts[evidence.Mismatch]+counts[evidence.RevealMissed] > 0 {
-		verify = bundle.VerifySoFar // One failed verdict is a violation, even if other challenges never got theirs.
-	}
-	err := verify(a)
+	err := bundle.VerifySoFar(a) // One failed verdict is a violation, even if other challenges never got theirs.
 	if err != nil && ofOtherAccord(a, bundle) {
 		fmt.Printf("OTHER ACCORD: this file was not signed under the accord %q, %s. Under that accord it proves nothing.\n", a.Name, a.ID())
 		return Failed(fmt.Errorf("%s and %s do not belong together: give --accord the accord of the inspection that the file is from", c.File, c.Accord))
@@ -172,6 +168,10 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",
 			mismatch, missed, len(bundle.Challenges), seal.Epoch, a.Name)
 		failure = Failed(errors.New("the evidence is sound, and it holds a mismatch or a missed reveal"))
+	case counts[evidence.Pending] > 0:
+		fmt.Printf("UNFINISHED: %d of %d challenges in epoch %d of %q have no verdict in this file. What it has is sound. Export the epoch again once it is closed.\n",
+			counts[evidence.Pending], len(bundle.Challenges), seal.Epoch, a.Name)
+		failure = Failed(errors.New("the evidence is sound, but it lacks verdicts"))
 	case overBudget: // the headline is below
 	case len(bundle.Challenges) == 0:
 		fmt.Printf("NOTHING CHECKED: epoch %d of %q had no traffic. The evidence is sound.\n", seal.Epoch, a.Name)
@@ -182,6 +182,9 @@ func (c verifyCmd) verifyBundle(a *wire.Accord, bundle *evidence.Bundle) (failur
 	if overBudget {
 		fmt.Printf("OVER BUDGET: up to %s of the capacity in epoch %d of %q is unexplained, going by the seals' dates. The evidence is sound. Training looks like this, and so does an outage or a replica's wrong clock.\n",
 			standing.FormatShare(account.Unexplained), seal.Epoch, a.Name)
+	}
+	if known, err := a.Merge(bundle.Amendments); err == nil { // A file cannot show that its keys were replaced later.
+		fmt.Printf("terms     the accord with %d amendments. If the office lists more, verify again with its accord file: keys that an amendment has replaced prove nothing\n", known.AmendmentCount())
 	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)

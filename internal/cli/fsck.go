@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -36,7 +37,7 @@ func (c fsckCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	rows, err := c.check(a)
+	rows, err := c.check(quorum.WithSavedAmendments(a, c.Data))
 	if err != nil {
 		return err
 	}
@@ -68,6 +69,9 @@ func (c fsckCmd) check(a *wire.Accord) ([]fsckRow, error) {
 	}
 	r, inLanes := lanes.Check(c.Data, a)
 	entries, inFacts := replica.CheckFacts(c.Data, a)
+	if errors.Is(inFacts, replica.ErrEarlierVersion) {
+		return nil, inFacts
+	}
 	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inFacts, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
 	}

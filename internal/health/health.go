@@ -128,7 +128,10 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 		}
 		wg.Go(func() { data = surveyData(ctx, inside) })
 	}
-	var models []Line
+	var models, kept []Line
+	if outside != nil {
+		wg.Go(func() { kept = surveyEvidence(ctx, outside) })
+	}
 	var stoppedByCheckers bool
 	if inside != nil && err == nil {
 		wg.Go(func() { models, stoppedByCheckers = surveyModels(ctx, inside, progress.Published+1) })
@@ -183,7 +186,7 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if outside == nil && progress.verdictsOverdue(self.Accord()) { // Other keys see each checker for themselves.
 		lines = append(lines, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", s.Frozen+1), checkersAdvice})
 	}
-	return slices.Concat([]Line{first}, lines, []Line{data}, models)
+	return slices.Concat([]Line{first}, lines, []Line{data}, kept, models)
 }
 
 // lastNewKey returns the number of the last amendment that replaced a node's key, or 0.

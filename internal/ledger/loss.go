@@ -20,3 +20,7 @@ func (c *Client) Remind(ctx context.Context, accepted *wire.Published) error {
 	})
 	return err
 }
+
+// AskEvidenceKept is a question for a replica's health check. The answer is no if a bundle, or an opening that a verdict waits for,
+// is gone from every replica.
+const AskEvidenceKept = "evidence-kept"

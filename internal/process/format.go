@@ -15,7 +15,9 @@ import (
 
 // dataFormat is the format of the data folders that this build writes. Raise it with any change to what is on disk that
 // an earlier build would misread or overlook.
-const dataFormat = 1
+//
+// Format 2 added the marks of how much of a replica's files is synced. A folder of format 1 is read as it is.
+const dataFormat = 2
 
 // A folder of format N holds an empty file named formatMark + N. A name, unlike content, cannot be torn. A folder with no
 // such file is of format 1.
@@ -36,10 +38,15 @@ func CheckFormat(dir string) error {
 	return nil
 }
 
+// MarkFormat marks a data folder as being of this build's format, so that earlier builds refuse it. Call it before the role
+// starts, but after every check that may refuse the folder.
+func MarkFormat(dir string) error { return markFormat(dir, dataFormat) }
+
 // markFormat durably marks a data folder as being of a format. It must come before the first write in that format.
 func markFormat(dir string, format int) error {
-	if format == 1 {
-		return nil
+	mark := filepath.Join(dir, fmt.Sprint(formatMark, format))
+	if _, err := os.Stat(mark); err == nil {
+		return nil // so that a start needs no write to a disk that is full
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -49,5 +56,5 @@ func markFormat(dir string, format int) error {
 		return err
 	}
 	defer folder.Close()
-	return errors.Join(os.WriteFile(filepath.Join(dir, fmt.Sprint(formatMark, format)), nil, 0o600), folder.Sync())
+	return errors.Join(os.WriteFile(mark, nil, 0o600), folder.Sync())
 }

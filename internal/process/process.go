@@ -50,9 +50,6 @@ func (f Flags) RunAlone(ctx context.Context, role daemon.Role) error {
 	if err := CheckFormat(f.Data); err != nil {
 		return err
 	}
-	if err := markFormat(f.Data, dataFormat); err != nil {
-		return err
-	}
 	pages := self.Monitor()
 	if f.Profile {
 		pages.Handle("/debug/pprof/", http.DefaultServeMux)

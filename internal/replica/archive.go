@@ -93,6 +93,9 @@ const challengeBytes = 8 << 10
 func (r *replica) archived(ctx context.Context, a *rules.Archive) (data []byte, _ error) {
 	for _, hash := range a.Chunks {
 		chunk, err := r.lanes.PermanentBlob(ctx, hash)
+		if errors.Is(err, lanes.ErrNoBlob) {
+			return nil, fmt.Errorf("the bundle of epoch %d is gone from every replica, so look for it in the office's archive: %w", a.Summary.Epoch, err)
+		}
 		if err != nil {
 			return nil, err
 		}

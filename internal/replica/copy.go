@@ -241,7 +241,7 @@ func (c companion) Copy(ctx context.Context, sources []string) error {
 func (c companion) MarkWhole() error {
 	c.raft.Distrust()
 	if !c.IsWhole() {
-		c.change(func(rules.State) kv.Txn { return rules.Genesis() })
+		c.change(func(rules.State) kv.Txn { return rules.Genesis() }, c.claimStore)
 	}
 	return c.store.Sync()
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -131,4 +132,17 @@ func TestADataFolderOfAnotherAccordIsRefusedAndLeftAlone(t *testing.T) {
 	}
 	_, err := CheckFacts(theirs.Dir, theirs.Accord())
 	must(t, err)
+}
+
+func TestAnotherReplicasFolderIsRefused(t *testing.T) {
+	nodes := nodetest.New(t, nil)
+	theirs, self := nodes.Self("replica-1"), nodes.Self("replica-0")
+	must(t, Create(theirs))
+	must(t, CheckFolder(theirs))
+	self.Dir = theirs.Dir
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if err := Run(ctx, self); err == nil || !strings.Contains(err.Error(), "is the data folder of replica-1") {
+		t.Errorf("got %v", err)
+	}
 }

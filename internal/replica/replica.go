@@ -37,6 +37,7 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
@@ -55,7 +56,10 @@ func Create(self *node.Self) error {
 	if err := store.Open(); disk.Classify(err) != disk.Absent {
 		return cmp.Or(err, fmt.Errorf("%s already holds a ledger: %w", self.Dir, fs.ErrExist))
 	}
-	store.Update(func(draft *kv.View) { draft.Apply(rules.Genesis()) })
+	store.Update(func(draft *kv.View) {
+		draft.Apply(rules.Genesis())
+		draft.Apply(rules.State{View: draft}.SetOwner(self.Name))
+	})
 	if err := store.Sync(); err != nil {
 		return err
 	}
@@ -84,7 +88,8 @@ type replica struct {
 	spreadState        atomic.Pointer[rules.State]   // the last that a majority is known to have saved
 	shown              atomic.Pointer[quorum.Status] // likewise, of the status alone
 
-	repairs atomic.Int64 // of the file of facts
+	repairs   atomic.Int64 // of the file of facts
+	lostBlobs sync.Map     // its keys are epochs; see blobs.go
 
 	endorsed  sync.Map // see endorse
 	refusals  rate.Sometimes
@@ -181,6 +186,7 @@ func newReplica(self *node.Self) *replica {
 	r.clock = ledgertime.New(self, func() error { return cmp.Or(r.lost(), r.lanes.HasRoom(lanes.Permanent)) })
 	r.spreadState.Store(new(r.local()))
 	r.registerMetrics()
+	self.SetDetails(node.Details{Answer: func(question string) bool { return question == ledger.AskEvidenceKept && r.epochsWithLostBlobs() == 0 }})
 	self.SetReady(func() error {
 		return cmp.Or(r.lost(), errors.Join(cmp.Or(r.lanes.Err(), r.raft.Err()), r.lanes.Full(), r.checkServing(r.local())))
 	})

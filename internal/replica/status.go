@@ -43,6 +43,7 @@ func (r *replica) registerMetrics() {
 	stage("forgotten", rules.State.LastForgotten)
 	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(state rules.State) float64 { return state.Now().Seconds() })
 	gauge("epoch_age_seconds", "How long the unsealed epoch has lasted.", func(state rules.State) float64 { return r.epochAge(state).Seconds() })
+	gauge("epochs_with_lost_evidence", "Epochs of which a bundle or a needed opening is gone from every replica.", func(rules.State) float64 { return float64(r.epochsWithLostBlobs()) })
 	gauge("open_lanes", "Lanes that no seal has closed.", func(state rules.State) float64 { return float64(len(state.OpenLanes())) })
 	gauge("links_in_gap", "Taps that a majority does not hear.", func(state rules.State) (n float64) {
 		for _, l := range state.Links(*r.lastHeard.Load()) {

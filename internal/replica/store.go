@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"time"
@@ -17,58 +16,11 @@ import (
 	"github.com/tapseal/tapseal/core/sleep"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/evidence"
-	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/nodedisk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
-	"github.com/tapseal/tapseal/internal/replica/saved"
 )
 
-// This file opens and changes the replica's store of facts. rules/facts.go says what goes in, and copy.go how facts spread.
-
-func newStore(d disk.Disk, a *wire.Accord) *saved.Store {
-	return saved.New(d, a.Domain(saved.FileName))
-}
-
-// CheckFacts verifies the checksums of the facts in the data folder of a replica that is not running, and returns how many entries there are.
-func CheckFacts(dir string, a *wire.Accord) (int, error) {
-	store := newStore(disk.Folder(dir), a)
-	err := store.Open()
-	return store.View().Len(), err
-}
-
-// openStore reads the files of facts and of Raft. A read that fails proves no loss, and may be failing on every replica, so it tries again
-// until ctx ends.
-func (r *replica) openStore(ctx context.Context) error {
-	if _, err := nodedisk.Of(r.self).Size("ledger"); err == nil {
-		return errors.New("the data folder is from an earlier version of Tapseal, whose ledger this one cannot read: export its evidence with that version, and start a new accord")
-	}
-	for {
-		err := r.raft.Open()
-		if err == nil {
-			err = r.store.Open()
-		}
-		if errors.Is(err, saved.ErrForeign) {
-			return fmt.Errorf("%s: %w: check the data folder, or empty it", r.self.Dir, err)
-		} else if errors.Is(err, saved.ErrDamaged) {
-			r.repairs.Add(1)
-			r.self.Log.Warn("what is missing here will be copied from the other replicas", "problem", err)
-			r.change(func(rules.State) kv.Txn { return rules.Damaged() })
-		} else if err != nil && disk.Classify(err) != disk.Absent {
-			r.self.Log.Warn("cannot read the facts; if that lasts, and the other replicas are sound, empty the data folder", "reason", err)
-			if sleep.For(ctx, time.Second) {
-				continue
-			}
-			return ctx.Err()
-		}
-		r.change(rules.State.Prune)
-		if _, err := r.self.Adopt(r.local().Amendments()); err != nil {
-			return err
-		}
-		r.opened.Store(true)
-		return nil
-	}
-}
+// This file changes the replica's store of facts. rules/facts.go says what goes in, and copy.go how facts spread.
 
 // scrub is the task that finds damage to the store's file while memory can still repair it. It reads at most 10 MB a second.
 func (r *replica) scrub(ctx context.Context, state rules.State) error {

@@ -22,6 +22,7 @@ func (r *replica) runTasks(ctx context.Context) {
 	// something in memory from one round to the next.
 	repeat("copying facts", time.Second, r.keepCopying)                  // copy.go
 	repeat("checking the file of facts", 0, r.scrub)                     // store.go
+	repeat("looking for lost blobs", time.Second, r.checkBlobs())        // blobs.go
 	repeat("sealing", 0, r.seal)                                         // seal.go
 	repeat("finishing slots", rules.TickEvery, r.finishSlots())          // decide.go
 	repeat("watching lanes", rules.TickEvery, r.watchLanes())            // gaps.go

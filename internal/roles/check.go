@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/replica"
 )
 
 // This file refuses a node's mistaken command line: another role's flags, or another role's data folder.
@@ -49,6 +50,9 @@ func checkFolder(self *node.Self) error {
 		if _, err := os.Stat(filepath.Join(self.Dir, store)); err == nil && role != self.Node().Role {
 			return fmt.Errorf("%s is a %s's data folder, and this key is that of %s: check --data and --key", self.Dir, role, self.Name)
 		}
+	}
+	if self.Node().Role == wire.Replica {
+		return replica.CheckFolder(self)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/process"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
@@ -67,6 +68,11 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	role := self.Node().Role
 	if f.Replayer && role != wire.Replayer {
 		return fmt.Errorf(`--replayer needs a replayer's key, but this is the key of %s: run "tapseal keys replayer" on the checker's host, and bring only the file that it writes`, self.Name)
+	}
+	if role == wire.Replica || role == wire.Vault { // The other roles' files each have a version, and they may have no disk to write to.
+		if err := process.MarkFormat(self.Dir); err != nil {
+			return err
+		}
 	}
 	switch role {
 	case wire.Replayer:

@@ -94,5 +94,6 @@
 // remembers a seal that the ledger then lacks.
 //
 // If a blob is damaged on one replica while its other copies are lost, the blob is gone, and no replica
-// reports ErrDisksLost. Reading the blob then fails with [ErrNoBlob].
+// reports ErrDisksLost. Reading the blob then fails with [ErrNoBlob]. Only the ledger knows which blobs there should be, so
+// package replica looks for that.
 package lanes

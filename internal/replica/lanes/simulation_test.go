@@ -438,7 +438,7 @@ func (s *schedule) recover() {
 }
 
 func (c *cluster) fsck(r *replica) error {
-	report, err := logstore.Check(r.disk, c.keys.Accord)
+	report, err := logstore.Check(r.disk, c.keys.Accord, smallLimits.journal)
 	_, problems, inBlobs := blob.Check(r.disk)
 	return errors.Join(slices.Concat(report.Problems, problems, []error{err, inBlobs})...)
 }

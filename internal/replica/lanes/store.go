@@ -244,6 +244,7 @@ func prunedTo(h *wire.Head) logstore.Flags { return logstore.Flags{Pruned: h.Siz
 
 // Record returns the record at an index, with its proof of inclusion under head. If this replica lags or
 // is damaged, it fetches the record from another. It returns ErrPruned if the record has expired.
+// It works while this replica is catching up.
 func (s *Store) Record(ctx context.Context, head wire.Head, index uint64) (wire.Proof, error) {
 	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
 }
@@ -255,10 +256,11 @@ func (s *Store) Find(ctx context.Context, head wire.Head, by wire.Basis, k uint6
 	return s.prove(ctx, query{&head, queries[by], k})
 }
 
+// prove works while this replica is catching up. A proof is checked against its head, so none can be out of date.
 func (s *Store) prove(ctx context.Context, q query) (wire.Proof, error) {
-	inc, err := s.ready()
-	if err != nil {
-		return wire.Proof{}, err
+	inc := s.current.Load()
+	if inc == nil {
+		return wire.Proof{}, ErrCatchingUp
 	}
 	return inc.prove(ctx, q)
 }
@@ -341,6 +343,11 @@ func Check(dir string, a *wire.Accord) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r, err := logstore.Check(files, a)
+	r, err := logstore.Check(files, a, defaultLimits.journal)
 	return Report{r.Lanes, r.Records, bytes, append(r.Problems, inBlobs...)}, err
+}
+
+// PermanentBlobs returns the names of the permanent blobs in the data folder of a replica that is not running.
+func PermanentBlobs(dir string) (map[wire.Hash]bool, error) {
+	return blob.Listed(disk.Folder(filepath.Join(dir, folder)), Permanent)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/core/tap/lanewriter"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/test/support/disktest"
 	"github.com/tapseal/tapseal/test/support/nodetest"
 	"github.com/tapseal/tapseal/test/support/sim"
@@ -183,7 +184,7 @@ func TestAWriterKeepsLittleForADeadReplicaWhichCatchesUpAnyway(t *testing.T) {
 		r.stops[0]()
 		commit(t, w, h, 1)
 		r.stops[2]()
-		report, err := Check(r.stores[2].self.Dir, r.Accord)
+		report, err := logstore.Check(r.stores[2].disk, r.Accord, r.stores[2].journal)
 		if err != nil || len(report.Problems) > 0 || report.Records != uint64(len(h.records)) {
 			t.Fatalf("the wiped replica has %+v, %v", report, err)
 		}

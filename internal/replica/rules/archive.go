@@ -62,6 +62,12 @@ func (s State) Archive(epoch uint64) *Archive {
 	return nil
 }
 
+// LastBundled returns the last epoch up to which this replica has had its own copy of every bundle. If it lacks one of those, it has lost it.
+func (s State) LastBundled() uint64 { return bundledKey.get(s) }
+
+// NoteBundled returns the change that raises LastBundled.
+func NoteBundled(epoch uint64) kv.Txn { return put(bundledKey.entry(epoch)) }
+
 // NoteVerdicts starts the grace of each epoch whose last verdict has come. In that time the third checker may finish voting.
 func (s State) NoteVerdicts(counts *VoteCountCache) (change kv.Txn) {
 	for epoch := range reviews.epochs(s) {

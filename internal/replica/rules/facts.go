@@ -22,6 +22,30 @@ func Damaged() kv.Txn { return kv.Txn{DeletePrefix: []string{wholeKey.name}} }
 // IsWhole reports whether the store has that mark.
 func (s State) IsWhole() bool { return wholeKey.exists(s) }
 
+// Owner returns the name of the replica whose store this is. A store of format 1 has none until it is next run.
+func (s State) Owner() (name string, named bool) { return ownerKey.lookup(s) }
+
+// SetOwner returns the change that names the store's replica, if the store is whole and has no name yet.
+func (s State) SetOwner(name string) kv.Txn {
+	if ownerKey.exists(s) || !s.IsWhole() {
+		return kv.Txn{}
+	}
+	return put(ownerKey.entry(name))
+}
+
+// CheckKeys returns an error unless each saved fact can be decoded, and is under the key at which this build would look for it.
+func (s State) CheckKeys() error {
+	for e := range s.View.Since(0) {
+		if strings.HasPrefix(e.Key, own) {
+			continue
+		}
+		if f, err := evidence.ParseFact(e.Value); err != nil || s.keyFor(f) != e.Key {
+			return fmt.Errorf("the fact %s is in another format", e.Key)
+		}
+	}
+	return nil
+}
+
 // keyFor returns the key under which a fact belongs, or "" if replicas keep no such fact.
 func (s State) keyFor(f wire.Fact) string {
 	switch f := f.(type) {

@@ -79,6 +79,9 @@ var (
 	// whole is there unless the store has been lost or damaged, and has not caught up since.
 	wholeKey = key[string]{own + "whole", text}
 
+	// owner names the replica whose store this is.
+	ownerKey = key[string]{own + "owner", text}
+
 	// lost is there if the replicas' disks were found to be old copies, and says how. It stops this replica for good.
 	lostKey = key[string]{own + "lost", text}
 
@@ -94,6 +97,9 @@ var (
 	// length/EPOCH holds the length in the epoch's seal, and expired the last epoch whose records have expired.
 	lengths    = byEpoch(own+"length/", timestamp)
 	expiredKey = key[uint64]{own + "expired", record(func(epoch *uint64, c *canon.Coder) { c.U64(epoch) })}
+
+	// bundled is the last epoch up to which this replica has had its own copy of every archived bundle.
+	bundledKey = key[uint64]{own + "bundled", expiredKey.codec}
 
 	// review/EPOCH says how far a drawn epoch's reveals have come, and reveal/EPOCH/INDEX holds each.
 	reviews        = byEpoch(own+"review/", record((*review).code))

@@ -5,6 +5,8 @@
 // list of entries, with its length in front and its checksum behind. Each sync writes one record, so whatever a crash or damage
 // leaves of the file is what the store held at some moment, and never half of a change.
 //
+// The first record is written with the header, by a rename, so no crash can tear it. A [disk.Mark] says how much more was synced.
+//
 // Deletions are not logged. They reach the disk when the file is rewritten, so after a restart a deleted entry may be back,
 // and the owner must delete it again.
 package saved
@@ -29,6 +31,9 @@ import (
 // FileName is the name of the store's file.
 const FileName = "facts"
 
+// markFile holds the mark, whose tag is the file's checksum up to there.
+const markFile = FileName + ".synced"
+
 // slack is how far the file may exceed twice the size of its live entries before it is rewritten.
 const slack = 64 << 10
 
@@ -45,6 +50,8 @@ type Store struct {
 	size    int64       // of the file; 0 if it must be rewritten, because it is missing or its end is in doubt
 	sum     uint32      // of the file
 	digest  wire.Hash   // see Digest
+	closed  bool
+	damage  *disk.Loss // what Open found wrong with the file, until that has been set aside
 }
 
 // New returns a store that is empty until it is opened.
@@ -60,40 +67,46 @@ var ErrDamaged = errors.New("the file of facts is damaged")
 // ErrForeign means that a file is sound, and has another header.
 var ErrForeign = errors.New("the file of facts belongs to another accord")
 
+var errClosed = errors.New("the file of facts is closed")
+
 // Open reads the file, and is the first call that may change the store. Of a damaged file it keeps the records before the
-// damage, and returns ErrDamaged. What a crash leaves of an unsynced record is no damage. If the file is missing or the
-// disk gives no answer, the store stays empty.
+// damage, and returns ErrDamaged. The first write then sets that file aside. What a crash leaves of an unsynced record is no damage.
+// If the file is missing or the disk gives no answer, the store stays empty.
 func (s *Store) Open() error {
-	data, err := disk.ReadFile(s.disk, FileName)
+	content, err := disk.Load(s.disk, FileName)
+	if err != nil {
+		return err
+	}
+	mark, err := disk.ReadMark(s.disk, markFile)
 	if err != nil {
 		return err
 	}
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	// The last process may have died before it synced the file, so size stays 0, and the first Sync rewrites it.
+	data := content.Bytes
 	s.digest = sha256.Sum256(data)
-	log, sound := bytes.CutPrefix(data, s.header)
-	if !sound && s.isForeign(data) {
+	end := 0 // of the last sound record
+	if log, ok := bytes.CutPrefix(data, s.header); ok {
+		s.Update(func(draft *kv.View) {
+			for entries, rest, ok := cutRecord(log); ok; entries, rest, ok = cutRecord(rest) {
+				draft.Apply(kv.Txn{Put: entries})
+				end = len(data) - len(rest)
+			}
+		})
+	} else if s.isForeign(data) {
 		return ErrForeign
 	}
-	s.Update(func(draft *kv.View) {
-		for sound && len(log) > 0 {
-			entries, rest, ok := cutRecord(log)
-			if !ok {
-				sound = isTorn(len(data)-len(log), log)
-				return
-			}
-			draft.Apply(kv.Txn{Put: entries})
-			log = rest
-		}
-	})
-	if !sound {
+	reachesMark := int64(end) >= mark.Size && uint64(disk.Checksum(0, data[:mark.Size])) == mark.Tag
+	if end == 0 || !reachesMark || !isTorn(end, data[end:]) {
+		s.damage = new(content.Corrupt("it is damaged"))
 		return ErrDamaged
 	}
 	return nil
 }
 
-// isForeign reports whether a file has a sound first record, after a header that differs by more than a flipped bit.
+// isForeign reports whether a file has a sound first record, after a header that differs from the store's by more than a flipped
+// bit, but begins in the same way. A blank or overwritten header is damage.
 func (s *Store) isForeign(data []byte) bool {
 	_, _, sound := cutRecord(data[min(len(data), len(s.header)):])
 	differing := 0
@@ -102,13 +115,20 @@ func (s *Store) isForeign(data []byte) bool {
 			differing++
 		}
 	}
-	return differing > 8
+	return differing > 8 && data[0] == s.header[0] && !bytes.Contains(data[:len(s.header)], make([]byte, 8))
 }
 
 // isTorn reports whether the end of a file, which begins with a bad record at the given offset, is as a crash may leave it: the
-// record is cut short, or has only zeros in one of its sectors.
+// record is cut short or has only zeros in one of its sectors, and no sound record follows it.
 func isTorn(offset int, tail []byte) bool {
 	const sector = 512
+	for at := 1; at+8 <= len(tail); at++ {
+		if int64(binary.BigEndian.Uint32(tail[at:])) == int64(len(tail)-at-8) {
+			if _, _, ok := cutRecord(tail[at:]); ok {
+				return false
+			}
+		}
+	}
 	if len(tail) < 8 || uint64(binary.BigEndian.Uint32(tail)) > uint64(len(tail)-8) {
 		return true
 	}
@@ -146,16 +166,23 @@ func (s *Store) Sync() error {
 	if view.Revision() == s.synced {
 		return nil
 	}
+	if s.closed {
+		return errClosed
+	}
 	if s.size == 0 || s.size > 2*view.Bytes()+slack {
 		_, err := s.rewrite()
 		return err
 	}
-	data := appendRecord(nil, slices.Collect(view.Since(s.synced)))
+	var data []byte
+	if entries := slices.Collect(view.Since(s.synced)); len(entries) > 0 {
+		data = appendRecord(nil, entries)
+	}
 	if err := s.extend(data); err != nil {
 		s.size = 0
 		return err
 	}
 	s.synced, s.size, s.sum = view.Revision(), s.size+int64(len(data)), disk.Checksum(s.sum, data)
+	disk.WriteMark(s.disk, markFile, disk.Mark{Size: s.size, Tag: uint64(s.sum)})
 	return nil
 }
 
@@ -164,17 +191,44 @@ func (s *Store) rewrite() ([]byte, error) {
 	view := s.View()
 	data := appendRecord(slices.Clone(s.header), slices.Collect(view.Since(0)))
 	s.size = 0
-	if err := cmp.Or(s.disk.Mkdir(), disk.Replace(s.disk, FileName, data), s.disk.SyncParent()); err != nil {
+	if err := s.clearOld(); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(disk.Replace(s.disk, FileName, data), s.disk.SyncParent()); err != nil {
 		return nil, err
 	}
 	s.synced, s.size, s.sum = view.Revision(), int64(len(data)), disk.Checksum(0, data)
 	return data, nil
 }
 
+// clearOld durably removes the mark, which a new file would fall short of. A damaged file goes first, since
+// it might pass for a sound one without its mark.
+func (s *Store) clearOld() error {
+	if err := s.disk.Mkdir(); err != nil {
+		return err
+	}
+	if s.damage != nil {
+		if err := disk.SetAside(s.disk, *s.damage); err != nil && disk.Classify(err) != disk.Absent {
+			return err
+		}
+		if err := s.disk.SyncNames(); err != nil {
+			return err
+		}
+		s.damage = nil
+	}
+	if err := s.disk.Remove(markFile); err != nil {
+		return err
+	}
+	return s.disk.SyncNames()
+}
+
 // Scrub reads the file back, and writes it again from memory unless it is as it should be.
 func (s *Store) Scrub() (damaged bool, _ error) {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
+	if s.closed {
+		return false, errClosed
+	}
 	if data, err := disk.ReadFile(s.disk, FileName); err == nil && int64(len(data)) == s.size && disk.Checksum(0, data) == s.sum {
 		return false, nil
 	}
@@ -184,11 +238,12 @@ func (s *Store) Scrub() (damaged bool, _ error) {
 }
 
 // Close writes the file afresh, so that [Store.Digest] comes from memory and vouches for no damage on the disk.
+// Nothing is written afterwards, since calls that were under way would spoil that digest.
 func (s *Store) Close() error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	data, err := s.rewrite()
-	s.digest = sha256.Sum256(data)
+	s.digest, s.closed = sha256.Sum256(data), true
 	return err
 }
 
@@ -230,9 +285,6 @@ func codeEntries(entries *[]kv.Entry) func(*canon.Coder) {
 }
 
 func appendRecord(log []byte, entries []kv.Entry) []byte {
-	if len(entries) == 0 {
-		return log
-	}
 	body := canon.Encode(codeEntries(&entries))
 	log = append(binary.BigEndian.AppendUint32(log, uint32(len(body))), body...)
 	return binary.BigEndian.AppendUint32(log, disk.Checksum(0, body))

@@ -89,10 +89,8 @@ func TestDamageCostsOnlyTheRecordsFromThereOnAndAFailedReadCostsNothing(t *testi
 		if at >= first {
 			want = 1
 		}
-		// A length that has grown looks like a record that a crash cut short. The replica catches up after either.
-		inLength := at >= first && at < first+4 || at >= int64(len(header)) && at < int64(len(header))+4
 		s := New(broken, header)
-		if err := s.Open(); err != ErrDamaged && (err != nil || !inLength) || s.View().Len() != want {
+		if err := s.Open(); err != ErrDamaged || s.View().Len() != want {
 			t.Fatalf("with damage at byte %d, the error is %v", at, err)
 		}
 	}
@@ -113,11 +111,66 @@ func TestAnAppendThatIsCutShortLeavesNothingOfItsChange(t *testing.T) {
 	})
 	err := s.Sync()
 	data, _ := disk.ReadFile(d, FileName)
-	if err := cmp.Or(err, disk.Replace(d, FileName, data[:len(data)/2])); err != nil {
+	if err := cmp.Or(err, d.Remove(markFile), disk.Replace(d, FileName, data[:len(data)/2])); err != nil {
 		t.Fatal(err)
 	}
 	if n := open(t, d).View().Len(); n != 1 {
 		t.Errorf("the store has %d entries, which it never had before", n)
+	}
+}
+
+func TestWhatNoCrashCouldLeaveIsDamageAndIsKept(t *testing.T) {
+	d := disktest.New()
+	s := open(t, d)
+	put(s, "a", 1000)
+	first, _ := d.Size(FileName)
+	put(s, "b", 1000)
+	second, _ := d.Size(FileName)
+	put(s, "c", 1000)
+	sound, _ := disk.ReadFile(d, FileName)
+	check := func(what string, data []byte, marked bool) {
+		broken := d.Copy()
+		disk.Replace(broken, FileName, data)
+		if !marked { // as after a loss of power
+			broken.Remove(markFile)
+		}
+		s := New(broken, header)
+		if err := s.Open(); err != ErrDamaged {
+			t.Fatalf("%s, marked %v: the error is %v", what, marked, err)
+		}
+		err := put(s, "d", 1)
+		if kept, _ := disk.ReadFile(broken, FileName+disk.Damaged); err != nil || !bytes.Equal(kept, data) {
+			t.Fatalf("%s: the file is not kept: %v", what, err)
+		}
+		open(t, broken)
+	}
+	for size := range int64(len(sound)) {
+		check(fmt.Sprint("cut to ", size), sound[:size], size >= first)
+	}
+	for at := 0; at < len(sound); at += 512 {
+		data := bytes.Clone(sound)
+		clear(data[at:min(at+512, len(data))])
+		check(fmt.Sprint("a blank sector at ", at), data, int64(at)+512 > second)
+	}
+}
+
+func TestABlankHeaderIsDamageAndNotAnotherAccord(t *testing.T) {
+	d, long := disktest.New(), bytes.Repeat(header, 10)
+	put(New(d, long), "a", 10)
+	d.Write(FileName, 20, make([]byte, 30))
+	if err := New(d, long).Open(); err != ErrDamaged {
+		t.Error(err)
+	}
+}
+
+func TestNothingIsWrittenAfterClose(t *testing.T) {
+	d := disktest.New()
+	s := open(t, d)
+	if err := cmp.Or(put(s, "a", 10), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if put(s, "b", 10) == nil || open(t, d).Digest() != s.Digest() {
+		t.Error("a late sync has spoiled the digest of a clean stop")
 	}
 }
 

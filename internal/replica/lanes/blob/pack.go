@@ -144,3 +144,18 @@ func Check(d disk.Disk) (bytes int64, problems []error, err error) {
 	}
 	return bytes, problems, err
 }
+
+// Listed returns the names of an epoch's blobs on a disk that is not in use. It leaves out packs that cannot be read, which Check reports.
+func Listed(d disk.Disk, epoch uint64) (map[wire.Hash]bool, error) {
+	files, err := d.List()
+	listed := map[wire.Hash]bool{}
+	for _, file := range files {
+		if strings.HasPrefix(file, fmt.Sprintf("%010d.", epoch)) && strings.HasSuffix(file, suffix) {
+			_, items, _ := readIndex(d, file)
+			for _, it := range items {
+				listed[it.hash] = true
+			}
+		}
+	}
+	return listed, err
+}

@@ -32,8 +32,9 @@ type Report struct {
 
 // Check verifies a disk that is not in use, and changes nothing. It rehashes every record, and
 // checks that each lane's records lead to a head that its tap has signed.
-func Check(d disk.Disk, a *wire.Accord) (Report, error) {
-	s, problems, err := load(&overlayDisk{d, map[tileLocation][]byte{}})
+// journalSize is what Open was given.
+func Check(d disk.Disk, a *wire.Accord, journalSize int64) (Report, error) {
+	s, problems, err := load(&overlayDisk{d, map[tileLocation][]byte{}}, journalSize)
 	if err != nil {
 		return Report{}, err
 	}
@@ -41,6 +42,9 @@ func Check(d disk.Disk, a *wire.Accord) (Report, error) {
 		return Report{}, fmt.Errorf("these lanes belong to accord %s", s.accord)
 	}
 	r := Report{Problems: problems}
+	if len(problems) == 0 && !s.metadata.Genesis {
+		r.Problems = append(r.Problems, errors.New("the lanes were found missing or damaged, and have not been copied again since"))
+	}
 	for _, id := range s.Lanes() {
 		state, tree := s.Lane(id)
 		r.Lanes, r.Records = r.Lanes+1, r.Records+tree.Size()-tree.Base

@@ -42,6 +42,9 @@ type position struct {
 // A group's header is its generation (8 bytes), the checksum of all that follows (4), and the length of its entries (4).
 const groupHeader = 16
 
+// markFile holds a [disk.Mark], whose tag is the generation.
+const markFile = "journal.synced"
+
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
 func newJournal(d disk.Disk, size int64, generation uint64) *journal {
@@ -117,7 +120,11 @@ func (p *position) write(d disk.Disk, group []byte) error {
 	if err := d.Write(file, offset, group); err != nil {
 		return err
 	}
-	return d.Sync(file)
+	if err := d.Sync(file); err != nil {
+		return err
+	}
+	disk.WriteMark(d, markFile, disk.Mark{Size: p.offset, Tag: p.generation})
+	return nil
 }
 
 // rotate waits for any write in progress, and starts the next generation. For example, generation 8 will overwrite
@@ -187,8 +194,7 @@ func (j *journal) stoppedError() error {
 
 // parseJournal returns the entries of a generation's groups, up to the first group that is torn, stale or corrupt.
 //
-// A bad last group is what a crash leaves, so it is not reported. If it was in fact corrupted after its sync, the disk
-// looks like an old copy. That is harmless, because a starting replica assumes that its disk may be one (see package lanes).
+// A bad last group is what a crash leaves, so it is not reported. Only the mark can show that it had been synced.
 //
 // A bad group with a later one after it is reported as damaged. A crash cannot leave that, because a group
 // is written only once the one before it has been synced.

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,10 @@ func (s *snapshot) code(c *canon.Coder) {
 	c.Bytes(&s.entries)
 }
 
+// unusedGeneration is that of a genesis, whose journal has no groups and no space yet. Open will choose a new one. This one is an
+// arbitrary bit pattern, which the zeros in a preallocated journal file cannot be taken for.
+const unusedGeneration = math.MaxUint64 / 3
+
 // Create writes the genesis, a new cluster's empty state, on an empty disk. It is the only way for a store to
 // get Metadata.Genesis without catching up. An empty disk that is merely opened counts as one that has lost its data.
 func Create(d disk.Disk, accord wire.Hash) error {
@@ -51,9 +56,6 @@ func Create(d disk.Disk, accord wire.Hash) error {
 	if err := s.journal.reserve(); err != nil {
 		return err
 	}
-	// The journal has no groups yet, and Open will choose a new generation. This one is an arbitrary bit pattern,
-	// which the zeros in a preallocated journal file cannot be taken for.
-	const unusedGeneration = math.MaxUint64 / 3
 	return s.writeSnapshot(unusedGeneration, s.Sync)
 }
 
@@ -69,7 +71,7 @@ func Create(d disk.Disk, accord wire.Hash) error {
 // It preallocates journalSize bytes for each of the journal's two files. The journal's first
 // generation is derived from random, which must be a fresh random number.
 func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *Store, problems []error, err error) {
-	if s, problems, err = load(d); err != nil {
+	if s, problems, err = load(d, journalSize); err != nil {
 		return nil, nil, err
 	}
 	if s.accord != accord && s.accord != (wire.Hash{}) {
@@ -77,6 +79,7 @@ func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *S
 	}
 	if len(problems) > 0 {
 		s.metadata.Genesis = false
+		keepCopies(d)
 	}
 	// With a random generation, no group from an earlier start can pass for one of this start,
 	// even on a disk that was pieced together from several backups.
@@ -85,15 +88,29 @@ func Open(d disk.Disk, accord wire.Hash, journalSize int64, random uint64) (s *S
 	if err = s.journal.reserve(); err == nil {
 		err = s.writeSnapshot(generation, s.Sync)
 	}
-	if err == nil {
+	if err == nil && len(problems) == 0 { // Otherwise a tile that no lane accounts for may be the last copy.
 		err = s.Sweep()
 	}
 	return s, problems, err
 }
 
+// keepCopies copies the files that Open is about to overwrite, in case the other replicas' are damaged too. It ignores
+// failures, since a disk that has no room for the copies must still be repaired.
+func keepCopies(d disk.Disk) {
+	for _, file := range []string{snapshotFile, journalFile(0), journalFile(1)} {
+		data, _ := disk.ReadFile(d, file)
+		if file != snapshotFile {
+			data = data[:min(len(data), len(bytes.TrimRight(data, "\x00"))+wire.RecordSize)] // most of it is padding
+		}
+		if len(data) > 0 {
+			_ = disk.Replace(d, file+disk.Damaged, data)
+		}
+	}
+}
+
 // load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.
 // The problems are proven losses. A read that fails in any other way is an error, and the start must be retried.
-func load(d disk.Disk) (s *Store, problems []error, err error) {
+func load(d disk.Disk, journalSize int64) (s *Store, problems []error, err error) {
 	s = &Store{disk: d, lanes: map[wire.LaneID]*lane{}, retired: map[string]uint64{}}
 	snap, err := readSnapshot(d)
 	if loss, proven := disk.ProvenLoss(err); proven {
@@ -103,7 +120,7 @@ func load(d disk.Disk) (s *Store, problems []error, err error) {
 		return nil, nil, err
 	}
 	s.accord = snap.accord
-	journalled, problems, err := readJournal(d, snap.generation)
+	journalled, problems, err := readJournal(d, snap.generation, journalSize)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -154,7 +171,16 @@ func readSnapshot(d disk.Disk) (*snapshot, error) {
 
 // readJournal returns the groups that follow a snapshot. They are those of the snapshot's generation,
 // and then those of the next, which exists if a crash interrupted the writing of a later snapshot.
-func readJournal(d disk.Disk, first uint64) (groups [][]byte, losses []error, err error) {
+//
+// Both files were given their size before the snapshot was written, so one that is shorter has been cut.
+func readJournal(d disk.Disk, first uint64, size int64) (groups [][]byte, losses []error, err error) {
+	mark, err := disk.ReadMark(d, markFile)
+	if err != nil {
+		return nil, nil, withRemedy(err)
+	}
+	if ahead := mark.Tag - first; mark.Size > 0 && 1 < ahead && ahead < 1<<32 { // The generations of other starts are far away.
+		losses = append(losses, errors.New("the lanes' snapshot is older than their journal"))
+	}
 	for _, generation := range []uint64{first, first + 1} {
 		content, err := disk.Load(d, journalFile(generation))
 		if loss, proven := disk.ProvenLoss(err); proven {
@@ -166,7 +192,12 @@ func readJournal(d disk.Disk, first uint64) (groups [][]byte, losses []error, er
 		}
 		sound, damaged := parseJournal(content.Bytes, generation)
 		groups = append(groups, sound...)
-		if damaged {
+		var end int64
+		for _, group := range sound {
+			end += int64(groupHeader + len(group))
+		}
+		cut := first != unusedGeneration && int64(len(content.Bytes)) < size
+		if damaged || cut || mark.Tag == generation && end < mark.Size {
 			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d groups", len(sound))))
 		}
 	}

@@ -176,7 +176,7 @@ func FuzzEntries(f *testing.F) {
 		if err != nil {
 			return
 		}
-		s, _, _ := load(disktest.New())
+		s, _, _ := load(disktest.New(), 0)
 		var again []byte
 		for i := range entries {
 			again = canon.Append(again, entries[i].code)

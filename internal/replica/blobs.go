@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/evidence"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// The lane stores copy from each other the blobs that one of them lacks. They cannot miss a blob that is gone from all, since only the
+// ledger says which there should be. This file looks for those, so that the loss is reported before somebody needs the evidence.
+
+const (
+	bundlesPerRound = 256             // of those that were looked at before
+	openingsAfter   = 5 * time.Second // how long an epoch must have held up the archiving before its openings are looked for
+)
+
+// A blobCheck is the state of the task checkBlobs.
+type blobCheck struct {
+	*replica
+	next    uint64 // the archived epoch that is to be looked at again next
+	waiting wait
+}
+
+// checkBlobs returns the task that keeps r.lostBlobs up to date.
+func (r *replica) checkBlobs() task {
+	c := &blobCheck{replica: r}
+	return func(ctx context.Context, state rules.State) error {
+		if r.lanes.Err() != nil {
+			return nil
+		}
+		c.checkBundles(ctx, state)
+		if slot := state.NextSlot(evidence.Archive, 0); slot.Epoch <= state.LastDrawn() && c.waiting.isOver(slot, openingsAfter) {
+			c.waiting = wait{}
+			return c.checkOpenings(ctx, state, slot.Epoch)
+		}
+		return nil
+	}
+}
+
+// checkBundles notes how far this replica has its own copies, and looks at some more bundles, in rotation.
+func (c *blobCheck) checkBundles(ctx context.Context, state rules.State) {
+	lacking := func(epoch uint64) []wire.Hash {
+		archive := state.Archive(epoch)
+		if archive == nil {
+			return nil
+		}
+		return slices.DeleteFunc(archive.Chunks, func(hash wire.Hash) bool { return c.lanes.BlobSize(lanes.Permanent, hash) > 0 })
+	}
+	bundled := state.LastBundled()
+	for state.ArchiveCertificate(bundled+1) != nil && len(lacking(bundled+1)) == 0 {
+		bundled++
+	}
+	if bundled > state.LastBundled() {
+		c.change(func(rules.State) kv.Txn { return rules.NoteBundled(bundled) })
+	}
+	for range min(bundlesPerRound, state.LastArchived()) {
+		c.next = c.next%state.LastArchived() + 1
+		hashes := lacking(c.next)
+		if len(hashes) == 0 {
+			c.lostBlobs.Delete(c.next)
+			continue
+		}
+		if !c.isGone(ctx, lanes.Permanent, hashes[0]) {
+			return // It has been fetched, or a replica is silent. Either is too costly to repeat in this round.
+		}
+		c.noteLoss(c.next, "its bundle")
+	}
+}
+
+// checkOpenings looks for the openings that an epoch's verdicts wait for.
+func (c *blobCheck) checkOpenings(ctx context.Context, state rules.State, epoch uint64) error {
+	waits := func(ch evidence.Challenge) bool {
+		return ch.Reveal != nil && !ch.Reveal.Missed() && ch.Verdict().Outcome() == evidence.Pending
+	}
+	for i, ch := range state.Challenges(epoch) {
+		if !waits(ch) || c.lanes.BlobSize(epoch, ch.Reveal.Blob) > 0 {
+			continue
+		}
+		if !c.isGone(ctx, epoch, ch.Reveal.Blob) {
+			return nil // It is about to be copied, or a replica is silent.
+		}
+		state, err := c.fresh(ctx) // The others may have deleted it because of votes that this replica lacked.
+		if err == nil && epoch > state.LastArchived() && waits(state.Challenges(epoch)[i]) {
+			c.noteLoss(epoch, "an opening")
+		}
+		return err
+	}
+	c.lostBlobs.Delete(epoch)
+	return nil
+}
+
+// isGone reports whether every replica says that it lacks a blob.
+func (c *blobCheck) isGone(ctx context.Context, epoch uint64, hash wire.Hash) bool {
+	_, err := c.lanes.Blob(ctx, epoch, hash)
+	return errors.Is(err, lanes.ErrNoBlob)
+}
+
+func (c *blobCheck) noteLoss(epoch uint64, what string) {
+	if _, known := c.lostBlobs.LoadOrStore(epoch, nil); !known {
+		c.self.Log.Error("evidence is lost", "reason", "no replica has "+what, "epoch", epoch)
+	}
+}
+
+// epochsWithLostBlobs counts the epochs of which a bundle, or an opening that has no verdict, is gone from every replica.
+func (r *replica) epochsWithLostBlobs() (n int) {
+	for range r.lostBlobs.Range {
+		n++
+	}
+	return n
+}
+
+// checkOwnBundles returns an error if the folder of a replica that is not running lacks a bundle that it once had.
+func checkOwnBundles(dir string, state rules.State) error {
+	held, err := lanes.PermanentBlobs(dir)
+	var lacking []uint64
+	for epoch := uint64(1); epoch <= state.LastBundled() && err == nil; epoch++ {
+		if slices.ContainsFunc(state.Archive(epoch).Chunks, func(hash wire.Hash) bool { return !held[hash] }) {
+			lacking = append(lacking, epoch)
+		}
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("the bundles of %d epochs are missing, the first of which is epoch %d", len(lacking), lacking[0])
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/nodedisk"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/saved"
+)
+
+// This file opens the facts in a data folder, and decides whether the folder is one that this replica may run on.
+
+func newStore(d disk.Disk, a *wire.Accord) *saved.Store {
+	return saved.New(d, a.Domain(saved.FileName))
+}
+
+// ErrEarlierVersion refuses a folder that is sound, but in a format that this build cannot read.
+var ErrEarlierVersion = errors.New("the data folder is from an earlier version of Tapseal, whose ledger this one cannot read: export its evidence with that version, and start a new accord")
+
+// CheckFolder returns an error if self must not run on its data folder, and changes nothing. A folder that is empty or damaged
+// is no reason, since the replica repairs it.
+func CheckFolder(self *node.Self) error {
+	store := newStore(nodedisk.Of(self), self.Accord())
+	return refuseFolder(self, store, store.Open())
+}
+
+// refuseFolder is [CheckFolder], given the store and the result of opening it.
+func refuseFolder(self *node.Self, store *saved.Store, opening error) error {
+	state := rules.State{View: store.View(), Accord: self.Accord()}
+	if _, err := nodedisk.Of(self).Size("ledger"); err == nil {
+		return ErrEarlierVersion
+	}
+	if errors.Is(opening, saved.ErrForeign) {
+		return fmt.Errorf("%s: %w: check --data and --accord", self.Dir, opening)
+	}
+	if err := state.CheckKeys(); err != nil {
+		return fmt.Errorf("%w (%w)", ErrEarlierVersion, err)
+	}
+	// A copy of another's folder lacks what only this replica had acknowledged, and yet would pass for a sound disk.
+	if owner, named := state.Owner(); named && owner != self.Name {
+		return fmt.Errorf("%s is the data folder of %s, and this key is that of %s: check --data and --key; a replica that has lost its own folder starts on an empty one", self.Dir, owner, self.Name)
+	}
+	return nil
+}
+
+// openStore reads the files of facts and of Raft. A read that fails proves no loss, and may be failing on every replica, so it tries again
+// until ctx ends.
+func (r *replica) openStore(ctx context.Context) error {
+	for {
+		err := r.raft.Open()
+		if err == nil {
+			err = r.store.Open()
+		}
+		if refusal := refuseFolder(r.self, r.store, err); refusal != nil {
+			return refusal
+		}
+		if errors.Is(err, saved.ErrDamaged) {
+			r.repairs.Add(1)
+			r.self.Log.Warn("what is missing here will be copied from the other replicas", "problem", err)
+			r.change(func(rules.State) kv.Txn { return rules.Damaged() })
+		} else if err != nil && disk.Classify(err) != disk.Absent {
+			r.self.Log.Warn("cannot read the facts; if that lasts, and the other replicas are sound, empty the data folder", "reason", err)
+			if sleep.For(ctx, time.Second) {
+				continue
+			}
+			return ctx.Err()
+		}
+		r.change(rules.State.Prune, r.claimStore)
+		if _, err := r.self.Adopt(r.local().Amendments()); err != nil {
+			return err
+		}
+		r.opened.Store(true)
+		return nil
+	}
+}
+
+func (r *replica) claimStore(state rules.State) kv.Txn { return state.SetOwner(r.self.Name) }
+
+// CheckFacts checks the facts in the data folder of a replica that is not running, and that the bundles which they name are there.
+// It returns how many entries there are.
+func CheckFacts(dir string, a *wire.Accord) (int, error) {
+	store := newStore(disk.Folder(dir), a)
+	err := store.Open()
+	state := rules.State{View: store.View(), Accord: a}
+	if keys := state.CheckKeys(); err == nil && keys != nil {
+		err = fmt.Errorf("%w (%w)", ErrEarlierVersion, keys)
+	}
+	if err == nil && !state.IsWhole() {
+		err = errors.New("the facts were found missing or damaged, and have not been copied again since")
+	}
+	if err == nil {
+		err = checkOwnBundles(dir, state)
+	}
+	return store.View().Len(), err
+}

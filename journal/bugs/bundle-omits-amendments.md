@@ -1,0 +1,13 @@
+# Replaced keys alone made a bundle that read `ALL MATCH`
+
+**Found by** an independent test of the known limits.
+
+**How it showed.** A private cluster with the retired keys of every role exported a later epoch. A reader with only the first terms was told that it was sound, and nothing more.
+
+**Cause.** No file can show offline that its keys were replaced later: that bundle is exactly what an accord that was never amended would give. `verify` did not say on which terms its answer rested.
+
+**Fix.** It says how many amendments it knew of, and to compare that with the office's. With the amended accord the bundle was always refused.
+
+**Cost.** None.
+
+**Test.** `TestVerifySaysWhatABundleLeavesOpen`, in `test/deploy`.
