@@ -161,12 +161,29 @@ func (c *conn) receive(ctx context.Context) error {
 		if c.limiter.Wait(ctx) != nil {
 			return errGone
 		}
+		if vaultsLeftSince(c.session.self.Accord(), msg.Amendments) > 1 {
+			return errors.New("a frame was stored in vaults that amendments have since displaced")
+		}
 		m, err := c.commit(ctx, msg.Data)
 		if err != nil {
 			return err
 		}
 		c.committing <- m
 	}
+}
+
+// vaultsLeftSince returns how many vaults have been retired, moved or given a new key since the accord had so many
+// amendments. A frame that the vaults have only just confirmed can do without one. A gateway and vaults that were cut off
+// together may have missed more, and nobody will read what they stored.
+func vaultsLeftSince(a *wire.Accord, amendments uint64) int {
+	if amendments >= a.AmendmentCount() {
+		return 0
+	}
+	then := a
+	for then.AmendmentCount() > amendments {
+		then = then.Previous()
+	}
+	return len(then.Displaced(a.Terms, wire.Vault))
 }
 
 // notListening is conn.awaited while receive is busy with a message. It never adds up to [link.SilenceLimit].

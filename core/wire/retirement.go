@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // An amendment retires a tap, a gateway or a vault by leaving it out of the terms. The node is not cut off at once, as a
 // replaced key is, because it still has work to do: a tap's link must be recorded until the stated epoch, a gateway may be
@@ -38,6 +41,14 @@ func (a *Accord) retire() {
 	from, p := a.amendment.From, &a.Policy
 	longest := uint64((p.MaxAge.Duration + CancelTime + p.Silence.Duration) / p.Epoch.Duration)
 	all := slices.Clone(a.previous.retirements)
+	// A stay is counted in epochs, but must last for a time. So it takes more of them if they become shorter.
+	was := a.previous.Policy.Epoch.Duration
+	for i, r := range all {
+		if r.LastHeld >= from && p.Epoch.Duration < was {
+			left := time.Duration(r.LastHeld-from+1) * was
+			all[i].LastHeld = max(r.LastHeld, from+min(uint64(left/p.Epoch.Duration), longest))
+		}
+	}
 	for _, n := range a.previous.Nodes {
 		all = append(all, Retirement{Node: n, From: from, LastHeld: from + longest})
 	}

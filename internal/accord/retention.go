@@ -3,6 +3,7 @@ package accord
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,14 +54,23 @@ func copyRetention(s *config.Secrets, from config.Secrets) {
 //
 // It changes nothing if a node has a key that operator.key lacks, and that may still be needed. That happens when
 // operator.key is an old copy. The exception is a node's old keys, which an interrupted step may have left behind.
-func ChangeRetentionKeys(dir string, nodes []string, step func(*config.Secrets)) error {
-	names := append([]string{OperatorName}, nodes...)
+// Nor does it if a node's signing key is not the accord's, since the file is about to replace the one on the node's host.
+// The file of a node that is retiring may be missing.
+func ChangeRetentionKeys(dir string, a *wire.Accord, nodes []string, step func(*config.Secrets)) error {
 	path := func(name string) string { return filepath.Join(dir, name+".key") }
+	names := slices.DeleteFunc(append([]string{OperatorName}, nodes...), func(name string) bool {
+		_, retiring := a.Retirement(name)
+		_, err := os.Stat(path(name))
+		return retiring && errors.Is(err, fs.ErrNotExist)
+	})
 	files := make([]config.Secrets, len(names))
 	for i, name := range names {
 		s, err := config.LoadSecrets(path(name))
 		if err != nil {
 			return fmt.Errorf("a rotation needs the key files of the operator and of all its nodes: %w", err)
+		}
+		if n, isNode := a.LastListed(name); isNode && n.Key != s.Public() {
+			return fmt.Errorf("%s is not the key that the accord now lists for %s: put that node's present key file in its place", path(name), name)
 		}
 		files[i] = s
 		DropOldRetentionKeys(&s)

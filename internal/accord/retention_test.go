@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/core/config"
+	"github.com/tapseal/tapseal/core/wire"
 )
 
 func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T) {
@@ -34,9 +35,9 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 		keys    int
 		usesOld bool
 	}{{AddRetentionKey, 2, true}, {UseNextRetentionKey, 2, false}, {DropOldRetentionKeys, 1, false}} {
-		check(ChangeRetentionKeys(dir, nodes[:1], step.apply)) // as if it had stopped before the vault's file
+		check(ChangeRetentionKeys(dir, new(wire.Accord), nodes[:1], step.apply)) // as if it had stopped before the vault's file
 		want := RetentionKeys(load(OperatorName))
-		check(ChangeRetentionKeys(dir, nodes, step.apply))
+		check(ChangeRetentionKeys(dir, new(wire.Accord), nodes, step.apply))
 		if len(want) != step.keys || (want[0] == oldOperator.Retention) != step.usesOld {
 			t.Fatalf("step %d leaves %d keys, or encrypts with the wrong one", i, len(want))
 		}
@@ -55,7 +56,7 @@ func TestARotationSurvivesInterruptionsAndRefusesAnOldOperatorsKey(t *testing.T)
 	current := load("vault-0").Retention
 	check(os.Remove(path(OperatorName)))
 	check(SaveSecrets(oldOperator, path(OperatorName)))
-	err := ChangeRetentionKeys(dir, nodes, AddRetentionKey)
+	err := ChangeRetentionKeys(dir, new(wire.Accord), nodes, AddRetentionKey)
 	if err == nil || !strings.Contains(err.Error(), "an old copy") || load("vault-0").Retention != current {
 		t.Errorf("with an old operator.key: %v", err)
 	}

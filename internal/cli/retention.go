@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/core/config"
-	"github.com/tapseal/tapseal/core/node"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -29,11 +28,9 @@ type retentionFlags struct {
 	Dir string `required:"" type:"existingdir" placeholder:"D" help:"The folder that holds accord.toml, and in keys/ the key files of the operator and of all its nodes."`
 }
 
-// A rotationCheck returns nil if a step is safe. self is a vault, and operator is what operator.key holds.
-type rotationCheck func(ctx context.Context, self *node.Self, operator config.Secrets) error
-
-// rotate takes one step if check, which may be nil, allows it. It then says which nodes to restart.
-func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step func(*config.Secrets), restart wire.Role) error {
+// rotate takes one step if it is safe, and then says which nodes to restart. inTurn is given what operator.key holds, and
+// returns an error if another step must come first.
+func (f retentionFlags) rotate(ctx context.Context, inTurn func(config.Secrets) error, step func(*config.Secrets), deletes bool, restart wire.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	dir := site.Dir(f.Dir)
@@ -54,50 +51,54 @@ func (f retentionFlags) rotate(ctx context.Context, check rotationCheck, step fu
 	// with the replicas does not answer.
 	asking, stop := context.WithTimeout(ctx, time.Minute)
 	defer stop()
-	if _, err := ledger.New(self).Await(asking, func(quorum.Status) bool { return true }); err != nil {
+	status, err := ledger.New(self).Await(asking, func(quorum.Status) bool { return true })
+	if err != nil {
 		return fmt.Errorf("cannot learn from the taps which nodes the accord has now: %w", err)
 	}
-	if check != nil {
-		if err := check(ctx, self, operator); err != nil {
-			return fmt.Errorf("nothing was changed:\n%w", err)
-		}
+	self.Advance(wire.Progress{Sealed: status.Sealed, Settled: status.Settled})
+	after := operator
+	step(&after)
+	if err = inTurn(operator); err == nil {
+		err = retention.CheckRotation(ctx, self, after, deletes)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed:\n%w", err)
 	}
 	keys := filepath.Dir(dir.Key(accord.OperatorName))
-	nodes := slices.Concat(self.Accord().Names(wire.Vault), self.Accord().Names(wire.Gateway))
-	if err := accord.ChangeRetentionKeys(keys, nodes, step); err != nil {
+	nodes := slices.Concat(self.Admitted(wire.Vault), self.Admitted(wire.Gateway))
+	if err := accord.ChangeRetentionKeys(keys, self.Accord(), nodes, step); err != nil {
 		return err
 	}
-	fmt.Printf("Copy each gateway's and vault's key file from %s to its host. Then restart the %ss, one at a time.\n", keys, restart)
+	fmt.Printf("Copy each gateway's and vault's key file from %s to its host. Then restart the %ss, one at a time, including any that is retiring.\n", keys, restart)
 	return nil
 }
 
 type retentionAddCmd struct{ retentionFlags }
 
 func (c retentionAddCmd) Run(ctx context.Context) error {
-	return c.rotate(ctx, nil, accord.AddRetentionKey, wire.Vault)
+	return c.rotate(ctx, func(config.Secrets) error { return nil }, accord.AddRetentionKey, false, wire.Vault)
 }
 
 type retentionUseCmd struct{ retentionFlags }
 
 func (c retentionUseCmd) Run(ctx context.Context) error {
-	check := func(ctx context.Context, self *node.Self, operator config.Secrets) error {
+	inTurn := func(operator config.Secrets) error {
 		if len(accord.RetentionKeys(operator)) == 1 {
 			return errors.New(`there is no new key: run "tapseal keys retention add" first`)
 		}
-		accord.UseNextRetentionKey(&operator)
-		return retention.CheckVaultsHave(ctx, self, operator.Retention)
+		return nil
 	}
-	return c.rotate(ctx, check, accord.UseNextRetentionKey, wire.Gateway)
+	return c.rotate(ctx, inTurn, accord.UseNextRetentionKey, false, wire.Gateway)
 }
 
 type retentionDropCmd struct{ retentionFlags }
 
 func (c retentionDropCmd) Run(ctx context.Context) error {
-	check := func(ctx context.Context, self *node.Self, operator config.Secrets) error {
+	inTurn := func(operator config.Secrets) error {
 		if operator.NextRetention != (wire.Key{}) {
 			return errors.New(`the new key is not in use yet: run "tapseal keys retention use" first`)
 		}
-		return retention.CheckOnlyKey(ctx, self, operator.Retention)
+		return nil
 	}
-	return c.rotate(ctx, check, accord.DropOldRetentionKeys, wire.Vault)
+	return c.rotate(ctx, inTurn, accord.DropOldRetentionKeys, true, wire.Vault)
 }

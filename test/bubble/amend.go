@@ -248,7 +248,7 @@ func (c *Cluster) Declare(name string, m *model.Model) Change {
 
 // RotateRetentionKey takes a step of "tapseal keys retention", which is "add", "use" or "drop", if the nodes' answers
 // show it to be safe. It changes only the key files. The test then restarts the vaults, or after "use" the gateways.
-func (c *Cluster) RotateRetentionKey(step string) (err error) {
+func (c *Cluster) RotateRetentionKey(step string) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	operator, vault := c.Secrets(accord.OperatorName), c.As(c.Names("vault")[0])
@@ -257,14 +257,17 @@ func (c *Cluster) RotateRetentionKey(step string) (err error) {
 		accord.AddRetentionKey(&operator)
 	case "use":
 		accord.UseNextRetentionKey(&operator)
-		err = retention.CheckVaultsHave(ctx, vault, operator.Retention)
 	case "drop":
 		accord.DropOldRetentionKeys(&operator)
-		err = retention.CheckOnlyKey(ctx, vault, operator.Retention)
 	default:
-		err = fmt.Errorf("a rotation has no step %q", step)
+		return fmt.Errorf("a rotation has no step %q", step)
 	}
+	status, err := ledger.New(vault).Status(ctx)
 	if err != nil {
+		return err
+	}
+	vault.Advance(wire.Progress{Sealed: status.Sealed, Settled: status.Settled})
+	if err := retention.CheckRotation(ctx, vault, operator, step == "drop"); err != nil {
 		return err
 	}
 	c.Note("retention key: %s", step)

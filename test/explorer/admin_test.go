@@ -156,7 +156,7 @@ func (a *action) rotateRetentionKey() {
 	}
 	if err := a.RotateRetentionKey(step); err != nil {
 		a.Note("refused: retention key: %s: %v", step, err)
-		restart = map[string]string{"use": "vault", "drop": "gateway"}[step] // one may have missed the step before
+		restart = map[string]string{"add": "vault", "use": "vault", "drop": "gateway"}[step] // one may have missed the step before
 	} else {
 		a.begin(nil, "retention key: %s", step)()
 	}

@@ -7,12 +7,11 @@
 package linkpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -24,11 +23,12 @@ const (
 
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`          // the canonical encoding of one of those types
-	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"` // from the gateway: new exchanges should go elsewhere for now
-	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"` // from the gateway: how many exchanges this connection may have open; only the first message counts
-	Behind        bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`     // from the gateway: this frame has a piece that is too late for the release schedule's pace
-	Lacks         []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`        // from the gateway: the digests of the profiles for which it has no engine now, one after another
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`              // the canonical encoding of one of those types
+	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"`     // from the gateway: new exchanges should go elsewhere for now
+	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`     // from the gateway: how many exchanges this connection may have open; only the first message counts
+	Behind        bool                   `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`         // from the gateway: this frame has a piece that is too late for the release schedule's pace
+	Lacks         []byte                 `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`            // from the gateway: the digests of the profiles for which it has no engine now, one after another
+	Amendments    uint64                 `protobuf:"varint,6,opt,name=amendments,proto3" json:"amendments,omitempty"` // from the gateway: how many it had when it passed this frame to the vaults
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,17 +98,27 @@ func (x *Message) GetLacks() []byte {
 	return nil
 }
 
+func (x *Message) GetAmendments() uint64 {
+	if x != nil {
+		return x.Amendments
+	}
+	return 0
+}
+
 var File_core_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_core_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\x83\x01\n" +
+	"\x1ccore/proto/linkpb/link.proto\x12\ftapseal.link\"\xa3\x01\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
 	"\bcapacity\x18\x03 \x01(\rR\bcapacity\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x14\n" +
-	"\x05lacks\x18\x05 \x01(\fR\x05lacks2C\n" +
+	"\x05lacks\x18\x05 \x01(\fR\x05lacks\x12\x1e\n" +
+	"\n" +
+	"amendments\x18\x06 \x01(\x04R\n" +
+	"amendments2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B.Z,github.com/tapseal/tapseal/core/proto/linkpbb\x06proto3"
 

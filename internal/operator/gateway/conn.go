@@ -85,7 +85,8 @@ type pendingFrame struct {
 	flushed   time.Time // when its flush began
 	due       time.Time // as in conn
 	confirmed *retention.Confirmation
-	endsRound bool // it is the last frame of its flush, and so releases the slot
+	terms     uint64 // how many amendments the gateway had before it chose the vaults
+	endsRound bool   // it is the last frame of its flush, and so releases the slot
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -287,11 +288,12 @@ func (c *conn) flushFrames(ctx context.Context) {
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
+			terms := c.self.Accord().AmendmentCount()
 			confirmed := c.writer.Frame(&f)
 			c.observeEncoded(start)
 			data := canon.Append(make([]byte, 0, size+12), f.Code)
 			select {
-			case c.frames <- pendingFrame{data: data, flushed: start, due: due, confirmed: confirmed, endsRound: len(pieces) == 0}:
+			case c.frames <- pendingFrame{data: data, flushed: start, due: due, confirmed: confirmed, terms: terms, endsRound: len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -332,12 +334,12 @@ func (c *conn) send(ctx context.Context) error {
 	heartbeat := time.NewTicker(link.HeartbeatInterval)
 	defer heartbeat.Stop()
 	var noteTold sync.Once
-	for data, behind := []byte(nil), false; ; {
-		refusing := c.ready() != nil
-		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: refusing, Capacity: c.capacity, Behind: behind, Lacks: c.engines.lacks()}); err != nil {
+	for m := new(linkpb.Message); ; {
+		m.Refusing, m.Capacity, m.Lacks = c.ready() != nil, c.capacity, c.engines.lacks()
+		if err := c.stream.Send(m); err != nil {
 			return err
 		}
-		if !refusing {
+		if !m.Refusing {
 			noteTold.Do(func() { c.told.Store(rpc.Caller(c.stream.Context()).Name, nil) })
 		}
 		select {
@@ -351,9 +353,9 @@ func (c *conn) send(ctx context.Context) error {
 			if f.endsRound {
 				<-c.slots
 			}
-			data, behind = f.data, c.tooLate(f.due)
+			m = &linkpb.Message{Data: f.data, Behind: c.tooLate(f.due), Amendments: f.terms}
 		case <-heartbeat.C:
-			data, behind = nil, false
+			m = new(linkpb.Message)
 		case <-ctx.Done():
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -22,6 +23,9 @@ import (
 //
 // A shard does not say which key it is under. The encryption is authenticated, so a reader can try each key, and
 // repair needs none. A gateway reads its key once, so all the data of one connection is under one key.
+
+// answerTimeout is how long a node has to answer one question of a rotation.
+const answerTimeout = 10 * time.Second
 
 // coderFor returns the coder for the segment of a stripe, with whichever of the keys decrypts that stripe.
 func coderFor(s config.Secrets, stripe []shard.Shard) *shard.Coder {
@@ -57,48 +61,89 @@ func AnswerAsGateway(s config.Secrets, question string) bool {
 	return question == keyQuestion(s.Retention)
 }
 
-// CheckVaultsHave returns nil if every vault is running, and can decrypt with a key.
-func CheckVaultsHave(ctx context.Context, self *node.Self, key wire.Key) error {
-	return askAll(ctx, self, wire.Vault, key, "lacks the new key")
+// CheckRotation returns nil if the operator's nodes may have the retention keys that are in after, the result of
+// one step of a rotation. self must be a vault that has the latest amendments, and knows how far the audit has got.
+//
+// Every step must keep each key that a gateway or the stored data needs. It is the running nodes that say which those are,
+// since the key files may be old copies. A step that only adds or changes a key goes on without a node that is down. One that
+// deletes a key does not. Gateways that are retiring count like the others, as taps still use them.
+func CheckRotation(ctx context.Context, self *node.Self, after config.Secrets, deletes bool) error {
+	if isUse := len(after.OldRetention) > 0 && after.NextRetention == (wire.Key{}); isUse {
+		err := askAll(ctx, self, self.Accord().Names(wire.Vault), []wire.Key{after.Retention}, true, "lacks the new key: give it its new key file, and restart it")
+		if err != nil {
+			return err
+		}
+	}
+	const oldCopy = "so this folder of keys may be an old copy: put the latest in its place"
+	ifGateway, ifData := "encrypts with a key that operator.key lacks, "+oldCopy, "no key of operator.key decrypts (connections: %d), "+oldCopy
+	if deletes {
+		ifGateway = "still encrypts with another key: give it its new key file, and restart it"
+		ifData = "the new key does not decrypt (connections: %d): try again once its epochs have been revealed and pruned"
+	}
+	// The gateways come first, so that no data under another key can appear after the vaults have been searched.
+	keys := accord.RetentionKeys(after)
+	if err := askAll(ctx, self, self.Admitted(wire.Gateway), keys, deletes, ifGateway); err != nil {
+		return err
+	}
+	others, err := countUnderOtherKeys(ctx, self, keys, deletes)
+	if err == nil && others > 0 {
+		err = fmt.Errorf("the vaults still hold data that "+ifData, others)
+	}
+	return err
 }
 
-func askAll(ctx context.Context, self *node.Self, role wire.Role, key wire.Key, ifNot string) error {
+// askAll returns an error for each of some nodes that says no to all of the keys, and if mustAnswer is set, for each
+// that does not answer.
+func askAll(ctx context.Context, self *node.Self, names []string, keys []wire.Key, mustAnswer bool, ifNot string) error {
 	var errs []error
-	for _, name := range self.Accord().Names(role) {
-		reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: keyQuestion(key)})
-		if err != nil {
+	for _, name := range names {
+		yes, err := hasAnyOf(ctx, self, name, keys)
+		if err != nil && mustAnswer {
 			errs = append(errs, fmt.Errorf("%s does not answer: start it", name))
-		} else if reply.Status != grpc_health_v1.HealthCheckResponse_SERVING {
-			errs = append(errs, fmt.Errorf("%s %s: give it its new key file, and restart it", name, ifNot))
+		} else if err == nil && !yes {
+			errs = append(errs, fmt.Errorf("%s %s", name, ifNot))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// CheckOnlyKey returns nil if no key but the given one is needed any more: every gateway encrypts with it, and it
-// decrypts the data of every connection that a vault has not yet pruned. self must be a vault.
-//
-// It asks the gateways first, so no data under another key can appear after it has looked.
-func CheckOnlyKey(ctx context.Context, self *node.Self, key wire.Key) error {
-	if err := askAll(ctx, self, wire.Gateway, key, "still encrypts with another key"); err != nil {
-		return err
-	}
-	stored := map[link.ConnID][]blockName{}
-	for _, name := range self.Accord().Names(wire.Vault) {
-		if err := sampleBlocks(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), stored); err != nil {
-			return fmt.Errorf("%s cannot list its shards: %w", name, err)
+func hasAnyOf(ctx context.Context, self *node.Self, name string, keys []wire.Key) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	for _, key := range keys {
+		reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: keyQuestion(key)})
+		if err != nil || reply.Status == grpc_health_v1.HealthCheckResponse_SERVING {
+			return err == nil, err
 		}
 	}
-	others := 0
+	return false, nil
+}
+
+// countUnderOtherKeys counts the connections whose unpruned data none of the keys decrypts. If strict is set, every
+// current vault must answer, and data that cannot be fetched counts too. Otherwise that is left out if all vaults answer,
+// since it is then torn or lost under any key.
+func countUnderOtherKeys(ctx context.Context, self *node.Self, keys []wire.Key, strict bool) (others int, _ error) {
+	stored, current := map[link.ConnID][]blockName{}, self.Accord().Names(wire.Vault)
+	var silent []error
+	for _, name := range self.Admitted(wire.Vault) {
+		err := sampleBlocks(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), stored)
+		if err != nil && slices.Contains(current, name) {
+			silent = append(silent, fmt.Errorf("%s cannot list its shards: %w", name, err))
+		}
+	}
+	if strict && len(silent) > 0 || len(silent) >= shard.ShapeFor(len(current)).Quorum() {
+		return 0, errors.Join(silent...)
+	}
 	for _, blocks := range stored {
-		if !slices.ContainsFunc(blocks, func(b blockName) bool { return b.isUnder(ctx, self, key) }) {
+		fetched, decrypted := tryKeys(ctx, self, blocks, keys)
+		if !fetched && len(silent) > 0 {
+			return 0, errors.Join(silent...)
+		}
+		if !decrypted && (fetched || strict) {
 			others++
 		}
 	}
-	if others > 0 {
-		return fmt.Errorf("the vaults still hold data that the new key does not decrypt (connections: %d): try again once its epochs have been revealed and pruned", others)
-	}
-	return nil
+	return others, ctx.Err()
 }
 
 type blockName struct {
@@ -111,11 +156,13 @@ type blockName struct {
 func sampleBlocks(ctx context.Context, vault vaultpb.VaultClient, stored map[link.ConnID][]blockName) error {
 	const few = 8
 	for page := (&vaultpb.InventoryPage{More: true}); page.More; {
-		var err error
-		page, err = vault.Inventory(ctx, &vaultpb.InventoryRequest{From: page.Next})
+		call, cancel := context.WithTimeout(ctx, answerTimeout)
+		next, err := vault.Inventory(call, &vaultpb.InventoryRequest{From: page.Next})
+		cancel()
 		if err != nil {
 			return err
 		}
+		page = next
 		for _, entry := range page.Entries {
 			stream, err := shard.ParseStream(entry.Stream)
 			if err != nil {
@@ -130,14 +177,24 @@ func sampleBlocks(ctx context.Context, vault vaultpb.VaultClient, stored map[lin
 	return nil
 }
 
-// isUnder reports whether the block can be fetched, and decrypted with a key.
-func (b blockName) isUnder(ctx context.Context, self *node.Self, key wire.Key) bool {
-	enough := func(s Stripes) bool { return shard.Enough(s[b.number]) }
-	stripes := Search{Stream: b.stream, Blocks: []uint64{b.number}, Enough: enough}.Gather(ctx, self)
-	if !enough(stripes) {
-		return false
+// tryKeys reports whether any of some blocks can be fetched, and whether one of the keys decrypts it.
+func tryKeys(ctx context.Context, self *node.Self, blocks []blockName, keys []wire.Key) (fetched, decrypted bool) {
+	for _, b := range blocks {
+		stripe := b.fetch(ctx, self)
+		if !shard.Enough(stripe) {
+			continue
+		}
+		return true, slices.ContainsFunc(keys, func(key wire.Key) bool {
+			_, err := shard.NewCoder(key[:], stripe[0].Segment).Join(nil, stripe)
+			return err == nil
+		})
 	}
-	stripe := stripes[b.number]
-	_, err := shard.NewCoder(key[:], stripe[0].Segment).Join(nil, stripe)
-	return err == nil
+	return false, false
+}
+
+func (b blockName) fetch(ctx context.Context, self *node.Self) []shard.Shard {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	enough := func(s Stripes) bool { return shard.Enough(s[b.number]) }
+	return Search{Stream: b.stream, Blocks: []uint64{b.number}, Enough: enough}.Gather(ctx, self)[b.number]
 }

@@ -357,6 +357,9 @@ func (s *schedule) recover() {
 	for _, v := range s.vaults {
 		s.learn(v)
 	}
+	for len(s.late) > 0 { // A shard that is still on its way can make a stripe readable, and repair must have time after that.
+		s.tick()
+	}
 	s.run(2 * repair.MaxLag)
 
 	var lost, provablyLost bool

@@ -1,0 +1,60 @@
+package retention
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/core/wire"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+func wantRefusal(t *testing.T, err error, why string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), why) {
+		t.Fatalf("the step should be refused with %q: %v", why, err)
+	}
+}
+
+func restartInTurn(c *bubble.Cluster, who ...string) {
+	for _, name := range c.Names(who...) {
+		c.Stop(name)
+		c.Restart(name)
+		c.WaitReady(name)
+	}
+}
+
+// Taps still use a retiring gateway as their last resort.
+func TestTheOldKeyIsNotDroppedWhileARetiringGatewayEncryptsWithIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=3", "--epoch=10m", "--policy=probe=1000h")
+		c.Amend(c.Retire("gateway-1"))
+		check(t, c.RotateRetentionKey("add"))
+		restartInTurn(c, "vault")
+		check(t, c.RotateRetentionKey("use"))
+		restartInTurn(c, "gateway-0")
+		wantRefusal(t, c.RotateRetentionKey("drop"), "gateway-1 still encrypts with another key")
+		restartInTurn(c, "gateway-1")
+		check(t, c.RotateRetentionKey("drop"))
+	})
+}
+
+func TestNoStepPassesFromKeyFilesThatLackAKeyInUse(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--taps=1", "--vaults=5", "--policy=probe=1000h")
+		c.Stop("office-0")
+		c.Chat(5)
+		current, old := c.Secrets("operator"), c.Secrets("operator")
+		old.Retention = wire.Key{1}
+		accord.AddRetentionKey(&old)
+		accord.AddRetentionKey(&current)
+		self := c.As(vault(0))
+		wantRefusal(t, retention.CheckRotation(t.Context(), self, old, false), "gateway-0 encrypts with a key that operator.key lacks")
+		c.Stop("gateway", vault(4))
+		wantRefusal(t, retention.CheckRotation(t.Context(), self, old, false), "no key of operator.key decrypts")
+		check(t, retention.CheckRotation(t.Context(), self, current, false))
+		c.Stop("vault")
+		wantRefusal(t, retention.CheckRotation(t.Context(), self, old, false), "cannot list its shards")
+	})
+}
