@@ -13,7 +13,7 @@ func RevealWindow(p wire.Policy, samples int) time.Duration {
 	return time.Duration(stretch * float64(p.Deadline.Duration))
 }
 
-// LongestUnfetched is how long the taps may offer a draw that no vault fetches, before its deadline runs all the same.
+// LongestPutOff is how long the vaults may put off an epoch's misses, by staying away or by neither opening its samples nor giving them up.
 // The operator serves nothing for nearly all of that time, so it gains nothing by it, and a person has time to find the
 // fault. The limit is there so that every challenge ends (P3).
-const LongestUnfetched = 24 * time.Hour
+const LongestPutOff = 24 * time.Hour

@@ -29,6 +29,8 @@ type Standby struct {
 	Waiting uint64 // the oldest epoch of which the tap holds an opening that a majority has yet to record, or 0
 	// Unfetched says that no vault asked this tap about the draw of epoch Settled+1, in the tap's last whole second.
 	Unfetched bool
+	// GivenUp says that in that second a vault declared that it will open nothing more of this epoch or an earlier one. It is 0 if none did.
+	GivenUp uint64
 	Signed
 }
 
@@ -41,6 +43,7 @@ func (s *Standby) Body(c *canon.Coder) {
 	c.U64(&s.Offered)
 	c.U64(&s.Waiting)
 	c.Bool(&s.Unfetched)
+	c.U64(&s.GivenUp)
 }
 
 // Offers reports whether the tap offers the given epoch's draw.

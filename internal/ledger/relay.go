@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,11 +41,12 @@ func (c *Client) PreferTapOf(ctx context.Context, epoch uint64) {
 	}
 }
 
-// Revealed returns the challenges of an epoch whose reveals a majority of the replicas holds, as far as a tap knows.
-func (c *Client) Revealed(ctx context.Context, epoch uint64) (wire.ChallengeSet, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (wire.ChallengeSet, error) {
-		reply, err := tap.(quorum.Server).Relay.Revealed(ctx, &replicapb.Epoch{Epoch: epoch})
-		return reply.GetData(), err
+// Revealed returns which challenges have reveals that a majority of the replicas holds, as far as a tap knows. The caller names the
+// epochs that it is working on, oldest first. If givenUp is not 0, it declares that it will open nothing more of that epoch or an earlier
+// one, which lets their challenges be missed.
+func (c *Client) Revealed(ctx context.Context, givenUp uint64, epochs ...uint64) (*replicapb.RevealedReply, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*replicapb.RevealedReply, error) {
+		return tap.(quorum.Server).Relay.Revealed(ctx, &replicapb.RevealedRequest{Epochs: epochs, GivenUp: givenUp})
 	})
 }
 
@@ -65,6 +67,9 @@ func (c *Client) Verdicts(ctx context.Context, epochs ...uint64) (map[uint64][]e
 		return verdicts, err
 	})
 }
+
+// ErrSlowTap means that a tap was ready for some openings, and then did not take them in the time that it had.
+var ErrSlowTap = errors.New("the tap did not take the openings in time")
 
 // HandIn finds a tap that can post openings promptly, and gives it some, each an encoded link.JointOpening. That tap
 // has the given time to take them. ErrRejected means that one of them does not match its commitment, and that the
@@ -95,5 +100,8 @@ func (c *Client) HandIn(ctx context.Context, epoch uint64, timeout time.Duration
 		return refusal
 	}
 	c.AskAnother()
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		return ErrSlowTap
+	}
 	return fmt.Errorf("the tap did not take the openings: %w", err)
 }

@@ -316,7 +316,7 @@ func (c *cluster) reveal(epoch uint64, withheld int) int {
 	return len(ch.Samples)
 }
 
-// standBy runs the real relay of tap-0, which offers each draw, and a vault that asks about the oldest and opens nothing,
+// standBy runs the real relay of tap-0, which offers each draw, and a vault that asks about the oldest and gives them all up,
 // until stop is called.
 func (c *cluster) standBy() (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -327,7 +327,7 @@ func (c *cluster) standBy() (stop func()) {
 	running.Go(func() {
 		for sleep.For(ctx, wire.StandbyEvery) {
 			status, _ := vault.Status(ctx)
-			vault.Revealed(ctx, status.Settled+1)
+			vault.Revealed(ctx, status.Drawn, status.Settled+1)
 		}
 	})
 	stop = func() { cancel(); running.Wait() }

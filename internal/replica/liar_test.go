@@ -231,7 +231,7 @@ func TestAReplicaSignsNoLapseWhileOpeningsCouldBeHiddenFromIt(t *testing.T) {
 		epoch := c.sealed(c.tap("tap-0").serve(5))
 		c.drawThrough(epoch)
 		c.copyingDown.Store(true)
-		c.keepStating(wire.Standby{Offered: epoch})
+		c.keepStating(wire.Standby{GivenUp: epoch, Offered: epoch})
 		c.eventually("the deadline has passed", func() bool {
 			r := c.replicas[lastSealer(c.replicas[liarName].local())]
 			return len(r.stopwatch.Lapsed(r.local())) > 0

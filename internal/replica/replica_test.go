@@ -312,7 +312,7 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 		for _, r := range c.replicas {
 			must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
 		}
-		stop := c.keepStating(wire.Standby{Offered: epoch, Waiting: epoch})
+		stop := c.keepStating(wire.Standby{GivenUp: epoch, Offered: epoch, Waiting: epoch})
 		c.drawThrough(epoch)
 		var posting sync.WaitGroup
 		var results []error
@@ -343,7 +343,7 @@ func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
 			t.Error("reveals were missed that no vault could learn of")
 		}
 		stop()
-		c.keepStating(wire.Standby{Offered: epoch})
+		c.keepStating(wire.Standby{GivenUp: epoch, Offered: epoch})
 		c.await(func(s quorum.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 	})
 }

@@ -7,12 +7,11 @@
 package vaultpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -228,8 +227,10 @@ func (x *DrawnReply) GetFile() []byte {
 }
 
 type Shards struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards [][]byte               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Only in the answer to a Read: the vault has a file that it cannot read at present, which may hold more.
+	Unsure        bool `protobuf:"varint,2,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +270,13 @@ func (x *Shards) GetShards() [][]byte {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Shards) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type Ack struct {
@@ -969,9 +977,10 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\" \n" +
 	"\n" +
 	"DrawnReply\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\" \n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"8\n" +
 	"\x06Shards\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\"o\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\x12\x16\n" +
+	"\x06unsure\x18\x02 \x01(\bR\x06unsure\"o\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +

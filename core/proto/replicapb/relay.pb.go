@@ -21,6 +21,113 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RevealedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epochs that the vault is working on, oldest first.
+	Epochs []uint64 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The vault will open nothing more of this epoch or an earlier one, or 0. See wire.Standby.GivenUp.
+	GivenUp       uint64 `protobuf:"varint,2,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevealedRequest) Reset() {
+	*x = RevealedRequest{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevealedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevealedRequest) ProtoMessage() {}
+
+func (x *RevealedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevealedRequest.ProtoReflect.Descriptor instead.
+func (*RevealedRequest) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RevealedRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *RevealedRequest) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
+type RevealedReply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Settled uint64                 `protobuf:"varint,1,opt,name=settled,proto3" json:"settled,omitempty"`
+	// A wire.ChallengeSet for each of the later epochs whose draw the tap has.
+	Revealed      map[uint64][]byte `protobuf:"bytes,2,rep,name=revealed,proto3" json:"revealed,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevealedReply) Reset() {
+	*x = RevealedReply{}
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevealedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevealedReply) ProtoMessage() {}
+
+func (x *RevealedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevealedReply.ProtoReflect.Descriptor instead.
+func (*RevealedReply) Descriptor() ([]byte, []int) {
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RevealedReply) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *RevealedReply) GetRevealed() map[uint64][]byte {
+	if x != nil {
+		return x.Revealed
+	}
+	return nil
+}
+
 type JudgedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
@@ -30,7 +137,7 @@ type JudgedRequest struct {
 
 func (x *JudgedRequest) Reset() {
 	*x = JudgedRequest{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +149,7 @@ func (x *JudgedRequest) String() string {
 func (*JudgedRequest) ProtoMessage() {}
 
 func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[0]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +162,7 @@ func (x *JudgedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedRequest.ProtoReflect.Descriptor instead.
 func (*JudgedRequest) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JudgedRequest) GetEpochs() []uint64 {
@@ -74,7 +181,7 @@ type JudgedReply struct {
 
 func (x *JudgedReply) Reset() {
 	*x = JudgedReply{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +193,7 @@ func (x *JudgedReply) String() string {
 func (*JudgedReply) ProtoMessage() {}
 
 func (x *JudgedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[1]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +206,7 @@ func (x *JudgedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgedReply.ProtoReflect.Descriptor instead.
 func (*JudgedReply) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{1}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JudgedReply) GetVerdicts() map[uint64][]byte {
@@ -119,7 +226,7 @@ type SettledSeal struct {
 
 func (x *SettledSeal) Reset() {
 	*x = SettledSeal{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +238,7 @@ func (x *SettledSeal) String() string {
 func (*SettledSeal) ProtoMessage() {}
 
 func (x *SettledSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[2]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +251,7 @@ func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
 func (*SettledSeal) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{2}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettledSeal) GetEpoch() uint64 {
@@ -171,7 +278,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +290,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_core_proto_replicapb_relay_proto_msgTypes[3]
+	mi := &file_core_proto_replicapb_relay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +303,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{3}
+	return file_core_proto_replicapb_relay_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Openings) GetEpoch() uint64 {
@@ -217,7 +324,16 @@ var File_core_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"'\n" +
+	" core/proto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\"core/proto/replicapb/replica.proto\"D\n" +
+	"\x0fRevealedRequest\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12\x19\n" +
+	"\bgiven_up\x18\x02 \x01(\x04R\agivenUp\"\xb0\x01\n" +
+	"\rRevealedReply\x12\x18\n" +
+	"\asettled\x18\x01 \x01(\x04R\asettled\x12H\n" +
+	"\brevealed\x18\x02 \x03(\v2,.tapseal.replica.RevealedReply.RevealedEntryR\brevealed\x1a;\n" +
+	"\rRevealedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"'\n" +
 	"\rJudgedRequest\x12\x16\n" +
 	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\x92\x01\n" +
 	"\vJudgedReply\x12F\n" +
@@ -230,10 +346,10 @@ const file_core_proto_replicapb_relay_proto_rawDesc = "" +
 	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bopenings\x18\x02 \x03(\fR\bopenings2\x87\x02\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings2\x9a\x02\n" +
 	"\x05Relay\x12@\n" +
-	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x129\n" +
-	"\bRevealed\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x129\n" +
+	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x12L\n" +
+	"\bRevealed\x12 .tapseal.replica.RevealedRequest\x1a\x1e.tapseal.replica.RevealedReply\x129\n" +
 	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.Empty\x12F\n" +
 	"\x06Judged\x12\x1e.tapseal.replica.JudgedRequest\x1a\x1c.tapseal.replica.JudgedReplyB1Z/github.com/tapseal/tapseal/core/proto/replicapbb\x06proto3"
 
@@ -249,34 +365,37 @@ func file_core_proto_replicapb_relay_proto_rawDescGZIP() []byte {
 	return file_core_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_core_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_core_proto_replicapb_relay_proto_goTypes = []any{
-	(*JudgedRequest)(nil), // 0: tapseal.replica.JudgedRequest
-	(*JudgedReply)(nil),   // 1: tapseal.replica.JudgedReply
-	(*SettledSeal)(nil),   // 2: tapseal.replica.SettledSeal
-	(*Openings)(nil),      // 3: tapseal.replica.Openings
-	nil,                   // 4: tapseal.replica.JudgedReply.VerdictsEntry
-	(*Facts)(nil),         // 5: tapseal.replica.Facts
-	(*Epoch)(nil),         // 6: tapseal.replica.Epoch
-	(*Data)(nil),          // 7: tapseal.replica.Data
-	(*Empty)(nil),         // 8: tapseal.replica.Empty
+	(*RevealedRequest)(nil), // 0: tapseal.replica.RevealedRequest
+	(*RevealedReply)(nil),   // 1: tapseal.replica.RevealedReply
+	(*JudgedRequest)(nil),   // 2: tapseal.replica.JudgedRequest
+	(*JudgedReply)(nil),     // 3: tapseal.replica.JudgedReply
+	(*SettledSeal)(nil),     // 4: tapseal.replica.SettledSeal
+	(*Openings)(nil),        // 5: tapseal.replica.Openings
+	nil,                     // 6: tapseal.replica.RevealedReply.RevealedEntry
+	nil,                     // 7: tapseal.replica.JudgedReply.VerdictsEntry
+	(*Facts)(nil),           // 8: tapseal.replica.Facts
+	(*Epoch)(nil),           // 9: tapseal.replica.Epoch
+	(*Empty)(nil),           // 10: tapseal.replica.Empty
 }
 var file_core_proto_replicapb_relay_proto_depIdxs = []int32{
-	4, // 0: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
-	5, // 1: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
-	6, // 2: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	6, // 3: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
-	3, // 4: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	0, // 5: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
-	2, // 6: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
-	7, // 7: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.Data
-	8, // 8: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
-	1, // 9: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6,  // 0: tapseal.replica.RevealedReply.revealed:type_name -> tapseal.replica.RevealedReply.RevealedEntry
+	7,  // 1: tapseal.replica.JudgedReply.verdicts:type_name -> tapseal.replica.JudgedReply.VerdictsEntry
+	8,  // 2: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	9,  // 3: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	0,  // 4: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.RevealedRequest
+	5,  // 5: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	2,  // 6: tapseal.replica.Relay.Judged:input_type -> tapseal.replica.JudgedRequest
+	4,  // 7: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	1,  // 8: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.RevealedReply
+	10, // 9: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	3,  // 10: tapseal.replica.Relay.Judged:output_type -> tapseal.replica.JudgedReply
+	7,  // [7:11] is the sub-list for method output_type
+	3,  // [3:7] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_core_proto_replicapb_relay_proto_init() }
@@ -291,7 +410,7 @@ func file_core_proto_replicapb_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_core_proto_replicapb_relay_proto_rawDesc), len(file_core_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

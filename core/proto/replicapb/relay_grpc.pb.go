@@ -34,8 +34,8 @@ const (
 type RelayClient interface {
 	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
 	Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*SettledSeal, error)
-	// Revealed returns an wire.ChallengeSet of an epoch's challenges that need no opening any more.
-	Revealed(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
+	// Revealed says which challenges need no opening any more. A vault calls it several times a second while it works on a draw.
+	Revealed(ctx context.Context, in *RevealedRequest, opts ...grpc.CallOption) (*RevealedReply, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.
 	Open(ctx context.Context, in *Openings, opts ...grpc.CallOption) (*Empty, error)
@@ -61,9 +61,9 @@ func (c *relayClient) Prunable(ctx context.Context, in *Epoch, opts ...grpc.Call
 	return out, nil
 }
 
-func (c *relayClient) Revealed(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error) {
+func (c *relayClient) Revealed(ctx context.Context, in *RevealedRequest, opts ...grpc.CallOption) (*RevealedReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Data)
+	out := new(RevealedReply)
 	err := c.cc.Invoke(ctx, Relay_Revealed_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -100,8 +100,8 @@ func (c *relayClient) Judged(ctx context.Context, in *JudgedRequest, opts ...grp
 type RelayServer interface {
 	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
 	Prunable(context.Context, *Epoch) (*SettledSeal, error)
-	// Revealed returns an wire.ChallengeSet of an epoch's challenges that need no opening any more.
-	Revealed(context.Context, *Epoch) (*Data, error)
+	// Revealed says which challenges need no opening any more. A vault calls it several times a second while it works on a draw.
+	Revealed(context.Context, *RevealedRequest) (*RevealedReply, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
 	// so. With no openings, the call asks whether the tap could post some promptly.
 	Open(context.Context, *Openings) (*Empty, error)
@@ -120,7 +120,7 @@ type UnimplementedRelayServer struct{}
 func (UnimplementedRelayServer) Prunable(context.Context, *Epoch) (*SettledSeal, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prunable not implemented")
 }
-func (UnimplementedRelayServer) Revealed(context.Context, *Epoch) (*Data, error) {
+func (UnimplementedRelayServer) Revealed(context.Context, *RevealedRequest) (*RevealedReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revealed not implemented")
 }
 func (UnimplementedRelayServer) Open(context.Context, *Openings) (*Empty, error) {
@@ -169,7 +169,7 @@ func _Relay_Prunable_Handler(srv interface{}, ctx context.Context, dec func(inte
 }
 
 func _Relay_Revealed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Epoch)
+	in := new(RevealedRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -181,7 +181,7 @@ func _Relay_Revealed_Handler(srv interface{}, ctx context.Context, dec func(inte
 		FullMethod: Relay_Revealed_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RelayServer).Revealed(ctx, req.(*Epoch))
+		return srv.(RelayServer).Revealed(ctx, req.(*RevealedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -127,17 +127,21 @@ func (s service) Prunable(ctx context.Context, req *pb.Epoch) (*pb.SettledSeal, 
 	return reply, nil
 }
 
-// Revealed is what a vault asks several times a second, from when it has fetched and verified a draw until the epoch is
-// settled. So it is also how the tap knows that the vaults could deliver.
-func (s service) Revealed(ctx context.Context, req *pb.Epoch) (*pb.Data, error) {
-	d, err := s.draw(ctx, req.Epoch)
-	if err != nil {
-		return nil, err
-	}
+// Revealed is what a vault asks several times a second, from when it has fetched and verified a draw until all its challenges have
+// reveals. So it is also how the tap knows that the vaults are there, and what they have given up.
+func (s service) Revealed(_ context.Context, req *pb.RevealedRequest) (*pb.RevealedReply, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if req.Epoch == s.status.Settled+1 {
-		s.asked = req.Epoch
+	if !s.inTouch() || len(req.Epochs) == 0 || max(req.Epochs[0], req.GivenUp) > s.offered() {
+		return nil, errAskAnother
 	}
-	return &pb.Data{Data: slices.Clone(d.revealed)}, nil
+	if oldest := s.status.Settled + 1; slices.Contains(req.Epochs, oldest) {
+		s.hearing.asked = oldest
+	}
+	s.hearing.givenUp = max(s.hearing.givenUp, req.GivenUp)
+	reply := &pb.RevealedReply{Settled: s.status.Settled, Revealed: map[uint64][]byte{}}
+	for epoch, d := range s.draws {
+		reply.Revealed[epoch] = slices.Clone(d.revealed)
+	}
+	return reply, nil
 }

@@ -7,7 +7,7 @@
 //   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
 //   - posts them, encrypted with its own randomness (outward.go).
 //
-// Only rebuild.go, outward.go and one bit a second in watchVaults let the operator affect what the tap sends, so start a
+// Only rebuild.go, outward.go and the sample that watchVaults takes each second let the operator affect what the tap sends, so start a
 // review there. All other calls from the operator's nodes are answered from memory. None is logged or counted,
 // because a tap's log and metrics may be read outside the site.
 package relay
@@ -42,8 +42,14 @@ type Relay struct {
 	draws    map[uint64]*draw  // of the epochs after status.Settled, as far as they have been fetched
 	prunable *pb.SettledSeal   // nil until an epoch is settled
 	verdicts map[uint64][]byte // of the latest settled epochs; see verdicts.go
-	asked    uint64            // the oldest unsettled epoch, if a vault has asked about it since watchVaults last looked; or else 0
-	fetched  uint64            // what watchVaults then found
+	hearing  vaultCalls        // since watchVaults last looked
+	heard    vaultCalls        // what it then found
+}
+
+// vaultCalls sums up the vaults' calls of Revealed during one second.
+type vaultCalls struct {
+	asked   uint64 // the oldest unsettled epoch, if a vault asked about it; or else 0
+	givenUp uint64 // the latest epoch that a vault gave up, or 0
 }
 
 // A reply is a replica's answer to a standby, and when the call began.
@@ -121,7 +127,11 @@ func (r *Relay) statement() wire.Standby {
 		return wire.Standby{}
 	}
 	waiting, _ := r.waiting(0)
-	return wire.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.fetched != r.status.Settled+1}
+	s := wire.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting, Unfetched: r.heard.asked != r.status.Settled+1}
+	if s.Offers(r.heard.givenUp) {
+		s.GivenUp = r.heard.givenUp
+	}
+	return s
 }
 
 // Published returns the last epoch that a majority of the replicas has called published, and whether that is up to date.
@@ -215,18 +225,17 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 	}
 }
 
-// watchVaults notes, once a second, whether a vault has asked about the oldest unsettled draw. The standbys say so, and
-// that is the operator's choice, so it must not change more often.
+// watchVaults notes, once a second, whether a vault has asked about the oldest unsettled draw, and what the vaults have given up.
+// The standbys say so, and that is the operator's choice, so it must not change more often.
 //
-// A vault that is over its quota counts as asking. It plainly reaches the tap, and has only itself to blame if its
-// questions do not get through.
+// A vault that is over its quota counts as asking. It plainly reaches the tap. That alone makes no miss.
 func (r *Relay) watchVaults(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		r.mu.Lock()
 		if r.self.RPC.VaultThrottled() {
-			r.asked = r.status.Settled + 1
+			r.hearing.asked = r.status.Settled + 1
 		}
-		r.fetched, r.asked = r.asked, 0
+		r.heard, r.hearing = r.hearing, vaultCalls{}
 		r.mu.Unlock()
 	}
 }
@@ -234,7 +243,7 @@ func (r *Relay) watchVaults(ctx context.Context) {
 var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
 
 // ErrUnfetched is the reason for which a tap stops serving when it is the vaults that keep a deadline from running.
-var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach each other and the taps' addresses; after a day the reveals count as missed")
+var ErrUnfetched = errors.New("no vault is fetching the audit's draw from any tap: check that the vaults run, have the current accord, and reach the taps' addresses; after a day the reveals count as missed")
 
 // Err returns an error if the tap must not serve, because it has long failed to stand by, or the vaults have long stayed
 // away. Deadlines do not run in either case. So if the tap went on serving, the operator could put them off at no cost.

@@ -156,7 +156,7 @@ func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
 		r.after(func() { r.revealed["replica-0"] = all })
 		r.eventually("the tap to post again, and say that it waits", func() bool { return len(r.submitted) >= 2 && r.standby.Waiting == 1 })
 		r.eventually("the tap to stop serving", func() bool { return r.relay.Err() != nil })
-		if revealed, _ := r.vault.Revealed(t.Context(), 1); revealed.Has(byRequest) {
+		if revealed, _ := r.vault.Revealed(t.Context(), 0, 1); wire.ChallengeSet(revealed.GetRevealed()[1]).Has(byRequest) {
 			t.Error("the vault was told that the opening is safe, on one replica's word")
 		}
 
@@ -166,7 +166,7 @@ func TestAnOpeningIsTakenOnceAndPostedUntilAMajorityHoldsIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.after(func() {})
-		if revealed, err := r.vault.Revealed(t.Context(), 1); err != nil || !revealed.Has(byRequest) {
+		if revealed, err := r.vault.Revealed(t.Context(), 0, 1); err != nil || !wire.ChallengeSet(revealed.GetRevealed()[1]).Has(byRequest) {
 			t.Errorf("the vault was not told that the opening is safe: %v", err)
 		}
 		r.mu.Lock()
@@ -201,7 +201,7 @@ func TestATapSaysThatItsDrawIsFetchedOnlyWhileAVaultAsksAboutIt(t *testing.T) {
 		}
 		r.mu.Unlock()
 		nodetest.Eventually(t, "the tap to say that the draw is fetched", func() bool {
-			r.vault.Revealed(t.Context(), 1)
+			r.vault.Revealed(t.Context(), 0, 1)
 			return !r.relay.statement().Unfetched
 		})
 		r.eventually("the tap to notice that the vault has gone", func() bool { return r.relay.statement().Unfetched })

@@ -1,8 +1,9 @@
 package retention
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -16,6 +17,23 @@ import (
 
 // twinDelay is how long a reader waits for a segment before it looks for a twin too. Few segments have one.
 const twinDelay = 100 * time.Millisecond
+
+// errGone means that so many vaults have searched their disks in vain that the others cannot have enough shards.
+var errGone = fmt.Errorf("%w are left", shard.ErrTooFew)
+
+// Gone reports whether an [Opener]'s error establishes that the vaults do not have the sample: its shards are lost, or they are
+// intact and hold something else. Any other error leaves that unknown. So does a failure to decrypt, since a key can be put back.
+func Gone(err error) bool {
+	return errors.Is(err, errGone) || errors.Is(err, errNotRecorded) || errors.Is(err, errMalformed)
+}
+
+// bothFailed returns the error of a read that failed in two places, either of which would have done. earlier may be nil.
+func bothFailed(earlier, later error) error {
+	if earlier == nil || Gone(earlier) {
+		return later
+	}
+	return earlier
+}
 
 // A blockRun is the decrypted blocks of a segment from start through last, joined.
 type blockRun struct {
@@ -54,7 +72,7 @@ func (r *reader) fetch(ctx context.Context, stream shard.Stream, block uint64) b
 		if run.err == nil {
 			return run
 		}
-		failure = cmp.Or(failure, run.err)
+		failure = bothFailed(failure, run.err)
 	}
 	return blockRun{err: failure}
 }
@@ -86,7 +104,12 @@ func (r *reader) fetchWithTwin(ctx context.Context, stream shard.Stream, block u
 // fetchSide is like fetch, but reads only the given stream, and returns no block after atMost.
 func (r *reader) fetchSide(ctx context.Context, stream shard.Stream, block, atMost uint64) blockRun {
 	search := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }, sources: &r.Cache.sources}
-	stripes := search.Gather(ctx, r.self)
+	narrowest := shard.ShapeFor(len(r.self.Accord().At(0).Names(wire.Vault))) // No amendment makes the stripes narrower.
+	search.gone = func(s Stripes, more int) bool { return s.gone(block, more, narrowest.Data) }
+	stripes, gone := search.gather(ctx, r.self)
+	if gone {
+		return blockRun{err: errGone}
+	}
 	if !stripes.readable(block) {
 		return blockRun{err: shard.ErrTooFew}
 	}

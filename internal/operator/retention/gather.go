@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"io"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ type Search struct {
 	// Enough reports whether the shards found so far suffice, so that the search can stop.
 	Enough func(Stripes) bool
 
+	// gone, if set, reports whether the shards found so far would not suffice even if so many more vaults each had theirs.
+	gone func(found Stripes, more int) bool
 	// sources, if set, remembers the vaults that supplied the last search that had enough. Neighbouring segments
 	// usually lie on the same vaults, and those that were quickest are likely to be well, so they are asked first.
 	sources *atomic.Pointer[[]string]
@@ -45,10 +48,18 @@ const retryDelay = 500 * time.Millisecond
 // suffice, it asks every vault, even one that is retiring, so that nobody needs to remember where a segment went.
 // If that gives too few, it returns what it has once every vault has answered or failed at least once, or when ctx ends.
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
+	stripes, _ := s.gather(ctx, self)
+	return stripes
+}
+
+// gather is Gather, but also stops once it has established that the blocks are gone, and reports that. Only a vault that has
+// read its disk and answered in full is known to have no more. Any other is assumed to have its shard.
+func (s Search) gather(ctx context.Context, self *node.Self) (_ Stripes, gone bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names, answers := self.Admitted(wire.Vault), make(chan answer)
 	var asked, sources []string
+	inFull := map[string]bool{}
 	ask := func(wanted []string) {
 		for _, name := range names {
 			if slices.Contains(wanted, name) && !slices.Contains(asked, name) {
@@ -67,27 +78,34 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 		}
 		select {
 		case <-ctx.Done():
-			return stripes
+			return stripes, false
 		case <-late:
 			short = true
 		case a := <-answers:
 			if a.first {
 				answered++
 			}
-			if !stripes.add(s.Stream, a.shards) {
-				short = true
-				continue
+			delete(inFull, a.vault)
+			if a.inFull {
+				inFull[a.vault] = true
 			}
-			sources = append(sources, a.vault)
-			if s.Enough(stripes) {
-				if s.sources != nil {
-					s.sources.Store(&sources)
+			if stripes.add(s.Stream, a.shards) {
+				sources = append(sources, a.vault)
+				if s.Enough(stripes) {
+					if s.sources != nil {
+						s.sources.Store(&sources)
+					}
+					return stripes, false
 				}
-				return stripes
+			} else {
+				short = true
+			}
+			if s.gone != nil && s.gone(stripes, len(names)-len(inFull)) {
+				return stripes, true
 			}
 		}
 	}
-	return stripes
+	return stripes, false
 }
 
 // An answer is the intact shards that one vault sent.
@@ -95,13 +113,14 @@ type answer struct {
 	vault  string
 	shards []shard.Shard
 	first  bool // this is the vault's first answer, and not that of a retry
+	inFull bool // the vault has no more
 }
 
 // keepAsking asks one vault until it has sent some shards or ctx ends, and passes on each answer.
 func (s Search) keepAsking(ctx context.Context, self *node.Self, vault string, answers chan<- answer) {
 	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
 	for first := true; ctx.Err() == nil; first = false {
-		encoded, err := ReadShards(ctx, self, vault, request)
+		encoded, unsure, err := readShards(ctx, self, vault, request)
 		shards := make([]shard.Shard, 0, len(encoded))
 		for _, b := range encoded {
 			if s, _, damaged := shard.Parse(b); damaged == nil && len(s.Data) > 0 {
@@ -109,7 +128,7 @@ func (s Search) keepAsking(ctx context.Context, self *node.Self, vault string, a
 			}
 		}
 		select {
-		case answers <- answer{vault, shards, first}:
+		case answers <- answer{vault, shards, first, err == nil && !unsure}:
 		case <-ctx.Done():
 		}
 		gaveShards := err == nil && len(shards) > 0
@@ -147,18 +166,43 @@ func (s Stripes) readable(block uint64) bool {
 	return true
 }
 
+// gone reports whether a block could not be read even if so many more vaults each had a shard of every block of its segment.
+// leastData is the fewest shards that rebuild any block.
+func (s Stripes) gone(block uint64, more, leastData int) bool {
+	if len(s[block]) == 0 {
+		return more < leastData
+	}
+	known := s[block][0]
+	for b := known.Segment.Start; b <= block; b++ {
+		var indexes uint
+		for _, found := range s[b] {
+			indexes |= 1 << found.Index
+		}
+		if bits.OnesCount(indexes)+more < known.Shape.Data {
+			return true
+		}
+	}
+	return false
+}
+
 // ReadShards returns the shards that one vault sends. If there is an error, the vault may have more.
-func ReadShards(ctx context.Context, self *node.Self, vault string, request *vaultpb.ReadRequest) (shards [][]byte, err error) {
+func ReadShards(ctx context.Context, self *node.Self, vault string, request *vaultpb.ReadRequest) ([][]byte, error) {
+	shards, _, err := readShards(ctx, self, vault, request)
+	return shards, err
+}
+
+// readShards also reports whether the vault says that it may have more, in a file that it cannot read.
+func readShards(ctx context.Context, self *node.Self, vault string, request *vaultpb.ReadRequest) (shards [][]byte, unsure bool, err error) {
 	call, err := vaultpb.NewVaultClient(self.RPC.Dial(vault)).Read(ctx, request)
 	for err == nil {
 		var m *vaultpb.Shards
 		m, err = call.Recv()
-		shards = append(shards, m.GetShards()...)
+		shards, unsure = append(shards, m.GetShards()...), unsure || m.GetUnsure()
 	}
 	if err == io.EOF {
-		return shards, nil
+		err = nil
 	}
-	return shards, err
+	return shards, unsure, err
 }
 
 // Statuses asks some vaults for their status, all at once. It leaves out those that do not answer in time.

@@ -106,7 +106,7 @@ func (r *reader) read(stream shard.Stream, block uint64) (blockRun, error) {
 		defer cancel()
 	}
 	run := r.fetch(ctx, stream, block)
-	if run.err == shard.ErrTooFew {
+	if errors.Is(run.err, shard.ErrTooFew) {
 		r.Cost.Failed++
 		return run, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, run.err))
 	} else if run.err != nil {
@@ -234,19 +234,23 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 // a time, and skips the segments that the answer's second copy covers, by reading the copy instead (see copies.go).
 func (r *reader) parts(number, frame uint64) ([]*part, error) {
 	var parts []*part
-	var next copyRef // the latest block of the copy that has been referred to and not yet read
+	var next copyRef  // the latest block of the copy that has been referred to and not yet read
+	var copyErr error // why a part of the copy could not be read
 	for {
 		var p *part
 		var err error
 		if next.Through == frame && next != (copyRef{}) {
 			p, err = r.part(number, shard.Copies, next.Block)
 			next = copyRef{}
+			if err != nil {
+				copyErr = bothFailed(copyErr, err)
+			}
 		}
 		if p == nil { // No copy ends here, or it could not be read. The frames have the same pieces.
 			p, err = r.part(number, shard.Frames, frame)
 		}
 		if err != nil {
-			return nil, err
+			return nil, bothFailed(copyErr, err)
 		}
 		parts = append(parts, p)
 		if p.from.Kind != shard.Frames {

@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/core/failpoint"
 	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/sleep"
+	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 // This file hands an epoch's openings to the taps, which are the only way out of the operator's site. Any tap will do.
@@ -59,9 +60,12 @@ func (w *epochWork) deliver(ctx context.Context) {
 			return
 		case errors.Is(err, quorum.ErrRejected):
 			w.self.Log.Error("a tap refuses an opening; check that both run the same version", "epoch", w.epoch, "err", err)
+			w.courier.AskAnother()
 		case err != nil:
 			w.self.Log.Warn("cannot hand in openings; retrying", "epoch", w.epoch, "err", err)
-			timeout = min(2*timeout, max(patience, w.window)) // If every tap is slow, giving up on each in turn delivers nothing.
+			if errors.Is(err, ledger.ErrSlowTap) { // If every tap is slow, giving up on each in turn delivers nothing.
+				timeout = min(2*timeout, max(patience, w.window))
+			}
 			sleep.For(ctx, ledgerRetry)
 			continue
 		}

@@ -122,6 +122,7 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 		defer w.recordAttempt(opener, time.Now())
 		opener.Timeout = w.timeout(attempt)
 		exchange, first, err := opener.Locate(t.unsettled, w.self, t.Sample, &t.Record)
+		t.noteAttempt(err, w.window)
 		if err != nil {
 			if !t.settled() {
 				w.noteFailure(t, attempt, err)
@@ -215,6 +216,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 		stopAt   time.Time
 		space    = link.MaxPrefixBytes
 		byRecord = map[wire.Record]*link.Opening{} // nil for a record that could not be opened
+		errs     = map[wire.Record]error{}
 	)
 	opened = map[*task]*link.Opening{}
 	for _, t := range tasks {
@@ -232,7 +234,9 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 			default:
 				o, err = opener.OpenFrom(t.unsettled, w.self, source, t.Sample, &t.Record)
 			}
+			errs[t.Record] = err
 			if err != nil && !partial {
+				t.noteAttempt(err, w.window)
 				return nil, err
 			}
 			byRecord[t.Record], failure = o, errors.Join(failure, err)
@@ -245,6 +249,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 				space -= link.PrefixSize(&t.Record)
 			}
 		}
+		t.noteAttempt(errs[t.Record], w.window)
 		if o != nil {
 			opened[t] = o
 		}
@@ -287,7 +292,7 @@ func (w *epochWork) join(ctx context.Context, opened map[*task]*link.Opening, re
 }
 
 // intercept passes each opening to Options.Reveal, and returns the openings that come back unchanged. A replacement
-// is posted in a blob of its own.
+// is posted in a blob of its own. The vault has no other opening to offer then, so it gives the sample up.
 func (w *epochWork) intercept(ctx context.Context, opened map[*task]*link.Opening) map[*task]*link.Opening {
 	var (
 		mu    sync.Mutex
@@ -297,6 +302,7 @@ func (w *epochWork) intercept(ctx context.Context, opened map[*task]*link.Openin
 	for t, original := range opened {
 		calls.Go(func() {
 			o := w.options.Reveal(ctx, t.Challenge, original)
+			t.givenUp.Store(o != original)
 			if o == original {
 				mu.Lock()
 				defer mu.Unlock()

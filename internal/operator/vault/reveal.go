@@ -50,6 +50,8 @@ type revealer struct {
 
 	activeUntil atomic.Pointer[time.Time] // until when the vault says that it is revealing
 
+	draws    openDraws
+	givingUp rate.Sometimes
 	unposted unposted
 
 	drawn        *drawn.Store // see keep.go
@@ -62,11 +64,15 @@ type revealer struct {
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
 	r := &revealer{self: self, ledger: client, courier: ledger.New(self), options: options, retries: make(chan struct{}, openers)}
-	r.keepFailures.Interval = time.Minute
+	r.keepFailures.Interval, r.givingUp.Interval = time.Minute, time.Minute
 	self.Gauge("vault_openings_pending", "Challenges that this vault is opening or waiting to.", func() float64 { return float64(r.pending.Load()) })
 	const allEpochs = math.MaxUint64
 	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })
 	self.Gauge("vault_opening_cache_bytes", "Plaintext that is kept for the openings of a draw.", func() float64 { return float64(r.cache.Size()) })
+	self.Gauge("vault_given_up_epoch", "The last epoch whose remaining samples this vault has given up as lost, or 0.", func() float64 {
+		_, givenUp := r.draws.list()
+		return float64(givenUp)
+	})
 	counter := func(name, help string, n *atomic.Int64) {
 		self.Counter("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}
@@ -76,81 +82,73 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 	return r
 }
 
-// run works on each epoch from its draw until it is settled.
+// run reads the draws in order, and works on each until all its challenges have reveals. However many draws are waiting, the
+// vault makes one call at a time to read them, and one to follow them all (draws.go).
 func (r *revealer) run(ctx context.Context) {
-	var epochs sync.WaitGroup
-	defer epochs.Wait()
-	var known quorum.Status
-	stops := map[uint64]context.CancelFunc{}
-	for {
-		status, ok := await(ctx, r.ledger, func(s quorum.Status) bool { return s.Drawn > known.Drawn || s.Settled > known.Settled })
-		if !ok {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		for sleep.For(ctx, min(pollEvery, r.self.Accord().Policy.Deadline.Duration/16)) {
+			r.pollReveals(ctx)
+		}
+	})
+	var status quorum.Status
+	for epoch := uint64(1); ; epoch++ {
+		if epoch > status.Drawn {
+			status, _ = await(ctx, r.ledger, func(s quorum.Status) bool { return s.Drawn >= epoch && s.Drawn > s.Settled })
+			epoch = max(epoch, status.Settled+1)
+		}
+		drawn := r.readDraw(ctx, epoch)
+		// A retired vault gets no shares. It may have been retired while it waited for the draw, so this check and the
+		// schedule use the same list.
+		vaults := r.self.Accord().Names(wire.Vault)
+		if ctx.Err() != nil || !slices.Contains(vaults, r.self.Name) {
 			return
 		}
-		for epoch := max(known.Drawn, known.Settled, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
-			ctx, stop := context.WithCancel(ctx)
-			stops[epoch] = stop
-			epochs.Go(func() { r.revealEpoch(ctx, epoch, status) })
+		if drawn == nil {
+			status = quorum.Status{} // Later epochs may be settled too.
+			continue
 		}
-		for epoch, stop := range stops {
-			if epoch <= status.Settled {
-				stop()
-				delete(stops, epoch)
-			}
+		if len(drawn.Samples) == 0 {
+			continue
 		}
-		known.Drawn, known.Settled = max(known.Drawn, status.Drawn), max(known.Settled, status.Settled) // One tap may lag another.
+		// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
+		drawnAt := time.Now().Add(-max(0, status.Time-drawn.Draw.At))
+		schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: evidence.RevealWindow(r.self.Accord().At(epoch).Policy, len(drawn.Samples))}
+		if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
+			schedule.spread = spreadFor(len(drawn.Samples), min(schedule.window, r.self.Accord().Policy.Epoch.Duration))
+		}
+		r.stayActive(drawnAt.Add(schedule.spread / 4)) // It needs some time to begin, and to make its first opening.
+		unsettled, tasks := r.draws.add(ctx, drawn)
+		r.pollReveals(ctx)
+		running.Go(func() { r.revealEpoch(unsettled, tasks, schedule, drawnAt) })
 	}
 }
 
-// revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until
-// ctx ends. status must be the ledger's current status.
-func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status quorum.Status) {
-	began := time.Now()
-	drawn, err := r.ledger.Challenges(ctx, epoch)
-	for err != nil {
+// readDraw returns an epoch's verified draw, or nil if the epoch is settled or ctx ends.
+func (r *revealer) readDraw(ctx context.Context, epoch uint64) *quorum.Challenges {
+	for ctx.Err() == nil {
+		drawn, err := r.ledger.Challenges(ctx, epoch)
+		if err == nil {
+			return drawn
+		}
 		if errors.Is(err, quorum.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
-			return
+			break
 		}
 		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)
-		drawn, err = r.ledger.Challenges(ctx, epoch)
 	}
-	// A vault that gets no shares must not run the deadline by asking about the draw. It may have been retired while it
-	// waited for the draw, so this check and the schedule use the same list.
-	vaults := r.self.Accord().Names(wire.Vault)
-	if !slices.Contains(vaults, r.self.Name) {
-		return
-	}
-	tasks := make([]*task, len(drawn.Samples))
-	for i := range tasks {
-		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
-	}
-	// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
-	window, age := evidence.RevealWindow(r.self.Accord().At(epoch).Policy, len(tasks)), max(0, status.Time-drawn.Draw.At)
-	schedule := revealSchedule{vaults: vaults, self: r.self.Name, window: window}
-	untaken := divide(tasks, len(schedule.vaults))
-	if status.Published <= epoch { // Otherwise the next epoch's draw is waiting for these reveals.
-		schedule.spread = spreadFor(len(tasks), min(window, r.self.Accord().Policy.Epoch.Duration))
-	}
-	drawnAt := began.Add(-age)
-	r.stayActive(drawnAt.Add(schedule.spread / 4)) // It needs some time to begin, and to make its first opening.
+	return nil
+}
 
-	w := &epochWork{revealer: r, epoch: epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
+// revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until ctx ends.
+func (r *revealer) revealEpoch(ctx context.Context, tasks []*task, schedule revealSchedule, drawnAt time.Time) {
+	untaken := divide(tasks, len(schedule.vaults))
+	w := &epochWork{revealer: r, epoch: tasks[0].Epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
 	w.lastStart = drawnAt.Add(schedule.spread)
 	defer r.cache.Clear() // An idle vault holds no plaintext.
 	defer w.running.Wait()
 	w.running.Go(func() { w.deliver(ctx) })
-	r.pollReveals(ctx, epoch, tasks)
-	w.running.Go(func() { r.courier.PreferTapOf(ctx, epoch) })
-	// Asking a tap about the draw runs the deadline. So a vault that may be unable to read the samples asks only while
-	// it has openings to hand in. The taps then stop serving, and nothing is missed for want of shards that still exist.
-	var cutOff atomic.Bool
-	w.running.Go(func() {
-		for sleep.For(ctx, min(pollEvery, schedule.step())) {
-			if !cutOff.Load() || r.unposted.bytes(epoch) > 0 {
-				r.pollReveals(ctx, epoch, tasks)
-			}
-		}
-	})
+	w.running.Go(func() { r.courier.PreferTapOf(ctx, w.epoch) })
 	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
 	// that it takes over.
 	gathering := make(chan []*share, len(untaken))
@@ -168,7 +166,6 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status quorum.
 			others := slices.DeleteFunc(r.self.Accord().Names(wire.Vault), func(name string) bool { return name == r.self.Name })
 			statuses := retention.Statuses(ctx, r.self, others, schedule.step()/2)
 			quiet = func(vault string) bool { return !statuses[vault].GetRevealing() }
-			cutOff.Store(len(others)-len(statuses) > 1) // A confirmed write is sure to survive the loss of only one.
 		}
 		elapsed := time.Since(drawnAt)
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
@@ -179,18 +176,8 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status quorum.
 			}
 			gathering <- mine
 		}
-		if !sleep.For(ctx, schedule.step()) {
+		if len(untaken) == 0 || !sleep.For(ctx, schedule.step()) {
 			return
-		}
-	}
-}
-
-// pollReveals settles the tasks that have gained a reveal in the ledger. After a failure, the next poll will.
-func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task) {
-	revealed, _ := r.courier.Revealed(ctx, epoch)
-	for _, t := range tasks {
-		if revealed.Has(t.Index) {
-			t.settle()
 		}
 	}
 }

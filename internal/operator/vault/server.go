@@ -106,6 +106,7 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 	var shards [][]byte
 	var size int
 	var incomplete error
+	unsure := s.store.MayHide(stream) // A file may fail, or come back, while the others are read.
 	for b, err := range s.store.Read(stream, request.Blocks...) {
 		if err != nil {
 			incomplete = errUnreadable
@@ -119,8 +120,9 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 		}
 		shards, size = append(shards, b), size+len(b)
 	}
-	if len(shards) > 0 {
-		if err := call.Send(&vaultpb.Shards{Shards: shards}); err != nil {
+	unsure = unsure || s.store.MayHide(stream)
+	if len(shards) > 0 || unsure {
+		if err := call.Send(&vaultpb.Shards{Shards: shards, Unsure: unsure}); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/core/link"
 	"github.com/tapseal/tapseal/core/wire"
@@ -20,6 +22,10 @@ type task struct {
 	// has been located, by reading its frame from the vaults. firstFrame is the frame of that exchange's first piece,
 	// or 0 if it is not known.
 	exchange, firstFrame atomic.Uint64
+
+	givenUp   atomic.Bool // see draws.go
+	mu        sync.Mutex
+	goneSince time.Time // every attempt since then has shown that the sample is gone; guarded by mu
 }
 
 func newTask(ctx context.Context, c Challenge) *task {

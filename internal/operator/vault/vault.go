@@ -3,13 +3,14 @@
 //
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
-//   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go and deliver.go).
+//   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go, deliver.go and draws.go).
 //   - It prunes what can no longer be drawn (run.go and watermarks.go), and keeps what was drawn until it has matched (keep.go).
 //
 // It guarantees that:
 //
 //   - a shard is acknowledged only after it is fsynced;
 //   - it opens only the samples of a draw that it has verified, and gives an opening only to a tap;
+//   - it gives a sample up, which lets its reveal be missed, only once it has established that the sample is gone;
 //   - nothing is pruned until every draw that could need it has been settled, however long that takes.
 //
 // A vault stores and serves shards from the moment that it starts. That is safe because a vault with an old or

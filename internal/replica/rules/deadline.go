@@ -34,8 +34,8 @@ import (
 //     vaults are so slow that draws are piling up behind them. Each replica measures that for itself (delays.go).
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
 //  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
-//     by its own clock, and only for time in which a tap was standing by, with a vault in touch (lapse.go). Until
-//     then openings are still taken. An operator could hold that up by cutting off its taps or its vaults, so service
+//     by its own clock, only for time in which a tap was standing by, and only once a vault has given up (lapse.go).
+//     Until then openings are still taken. An operator could hold that up through its taps or its vaults, so service
 //     stops once half a further window has gone by, and the epoch is overdue.
 //  6. While a replica has no room for an epoch's openings, all three times keep moving.
 //

@@ -25,9 +25,13 @@ import (
 //   - no tap at all has lately said that it holds an opening, of this epoch or an earlier one, which the replicas have
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
 //
-// Vaults that reach no tap may be honest ones behind a broken network, also if they have had the draw. A cheat can pose as
-// such, but what it must open was fixed before the draw, and the taps stop serving ([Stopwatch.Unfetched]). So the second
-// condition is waived only once the draw has gone unfetched for evidence.LongestUnfetched in all.
+// Silence alone does not show that a sample is gone. Honest vaults are silent too while they start, cannot reach each other or
+// read their disks, or are simply slow. So a replica signs only while some tap also says that a vault has given up the epoch
+// ([wire.Standby.GivenUp]). An honest vault does that once it has established that the samples are lost, and never for want of knowing.
+//
+// A cheat can stay away, or never give up. But what it must open was fixed before the draw, and it loses its service
+// ([Stopwatch.Unfetched], and rule 5 of deadline.go). So that every challenge ends, neither a vault's asking nor its giving up is
+// needed once the misses have been put off for evidence.LongestPutOff in all.
 //
 // A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
 // starts afresh, the count goes back by the time that the vaults need to hand that opening in again. A tap takes no
@@ -38,7 +42,7 @@ import (
 // So every honest lapse stands for a whole deadline of real silence, and lapses need not expire.
 //
 // Time counts once, however many taps stand by. A replica that restarts counts the silence from zero. It remembers only
-// for how long the oldest draw has gone unfetched, since it may well restart within every day.
+// for how long the oldest draw has been put off, since it may well restart within every day.
 
 // longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
 // still count as prompt. This limit keeps most of such a pause from being held against the vaults.
@@ -58,24 +62,24 @@ type Stopwatch struct {
 	taps     map[string]standbyCall
 }
 
-// An unfetched says how much of [evidence.LongestUnfetched] has passed for an epoch's draw.
-type unfetched struct {
+// A putOff says how much of [evidence.LongestPutOff] has passed for an epoch's draw.
+type putOff struct {
 	epoch  uint64
 	length time.Duration // in whole minutes, so that it seldom has to be saved
 }
 
-var unfetchedKey = key[unfetched]{own + "unfetched", record(func(u *unfetched, c *canon.Coder) {
+var putOffKey = key[putOff]{own + "unfetched", record(func(u *putOff, c *canon.Coder) {
 	c.U64(&u.epoch)
 	canon.I64(c, &u.length)
 })}
 
-// SaveUnfetched returns the change by which the store remembers for how long the oldest draw has gone unfetched.
-func (w *Stopwatch) SaveUnfetched(s State) kv.Txn {
+// SavePutOff returns the change by which the store remembers for how long the oldest draw has been put off.
+func (w *Stopwatch) SavePutOff(s State) kv.Txn {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if oldest := w.epochs[w.settled+1]; oldest != nil && oldest.unfetched >= time.Minute {
-		if u := (unfetched{w.settled + 1, oldest.unfetched.Truncate(time.Minute)}); u != unfetchedKey.get(s) {
-			return put(unfetchedKey.entry(u))
+	if oldest := w.epochs[w.settled+1]; oldest != nil && oldest.putOff >= time.Minute {
+		if u := (putOff{w.settled + 1, oldest.putOff.Truncate(time.Minute)}); u != putOffKey.get(s) {
+			return put(putOffKey.entry(u))
 		}
 	}
 	return kv.Txn{}
@@ -83,15 +87,19 @@ func (w *Stopwatch) SaveUnfetched(s State) kv.Txn {
 
 // A silence is the count for one epoch.
 type silence struct {
+	window       time.Duration
 	length       time.Duration // since the last opening of this epoch or an earlier one
 	countedUntil time.Duration
 
-	unfetched      time.Duration // the time that would have counted, had a vault been asking about the draw
-	unfetchedUntil time.Duration
-	everOffered    bool
-	fetchedAt      time.Duration // when a tap last said that a vault was asking, or else when the draw was first offered
+	putOff      time.Duration // the time in which no vault asked about the draw, or the window had passed and none had given up
+	putOffUntil time.Duration
+	everOffered bool
+	fetchedAt   time.Duration // when a tap last said that a vault was asking, or else when the draw was first offered
 
 	waiting bool // at the last call by any tap, one held an unrecorded opening of this epoch or an earlier one
+
+	givenUp   bool          // at that call, some tap had lately said that a vault has given up the epoch
+	givenUpAt time.Duration // when one last did
 
 	restarts uint64 // as in the epoch's review, when length was last set to zero
 }
@@ -116,9 +124,9 @@ func (w *Stopwatch) Follow(s State) {
 	for epoch, drawn := w.settled+1, s.LastDrawn(); epoch <= drawn; epoch++ {
 		e := before[epoch]
 		if e == nil {
-			e = new(silence)
-			if saved := unfetchedKey.get(s); saved.epoch == epoch {
-				e.unfetched = saved.length
+			e = &silence{window: s.window(epoch)}
+			if saved := putOffKey.get(s); saved.epoch == epoch {
+				e.putOff = saved.length
 			}
 		}
 		if restarts := reviews.at(epoch).get(s).restarts; restarts != e.restarts {
@@ -149,7 +157,11 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st wire.Standby, nonc
 		if st.Offers(epoch) && !silence.everOffered {
 			silence.everOffered, silence.fetchedAt = true, now
 		}
+		silence.givenUp = silence.givenUp && now-silence.givenUpAt <= wire.StandbyWithin
 		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) {
+			if st.GivenUp >= epoch {
+				silence.givenUp, silence.givenUpAt = true, now
+			}
 			silence.count(last.at, now, st.Unfetched)
 		}
 	}
@@ -168,11 +180,19 @@ func (s *silence) count(from, to time.Duration, unfetched bool) {
 	}
 	switch {
 	case s.waiting:
-	case !unfetched || s.unfetched >= evidence.LongestUnfetched:
+	case !unfetched || s.putOff >= evidence.LongestPutOff:
+		if s.length >= s.window && !s.givenUp {
+			add(&s.putOff, &s.putOffUntil)
+		}
 		add(&s.length, &s.countedUntil)
 	case to-s.fetchedAt > wire.StandbyWithin: // Otherwise the vaults are using another tap.
-		add(&s.unfetched, &s.unfetchedUntil)
+		add(&s.putOff, &s.putOffUntil)
 	}
+}
+
+// lapsed reports whether the silence has lasted for a whole window, and no opening is to be expected any more.
+func (s *silence) lapsed() bool {
+	return s.length >= s.window && (s.givenUp || s.putOff >= evidence.LongestPutOff)
 }
 
 // Unfetched reports whether the oldest unsettled draw has been offered, and no vault has lately asked any tap about it.
@@ -216,7 +236,7 @@ func (w *Stopwatch) Lapsed(s State) (epochs []uint64) {
 		if s.Unrevealed(epoch) == 0 {
 			continue
 		}
-		if w.epochs[epoch].length < s.window(epoch) || s.Now() <= s.Deadline(epoch) {
+		if !w.epochs[epoch].lapsed() || s.Now() <= s.Deadline(epoch) {
 			break
 		}
 		epochs = append(epochs, epoch)

@@ -32,13 +32,13 @@ func newTimed(t *testing.T) *timed {
 
 // follow does what the replica's task keepNotes does.
 func (w *timed) follow() {
-	if change := w.watch.SaveUnfetched(w.State()); change.Put != nil {
+	if change := w.watch.SavePutOff(w.State()); change.Put != nil {
 		w.Commit(change)
 	}
 	w.watch.Follow(w.State())
 }
 
-var offering, unfetched = wire.Standby{Offered: 1}, wire.Standby{Offered: 1, Unfetched: true}
+var offering, unfetched = wire.Standby{Offered: 1, GivenUp: 1}, wire.Standby{Offered: 1, Unfetched: true}
 
 // call is one call by a tap, which repeats the nonce that it was given unless the statement has one.
 func (w *timed) call(tap string, st wire.Standby) {
@@ -107,13 +107,13 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{}) })
 		},
 		"the tap offers only a later draw": func(w *timed) {
-			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Settled: 1, Offered: 2}) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Settled: 1, Offered: 2, GivenUp: 2}) })
 		},
 		"the vaults are cut off from every tap, having fetched the draw": func(w *timed) {
 			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", unfetched); w.call("tap-1", unfetched) })
 		},
 		"a statement is replayed": func(w *timed) {
-			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Nonce: wire.Hash{1}, Offered: 1}) })
+			w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Nonce: wire.Hash{1}, Offered: 1, GivenUp: 1}) })
 		},
 		"another tap holds an opening": func(w *timed) {
 			w.pass(window, wire.StandbyEvery, func() {
@@ -181,7 +181,7 @@ func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 		t.Error("the vaults were given no time to fetch the draw")
 	}
 	for range 24 {
-		stayAway(evidence.LongestUnfetched / 24)
+		stayAway(evidence.LongestPutOff / 24)
 		if !w.watch.Unfetched(w.now) || w.lapses() > 0 {
 			t.Fatalf("after %v, the taps are told %v, and the replica signs %d lapses", w.now, w.watch.Unfetched(w.now), w.lapses())
 		}
@@ -198,7 +198,7 @@ func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 	w := newTimed(t)
 	stayAway := func(d time.Duration) { w.pass(d, 2*wire.StandbyEvery, func() { w.call("tap-0", unfetched) }) }
 	restart := func() { w.watch = new(rules.Stopwatch) }
-	stayAway(evidence.LongestUnfetched - 10*time.Minute)
+	stayAway(evidence.LongestPutOff - 10*time.Minute)
 	restart()
 	restart() // before it has read its store
 	stayAway(9 * time.Minute)
@@ -225,7 +225,7 @@ func TestATapsRestartPutsOffALapseByOnlyAFewSeconds(t *testing.T) {
 // Replicas that are short of room take only the oldest epoch's openings, so that epoch must be able to end.
 func TestAnOpeningOfALaterEpochHoldsUpNoEarlierDeadline(t *testing.T) {
 	w := newTimed(t)
-	w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Offered: 2, Waiting: 2}) })
+	w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Offered: 2, Waiting: 2, GivenUp: 1}) })
 	if w.lapses() == 0 {
 		t.Error("the replica did not sign")
 	}

@@ -297,7 +297,7 @@ func (s *trial) runReplica(r *trialReplica) {
 
 // runTap takes and posts the vault's openings, calls each replica, and tells the vault what a majority has said.
 func (s *trial) runTap(tap *trialTap) {
-	standby := wire.Standby{Settled: tap.settled, Offered: trialEpochs}
+	standby := wire.Standby{Settled: tap.settled, Offered: trialEpochs, GivenUp: trialEpochs}
 	for _, c := range slices.Backward(s.challenges) {
 		if c.delivered || c.withheld || c.truth == evidence.DeadlinePassed {
 			continue

@@ -91,7 +91,7 @@ func (w *World) lapsed() []uint64 {
 	}
 	watch.Follow(state)
 	for now := time.Duration(0); longest > 0 && now <= longest+time.Second; now += 2 * wire.StandbyEvery {
-		watch.StandBy(now, "tap-0", wire.Standby{Offered: state.LastDrawn(), Nonce: wire.Hash{1}}, wire.Hash{1})
+		watch.StandBy(now, "tap-0", wire.Standby{Offered: state.LastDrawn(), GivenUp: state.LastDrawn(), Nonce: wire.Hash{1}}, wire.Hash{1})
 	}
 	return watch.Lapsed(state)
 }

@@ -146,6 +146,20 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, er
 	}
 }
 
+// MayHide reports whether the store has a file that it cannot read at present, and that may hold shards of a stream. Read knows
+// nothing of those shards, and gives no error for them.
+func (s *Store) MayHide(stream shard.Stream) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.files, func(f *file) bool {
+		if !f.unreadable || f.absent {
+			return false
+		}
+		_, has := f.spans[stream]
+		return has || f.spans == nil
+	})
+}
+
 // locate returns the entries of the last segment that starts at or before block, unless that segment is known
 // to end before the block. A long segment may start several sections earlier.
 func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry, err error) {

@@ -74,6 +74,7 @@ type file struct {
 	// unreadable means that the file is missing or gave an I/O error, either of which may be temporary. Its index
 	// then ends where the reading did, so that repair replaces the rest. Such an index is never saved.
 	unreadable bool
+	absent     bool // of those two, it is missing
 }
 
 // name returns the name of the file of shards, or of its index.
@@ -218,6 +219,7 @@ func (s *Store) reindex(f *file, x *index, err error) {
 	}
 	s.bytes += size - f.size
 	f.size, f.spans, f.unreadable = size, known, err != nil
+	f.absent = disk.Classify(err) == disk.Absent
 	s.setIndex(f, x)
 }
 
