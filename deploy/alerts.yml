@@ -182,7 +182,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
+          summary: "{{ $labels.instance }} cannot reveal samples that were drawn, so service will stop"
           runbook: docs/operate/runbook.md#reveals-are-failing
       - alert: TapsealVaultHearsNoTap
         expr: tapseal_ledger_silence_seconds > 30 and tapseal_vault_bytes

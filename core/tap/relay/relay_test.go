@@ -211,6 +211,35 @@ func TestATapSaysThatItsDrawIsFetchedOnlyWhileAVaultAsksAboutIt(t *testing.T) {
 	})
 }
 
+func TestATapSaysThatADrawIsGivenUpOnlyWhileAVaultDoes(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, givenUp := range []uint64{0, 1, 0} {
+			for range 12 {
+				r.vault.Revealed(t.Context(), givenUp, 1)
+				time.Sleep(wire.StandbyEvery)
+			}
+			if s := r.relay.statement(); s.GivenUp != givenUp {
+				t.Errorf("a vault has given up epoch %d, and the tap says %+v", givenUp, s)
+			}
+		}
+	})
+}
+
+// A vault gives a slow tap more time. An outage of the replicas must not look like that, or it would later wait long at a bad tap.
+func TestOnlyATapThatWasSentOpeningsIsCalledSlow(t *testing.T) {
+	sim.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		if err := r.vault.HandIn(t.Context(), 2, time.Second, r.honest()); err == nil || errors.Is(err, ledger.ErrSlowTap) {
+			t.Errorf("when no tap has the draw, the vault gets %v", err)
+		}
+		r.relay.checking <- struct{}{}
+		if err := r.vault.HandIn(t.Context(), 1, time.Second, r.honest()); !errors.Is(err, ledger.ErrSlowTap) {
+			t.Errorf("when the tap is busy with other openings, the vault gets %v", err)
+		}
+	})
+}
+
 func TestATapStopsServingWhileAMajoritySaysThatNobodyFetchesTheDraw(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
 		r := newRig(t)

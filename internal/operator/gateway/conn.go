@@ -33,6 +33,9 @@ const (
 	// maxFrame is the size in bytes at which a frame is full. If one flush has more than that, the remaining pieces
 	// go in further frames.
 	maxFrame = 16 << 20
+
+	// maxPieces likewise limits a frame's pieces. The opening of a sample by byte has a Merkle leaf for each of them.
+	maxPieces = 2048
 )
 
 // A conn is one connection from a tap. Three goroutines form its pipeline:
@@ -310,7 +313,7 @@ func nextFrame(a *wire.Accord, pieces []link.Piece) (n, size int) {
 	if a.Policy.DeclaresVolume() {
 		maxSize, maxEndings = a.LeastQuota(wire.ByByte)/2, a.LeastQuota(wire.ByRequest)/2
 	}
-	for endings := 0; n < len(pieces) && size < maxFrame; n++ {
+	for endings := 0; n < min(len(pieces), maxPieces) && size < maxFrame; n++ {
 		p := &pieces[n]
 		grown := size + len(p.Text) + len(p.Metadata) + inference.PieceOverhead
 		if p.Finish != wire.Open {

@@ -46,3 +46,11 @@ func TestWhatClientsCanDoToTheVaultsIsNotTheOperatorsFault(t *testing.T) {
 		}
 	}
 }
+
+// Clients, or a stall, can make any number of answers end at once. Every opening in a frame has a leaf for each of its pieces.
+func TestAFrameHasFewPiecesHoweverManyAreWaiting(t *testing.T) {
+	pieces := slices.Repeat([]link.Piece{{Text: []byte("x"), Finish: wire.Stop}}, 20_000)
+	if n, _ := nextFrame(nodetest.New(t, nil).Accord, pieces); n > 2048 {
+		t.Errorf("a frame has %d pieces", n)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tapseal/tapseal/core/link"
-	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -18,10 +17,9 @@ import (
 type Cache struct {
 	sources atomic.Pointer[[]string] // the vaults that supplied the last segment; see Search
 
-	mu            sync.Mutex
-	segments      []*decodedSegment // the most recently used last
-	size          int               // of all the segments
-	requestHashes map[exchangeID][]byte
+	mu       sync.Mutex
+	segments []*decodedSegment // the most recently used last
+	size     int               // of all the segments
 
 	decoding sync.Mutex    // guards the fields below
 	decoder  *zstd.Decoder // made at its first use
@@ -34,19 +32,6 @@ const (
 	maxCachedBytes    = 40 << 20
 	maxCachedSegments = 512
 )
-
-// To compute a frame's leaves, a reader must hash the request of each of its exchanges that has no saved
-// transcript. A cache keeps the encoded transcript after each large request, which would otherwise be read and hashed
-// again for each sampled frame.
-const (
-	largeRequest      = 64 << 10
-	maxCachedRequests = 4096
-)
-
-type exchangeID struct {
-	lane   wire.LaneID
-	number uint64
-}
 
 // A decodedSegment is the plaintext of a segment's blocks from first through last. Depending on the stream's kind,
 // it has either frames or requests. It never changes.
@@ -61,7 +46,7 @@ type decodedSegment struct {
 // Clear empties the cache.
 func (c *Cache) Clear() {
 	c.mu.Lock()
-	c.segments, c.size, c.requestHashes = nil, 0, nil
+	c.segments, c.size = nil, 0
 	c.mu.Unlock()
 	c.decoding.Lock()
 	c.decoder, c.scratch = nil, nil
@@ -97,22 +82,6 @@ func (c *Cache) add(s *decodedSegment) {
 		c.size -= c.segments[0].size
 		c.segments = slices.Delete(c.segments, 0, 1)
 	}
-}
-
-// requestHash returns the encoded transcript after a large request, or nil if it is not cached.
-func (c *Cache) requestHash(id exchangeID) []byte {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.requestHashes[id]
-}
-
-func (c *Cache) addRequestHash(id exchangeID, transcript []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.requestHashes == nil || len(c.requestHashes) == maxCachedRequests {
-		c.requestHashes = map[exchangeID][]byte{}
-	}
-	c.requestHashes[id] = transcript
 }
 
 // lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because

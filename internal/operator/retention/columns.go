@@ -31,10 +31,11 @@ const (
 	fromBulk
 	fromEarlier
 
-	// No bits were left for these two, so they use combinations that have no other meaning.
-	fromCopied = fromEarlier | fromBulk    // fromEarlier, with a reference to the answer's copy
-	fromHashed = fromEarlier | fromRequest // fromRequest, with the transcript after the request
-	fromMask   = fromRequest | fromBulk | fromEarlier
+	// No bits were left for these three, so they use combinations that have no other meaning.
+	fromCopied     = fromEarlier | fromBulk    // fromEarlier, with a reference to the answer's copy
+	fromHashed     = fromEarlier | fromRequest // fromRequest, with the transcript after the request
+	fromHashedBulk = fromRequest | fromBulk    // fromBulk, with the transcript after the request
+	fromMask       = fromRequest | fromBulk | fromEarlier
 )
 
 // workedFlags stands for [wire.Worked] in the four bits, which are too few for its own number. No other piece can have it.
@@ -48,15 +49,19 @@ type origin struct {
 	Kind  shard.Kind
 	Block uint64
 	// Transcript is the encoded state of the exchange's hashes before this piece, which lets a reader compute a
-	// frame's Merkle leaves without following this origin. It is always set if Kind is Frames, and may be if Kind is
-	// Requests (see manyOpen).
+	// frame's Merkle leaves without following this origin. It is always set if Kind is Frames, and may be for the
+	// other kinds (see MaxRequestSegments).
 	Transcript []byte
 	// Copy is set if Kind is Frames and the answer has lasted long enough to have a confirmed second copy (see
 	// copies.go).
 	Copy copyRef
 }
 
-var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
+// These are an origin's flags by its kind, without a transcript and with one.
+var (
+	originFlags       = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
+	hashedOriginFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromHashed, shard.Bulk: fromHashedBulk}
+)
 
 // A frameEncoder builds one frame's columns. Call reset, and then add for each piece.
 type frameEncoder struct {
@@ -86,7 +91,7 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	if from != nil {
 		flags |= originFlags[from.Kind]
 		if from.Kind == shard.Frames || from.Transcript != nil {
-			flags, hashes = flags|fromEarlier, shard.AppendField(hashes, from.Transcript)
+			flags, hashes = flags|hashedOriginFlags[from.Kind], shard.AppendField(hashes, from.Transcript)
 		}
 		if from.Copy != (copyRef{}) {
 			flags |= fromCopied
@@ -245,6 +250,8 @@ func (f *columns) each(wanted *filter, visit func(*link.Piece, *origin)) error {
 			from, at = origin{Kind: shard.Requests, Block: heads.Number(), Transcript: hashes.Field()}, &from
 		case fromBulk:
 			from, at = origin{Kind: shard.Bulk, Block: heads.Number()}, &from
+		case fromHashedBulk:
+			from, at = origin{Kind: shard.Bulk, Block: heads.Number(), Transcript: hashes.Field()}, &from
 		case fromEarlier, fromCopied:
 			from, at = origin{Kind: shard.Frames, Block: heads.Number(), Transcript: hashes.Field()}, &from
 			if flags&fromMask == fromCopied {

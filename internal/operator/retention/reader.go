@@ -53,8 +53,9 @@ func (c Cost) TotalBytes() (total int) {
 // Open returns the opening of a sample, given the record that holds the sample. The opening has been verified
 // against the record.
 //
-// Open reads a few segments of frames, the request and, if the answer was long, the answer's copy. So its cost
-// depends neither on how much else is retained nor on how long the answer lasted.
+// Open reads a few segments of frames, the request and, if the answer was long, the answer's copy. For a sample by byte it
+// reads at most [MaxRequestSegments] segments of other requests. So its cost depends neither on how much else is retained, nor on
+// how long the answer lasted, nor on what shares its frame.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample wire.Sample, record *wire.Record) (*link.Opening, error) {
 	r := op.reader(ctx, self, sample, record)
 	frames, err := r.frames(record.Frame)
@@ -360,20 +361,13 @@ func (r *reader) leaves(frames []columns, sample wire.Sample, record *wire.Recor
 // transcript returns the state of an exchange's hashes before a part. If the part's origin lacks that state, the
 // exchange began in this segment, and its request must be read and hashed.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
-	id, t := exchangeID{r.conn.Lane, p.pieces.Exchange}, new(link.Transcript)
 	if p.from.Kind == shard.Frames || p.from.Transcript != nil {
+		t := new(link.Transcript)
 		return t, canon.Decode(p.from.Transcript, t.Code)
-	}
-	if state := r.Cache.requestHash(id); state != nil {
-		return t, canon.Decode(state, t.Code)
 	}
 	x, err := r.request(p.pieces.Exchange, p.from)
 	if err != nil {
 		return nil, err
 	}
-	t = link.NewTranscript(r.self.Accord(), x)
-	if len(x.Prompt) >= largeRequest {
-		r.Cache.addRequestHash(id, canon.Encode(t.Code))
-	}
-	return t, nil
+	return link.NewTranscript(r.self.Accord(), x), nil
 }

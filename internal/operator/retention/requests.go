@@ -16,6 +16,7 @@ const handOverSize = 64 << 10
 // Writer.requestsMu guards the fields. Only the goroutine touches the underlying segment.
 type requestSegment struct {
 	segmentState                     // includes what the goroutine has yet to process
+	start        uint64              // its first block
 	jobs         chan func(*segment) // run in order by the goroutine
 
 	gathered []*link.Exchange // not yet handed over
@@ -25,7 +26,7 @@ type requestSegment struct {
 
 // newRequestSegment starts the goroutine that owns s from now on.
 func newRequestSegment(s *segment) *requestSegment {
-	r := &requestSegment{segmentState: s.segmentState, jobs: make(chan func(*segment), 2*segmentSize/handOverSize)}
+	r := &requestSegment{segmentState: s.segmentState, start: s.header.Segment.Start, jobs: make(chan func(*segment), 2*segmentSize/handOverSize)}
 	go func() {
 		for job := range r.jobs {
 			job(s)

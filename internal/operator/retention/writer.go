@@ -27,6 +27,10 @@ const (
 	// pace, that can be thousands of requests. So while at least manyOpen exchanges are open, one that goes on beyond
 	// its first piece has its transcript saved with that piece.
 	manyOpen = 1024
+	// MaxRequestSegments is the most segments of requests that the leaves of one frame need. Clients choose when their answers
+	// begin and end, and a stall merges frames, so the pieces of a frame can have their requests in any number of segments. An
+	// exchange that would exceed this limit has its transcript saved with its first piece, and so has every large request.
+	MaxRequestSegments = 8
 	// hashEvery is how many pieces of an answer gather before they are hashed together. A transcript is needed only when it is
 	// saved, so most quick answers are never hashed here, and nor are their requests. The limit keeps the first frames of a
 	// segment from having to hash all that the last segment held.
@@ -70,11 +74,12 @@ type Writer struct {
 	framed      uint64 // above every exchange number in a frame so far
 	open        map[uint64]*exchange
 	encoder     frameEncoder
-	saved       []byte       // scratch space for an encoded transcript
-	inFrame     []*exchange  // scratch space for the exchange of each of a frame's pieces
-	dueCopies   []*copyBlock // the blocks of copies that the current frame has started
-	copyStart   uint64       // the first block of the next segment of copies
-	copyLimit   uint64       // above every exchange number that has a copy
+	unsaved     map[uint64]int // how many exchanges have no saved transcript in this segment of frames, by their requests' segment
+	saved       []byte         // scratch space for an encoded transcript
+	inFrame     []*exchange    // scratch space for the exchange of each of a frame's pieces
+	dueCopies   []*copyBlock   // the blocks of copies that the current frame has started
+	copyStart   uint64         // the first block of the next segment of copies
+	copyLimit   uint64         // above every exchange number that has a copy
 
 	copyingMu sync.Mutex // held by the goroutine that is writing copies
 }
@@ -87,6 +92,9 @@ type exchange struct {
 	// == 0.
 	at       origin
 	retained *Confirmation // set only for a large request, which has a sequence of its own
+
+	requestSegment uint64 // the first block of the segment that has its request, unless that is large
+	unsaved        bool   // it counts in Writer.unsaved
 
 	segments int         // how many segments of frames have a piece of it, not counting the latest
 	copy     *answerCopy // nil until it has lasted long enough to need one
@@ -129,7 +137,7 @@ func (x *exchange) hashes(a *wire.Accord) *link.Transcript {
 // Writer returns the writer for a connection. A connection must never have a second writer, which would reuse its
 // block numbers.
 func (c *Client) Writer(conn link.ConnID) *Writer {
-	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, closed: make(chan struct{})}
+	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, unsaved: map[uint64]int{}, closed: make(chan struct{})}
 	go w.endWhenIdle()
 	return w
 }
@@ -170,7 +178,7 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	if w.requests == nil {
 		w.requests = newRequestSegment(w.client.beginSegment(w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
 	}
-	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
+	x.at, x.requestSegment = origin{Kind: shard.Requests, Block: w.requestBlock}, w.requests.start
 	w.requests.add(request)
 	if w.requests.full() {
 		w.endRequests()
@@ -305,6 +313,9 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 // block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	w.encoder.reset()
+	if start == f.Number {
+		clear(w.unsaved)
+	}
 	w.inFrame = slices.Delete(w.inFrame, 0, len(w.inFrame))
 	for i := range f.Pieces { // a loop of its own, so that its cache misses overlap
 		w.inFrame = append(w.inFrame, w.open[f.Pieces[i].Exchange])
@@ -326,13 +337,18 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		switch {
 		case x.at.Kind == shard.Requests:
 			requestBlocks = max(requestBlocks, x.at.Block+1)
-			if p.Finish == wire.Open && len(w.open) >= manyOpen {
+			crowded := p.Finish == wire.Open && len(w.open) >= manyOpen
+			if crowded || w.unsaved[x.requestSegment] == 0 && len(w.unsaved) == MaxRequestSegments {
 				from.Transcript = w.saveTranscript(x)
+			} else {
+				x.unsaved = true
+				w.unsaved[x.requestSegment]++
 			}
 		case x.at.Kind == shard.Bulk:
 			w.sequence.after(x.retained)
-		case x.at.Block < start: // The previous piece is in an earlier segment.
 			from.Transcript = w.saveTranscript(x)
+		case x.at.Block < start: // The previous piece is in an earlier segment.
+			from.Transcript, x.unsaved = w.saveTranscript(x), false
 			from.Copy = w.advanceCopy(x, p)
 		default: // The previous piece is in this segment, so no origin is needed.
 			from = nil
@@ -344,6 +360,14 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			x.add(w.client.self.Accord(), p)
 		} else {
 			delete(w.open, p.Exchange)
+		}
+	}
+	for i, x := range w.inFrame { // No later frame needs the request of an exchange that has ended.
+		if x.unsaved && f.Pieces[i].Finish != wire.Open {
+			w.unsaved[x.requestSegment]--
+			if w.unsaved[x.requestSegment] == 0 {
+				delete(w.unsaved, x.requestSegment)
+			}
 		}
 	}
 	return requestBlocks, nil

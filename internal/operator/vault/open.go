@@ -53,6 +53,9 @@ func (w *epochWork) timeout(attempt int) time.Duration {
 	return w.window << min(attempt-1, 10)
 }
 
+// retryPause returns how long to wait after an attempt has failed. It grows, because an outage can last for a day.
+func (w *epochWork) retryPause(attempt int) time.Duration { return w.step / 2 << min(attempt/2, 3) }
+
 // recordAttempt records how long an attempt took, and how much its opener fetched.
 func (w *epochWork) recordAttempt(opener *retention.Opener, began time.Time) {
 	w.fetched.Add(int64(opener.Cost.TotalBytes()))
@@ -95,7 +98,7 @@ func (w *epochWork) gather(ctx context.Context, shares []*share) {
 			continue
 		}
 		w.running.Go(func() {
-			for attempt := 1; len(unlocated) > 0 && sleep.For(ctx, w.step/2); attempt++ {
+			for attempt := 1; len(unlocated) > 0 && sleep.For(ctx, w.retryPause(attempt-1)); attempt++ {
 				w.retries <- struct{}{}
 				unlocated = w.group(s, unlocated, attempt, func(tasks []*task) { w.start(ctx, tasks) })
 				<-w.retries
@@ -166,7 +169,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket) {
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {
 			w.noteFailure(tasks[0], attempt, err)
-			sleep.For(ctx, w.step/2)
+			sleep.For(ctx, w.retryPause(attempt))
 		}
 	}
 }

@@ -193,6 +193,31 @@ func TestADrawThatNobodyFetchesIsMissedOnlyAfterADay(t *testing.T) {
 	}
 }
 
+// Vaults that ask, and neither open nor give up, may be honest ones that cannot read their disks (P7). The challenges end all the same (P3).
+func TestSilenceAloneIsMissedOnlyAfterADay(t *testing.T) {
+	w := newTimed(t)
+	keep := func(d time.Duration, st wire.Standby) { w.pass(d, 2*wire.StandbyEvery, func() { w.call("tap-0", st) }) }
+	working := wire.Standby{Offered: 1}
+	keep(window/2, offering) // A vault gives up, and then finds the samples after all.
+	keep(evidence.LongestPutOff, working)
+	if w.lapses() > 0 {
+		t.Fatal("the replica signed")
+	}
+	keep(window, working)
+	if w.lapses() == 0 {
+		t.Error("the replica never signs")
+	}
+}
+
+func TestAVaultThatGivesUpLateGainsNoTime(t *testing.T) {
+	w := newTimed(t)
+	w.pass(window, wire.StandbyEvery, func() { w.call("tap-0", wire.Standby{Offered: 1}) })
+	w.standBy(wire.StandbyEvery)
+	if w.lapses() == 0 {
+		t.Error("the replica did not sign")
+	}
+}
+
 // Otherwise replicas that restart daily would never end the challenges (P3).
 func TestAReplicasRestartKeepsItsCountOfAnUnfetchedDraw(t *testing.T) {
 	w := newTimed(t)

@@ -1,0 +1,164 @@
+package retention
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/core/quorum"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/test/bubble"
+)
+
+// These tests are about when a reveal is missed: only once its sample is known to be gone (P7).
+
+const deadline = 2 * time.Second
+
+var greeting = bubble.Request("Hello", 20, true)
+
+// startWithAnswers returns a cluster with answers that are stored on every vault, and are drawn once the office is started.
+func startWithAnswers(t *testing.T, flags ...string) (*bubble.Cluster, []bubble.Answer) {
+	c := bubble.Start(t, append([]string{"--vaults=5", "--samples=4", "--deadline=" + deadline.String(), "--policy=overdue=3s", "--policy=probe=1000h"}, flags...)...)
+	c.Kill("office")
+	answers := c.Chat(6)
+	time.Sleep(2 * time.Second)
+	return c, answers
+}
+
+func failReads(c *bubble.Cluster, err error, vaults ...string) {
+	for _, name := range c.Names(vaults...) {
+		c.Disk(name).FailReads("shards/", err)
+	}
+}
+
+// Of five vaults, any two can rebuild a sample. Each fault leaves some vault in touch with the tap, and unable to open anything.
+func TestVaultsThatCannotDeliverLoseTheirServiceAndNoVerdict(t *testing.T) {
+	const outage = 4 * deadline
+	others := []string{"vault-1", "vault-2", "vault-3", "vault-4"}
+	for name, fault := range map[string]func(c *bubble.Cluster) (mend func()){
+		"one keeps restarting while the others are down": func(c *bubble.Cluster) func() {
+			c.Kill(others...)
+			c.Restart("office")
+			for range outage / time.Second {
+				c.Restart("vault-0")
+				time.Sleep(time.Second)
+			}
+			return func() { c.Restart(others...) }
+		},
+		"three are empty while a fourth is down": func(c *bubble.Cluster) func() {
+			c.Restart("gateway") // It would send the empty vaults their latest shards again.
+			c.Wipe(others[:3]...)
+			c.Kill(others[3])
+			c.Restart(others[:3]...)
+			c.Restart("office")
+			time.Sleep(outage)
+			return func() { c.Restart(others[3]) }
+		},
+		"their disks fail": func(c *bubble.Cluster) func() {
+			failReads(c, syscall.EIO, "vault")
+			c.Restart("office")
+			time.Sleep(outage)
+			return func() { failReads(c, nil, "vault") }
+		},
+		"their disks have failed for so long that the scrub has noticed": func(c *bubble.Cluster) func() {
+			failReads(c, syscall.EIO, "vault")
+			time.Sleep(5 * time.Second)
+			c.Restart("office")
+			time.Sleep(outage)
+			return func() { failReads(c, nil, "vault") }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, answers := startWithAnswers(t)
+				mend := fault(c)
+				if c.Post("tap-0", greeting).Whole() {
+					t.Error("the link serves, though the audit is held up")
+				}
+				mend()
+				answers = append(answers, c.WaitAnswer("tap-0", greeting))
+				c.WantClean()
+				c.WantSealed(answers...)
+			})
+		})
+	}
+}
+
+// The taps say for a second or two that a vault is asking, which is longer than this deadline.
+func TestAPauseOfTheVaultsOutlastsAShortDeadline(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=2s", "--samples=40", "--deadline=300ms")
+		stop := c.StartLoad(bubble.Load{Rate: 10})
+		for range 2 {
+			drawn := c.Progress().Drawn
+			_, err := ledger.New(c.Self("vault-0")).Await(t.Context(), func(s quorum.Status) bool { return s.Drawn > drawn })
+			check(t, err)
+			time.Sleep(20 * time.Millisecond)
+			c.Pause("vault")
+			time.Sleep(3 * time.Second)
+			c.Resume("vault")
+			time.Sleep(3 * time.Second)
+		}
+		stop()
+		c.WantClean()
+	})
+}
+
+// A vault that is down could not make up for what the others have lost, so nobody waits for it.
+func TestSamplesThatAreGoneAreMissedAndServiceGoesOn(t *testing.T) {
+	for name, down := range map[string][]string{"every vault answers": nil, "one is down": {"vault-4"}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, _ := startWithAnswers(t)
+				c.Restart("gateway")
+				c.Wipe("vault")
+				c.Restart(slices.DeleteFunc(c.Names("vault"), func(name string) bool { return slices.Contains(down, name) })...)
+				c.Restart("office")
+				published := c.Progress().Published
+				if !bubble.Within(3*deadline+2*time.Second, func() bool { return c.Progress().Settled >= published }) {
+					t.Error("the misses are late")
+				}
+				if sum := c.Settle(); sum.Challenges == 0 || sum.RevealMissed != sum.Challenges {
+					t.Errorf("lost samples ended as %+v", sum)
+				}
+				c.WaitAnswer("tap-0", greeting)
+			})
+		})
+	}
+}
+
+// The deadline's own time has long passed when the loss is established.
+func TestAnOldDiskStillSavesItsSamplesAfterALongOutage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, answers := startWithAnswers(t, "--deadline=6s")
+		c.Restart("gateway")
+		restore := c.Backup("vault-4")
+		c.Wipe("vault-1", "vault-2", "vault-3", "vault-4")
+		c.Restart("vault-1", "vault-2", "vault-3", "office")
+		time.Sleep(12 * time.Second)
+		c.Restart("vault-4") // on the wrong folder
+		time.Sleep(4 * time.Second)
+		restore()
+		c.Restart("vault-4")
+		c.WantClean()
+		c.WantSealed(answers...)
+	})
+}
+
+// However many draws have piled up, the vaults stay within their quota of calls at the tap.
+func TestABacklogOfDrawsDrainsAfterAnOutageOfTheVaults(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := bubble.Start(t, "--vaults=3", "--epoch=200ms", "--samples=4", "--deadline=1s", "--policy=probe=1000h")
+		c.Kill("office")
+		c.Chat(4)
+		c.Kill("vault")
+		c.Restart("office")
+		bubble.Eventually(t, "a backlog", func() bool { return c.Progress().Drawn >= 120 })
+		c.Restart("vault")
+		if !bubble.Within(3*time.Second, func() bool { return c.Progress().Settled >= 120 }) {
+			t.Errorf("the backlog has not drained: %+v", c.Progress())
+		}
+		c.WantClean()
+	})
+}
