@@ -70,10 +70,10 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 // missed.
 func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	sim.Test(t, func(t *testing.T) {
-		const segments, timeout = 40, 3 * time.Second
+		const segments, timeout = 40, 600 * time.Millisecond
 		ring := vaulttest.Start(t, 1, shortSegments)
 		l := ring.Link(ring.Client(), 1)
-		// The leaves of the drawn frame need all of its exchanges' requests, and each is in a segment of its own.
+		// The leaves of the drawn frame need several of its exchanges' requests, and each is in a segment of its own.
 		var pieces []link.Piece
 		for range segments {
 			number, _ := l.Ask([]byte(hex.EncodeToString(noise(10_000))))
