@@ -91,7 +91,10 @@ func TestPacedStreamsThatSaturateATapAndItsVaultsCauseNoMissedReveal(t *testing.
 
 // The operator withholds its openings, and floods the only tap with large unsound ones and with every other call that
 // it may make. The misses must come all the same, and the link must go on serving, in bounded memory.
-func TestAFloodNeitherPutsOffAMissNorStarvesTheClients(t *testing.T) {
+//
+// The flood uses up the vaults' own quota, so their giving up is heard late. A tap cannot tell that from honest vaults that are
+// swamped, and only the vaults may be charged with the delay.
+func TestAFloodNeitherEscapesAMissNorStarvesTheClients(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=3s")
 	ctx, stop := context.WithCancel(t.Context())
@@ -125,13 +128,13 @@ func TestAFloodNeitherPutsOffAMissNorStarvesTheClients(t *testing.T) {
 	sum := c.Settle()
 	t.Logf("%d answers; the tap peaked at %.0f MiB; %+v", len(answers), peak/(1<<20), sum)
 	if sum.Challenges == 0 || sum.RevealMissed != sum.Challenges {
-		t.Error("the flood put off the misses")
+		t.Error("the flood kept the misses from coming")
 	}
 	if peak > 1<<30 {
 		t.Error("the tap took too much memory")
 	}
 	for _, f := range c.Findings() {
-		if f.Kind != "reveal-missed" {
+		if f.Kind != "reveal-missed" && (f.Cause != "reveals-overdue" || f.Subject != "vaults") {
 			t.Errorf("the flood held something up: %+v", f)
 		}
 	}
