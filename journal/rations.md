@@ -32,7 +32,7 @@ whose call is cancelled at that moment, which would slowly have locked honest ca
 | Any other caller from another party | 16 | 256 | 1 MiB | 16 MiB |
 
 The seventeenth connection closes the oldest. Refusing it instead would lock a restarted vault out for as long as its dead connections lasted,
-which can be longer than a deadline. Replicas among themselves, the operator's nodes among themselves, and a checker's replayers at that checker have no ration.
+which can be longer than a deadline. Replicas among themselves had none [until later](bugs/replica-exhausts-replica.md). The operator's nodes among themselves, and a checker's replayers at that checker have no ration.
 A tap's pipes count as connections, and each holds one message at a time. Their bytes are not metered, so serving pays nothing.
 The price is that a stolen tap's key can hold sixteen messages of 64 MiB at a replica or a gateway.
 

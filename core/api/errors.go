@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -49,15 +48,6 @@ func clientError(err error) *openai.Error {
 		return e
 	}
 	return openai.ErrUnavailable
-}
-
-// timedOut returns the error for a body that had not arrived by its deadline. If the server finds that out late, it was stalled
-// itself, and the body may have been waiting for it.
-func timedOut(deadline time.Time) *openai.Error {
-	if time.Since(deadline) > time.Second {
-		return errWeStalled
-	}
-	return errStalled
 }
 
 // closesConnection reports whether the connection must be closed after this error, because the server did

@@ -29,6 +29,7 @@ type stream struct {
 	head
 	reservation reservation // zero if it has none
 	began       time.Time
+	stalled     time.Duration // what the server's stall clock read then
 	body        []byte
 	uploading   bool          // the body is wanted, and has not ended
 	ended       bool          // the client has sent its last frame
@@ -82,6 +83,7 @@ func (c *http2Conn) open(f *http2.MetaHeadersFrame) error {
 		c.ringAtTick()
 	}
 	st.reservation, st.uploading, st.began, st.ended = reserved, true, time.Now(), false
+	st.stalled = c.server.stalls.read()
 	return st.receive(nil, f.StreamEnded())
 }
 
@@ -281,7 +283,7 @@ func (st *stream) expire() {
 	switch {
 	case st.deadline.IsZero() || time.Now().Before(st.deadline):
 	case st.uploading:
-		st.answer(nil, timedOut(st.deadline))
+		st.answer(nil, st.conn.server.timedOut(st.deadline, st.stalled))
 	default:
 		st.conn.control(http2.FrameRSTStream, st.id, uint32(http2.ErrCodeCancel))
 		st.close(wire.SlowReader)

@@ -78,6 +78,7 @@ type server struct {
 	backend Backend
 	writers writers
 	turns   turns
+	stalls  stallClock
 
 	large largeTurns
 
@@ -133,6 +134,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	context.AfterFunc(serving, func() { l.Close() })
 	var running sync.WaitGroup
 	defer running.Wait()
+	go s.stalls.run(serving, &s.turns)
 	for {
 		accepted, err := l.Accept()
 		if errno, ok := errors.AsType[syscall.Errno](err); ok && errno.Temporary() { // such as a lack of files
@@ -294,6 +296,7 @@ func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) 
 		limit = s.MaxBody + 1 // one byte more shows that the body is too large
 	}
 	var body []byte
+	stalled := s.stalls.read()
 	for began := time.Now(); len(body) < limit; {
 		if len(body) == cap(body) && !t.enlarge(&body, limit) {
 			return nil, openai.ErrOverloaded
@@ -305,7 +308,7 @@ func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) 
 		if err == io.EOF && len(body) >= size {
 			break
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, timedOut(deadline)
+			return nil, s.timedOut(deadline, stalled)
 		} else if err != nil {
 			return nil, errBody
 		}

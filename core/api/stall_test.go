@@ -34,3 +34,27 @@ func TestAServerThatWasStalledDoesNotBlameTheClient(t *testing.T) {
 		}
 	})
 }
+
+// Here the server notices the deadline promptly, as it does after a pause that ends just then.
+func TestAStallDuringAnUploadIsNotTheClientsFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*testing.T, *server)
+		status    int
+	}{
+		"no stall": {func(t *testing.T, s *server) { s.stalls.run(t.Context(), &s.turns) }, 408},
+		"a pause":  {func(_ *testing.T, s *server) { s.stalls.look(false) }, 503},
+		"a backlog": {func(t *testing.T, s *server) {
+			s.turns.waiting = 1
+			s.stalls.run(t.Context(), &s.turns)
+		}, 503},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, r := newServer(nil, Options{}), new(lateReader)
+			s.stalls.stalled = time.Hour // An earlier one excuses nothing.
+			go c.meanwhile(t, s)
+			if _, e := s.readBody(r, 100, r.setDeadline, &reservation{server: s}); e.Status != c.status {
+				t.Errorf("with %s, the error is %+v", name, e)
+			}
+		})
+	}
+}

@@ -28,12 +28,14 @@ type quota struct {
 }
 
 // quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
-// so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own
+// so among the operator's gateways and vaults, and for a caller with the node's own
 // name, which a checker's replayers have.
 func quotaOf(caller, at wire.Node) (quota, bool) {
 	switch {
-	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == wire.Replica && at.Role == wire.Replica:
+	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside():
 		return quota{}, false
+	case at.Role == wire.Replica && caller.Role == wire.Replica: // these calls carry openings and bundles, and whole lanes after a loss
+		return quota{conns: 32, calls: 32768, in: 4 * MaxMessage, unread: 8 * MaxMessage}, true
 	case at.Role == wire.Tap && caller.Role == wire.Vault, at.Role == wire.Replica && caller.Role == wire.Tap:
 		return quota{conns: 16, calls: 256, in: 2 * wire.LargestOpening, unread: 32 << 20}, true // these calls carry openings
 	case at.Role == wire.Replica && (caller.Role == wire.Checker || caller.Role == wire.Office):
@@ -58,6 +60,8 @@ type account struct {
 	read  int64          // bytes read so far, over all connections
 	open  list.List      // for each open call, oldest first: the value of read when it began
 	ended chan struct{}  // closed and replaced when a call ends
+
+	lasting []context.CancelFunc // ends each of the caller's latest lasting calls, oldest first
 }
 
 // meter puts a new connection under its caller's quota. It returns nil if the caller has no quota.
@@ -111,6 +115,29 @@ func charge(ctx context.Context, refusal error) error {
 		return refusal
 	}
 	return c.begin(ctx)
+}
+
+// maxLasting is how many lasting calls a caller may have. One more ends the oldest, which a dead process may have left.
+const maxLasting = 4
+
+// chargeLasting is like charge, for a replica's call that sends messages for as long as its process runs, as Raft's does. If that
+// counted as open, the bytes of all other calls would in time fill the quota for good. Such a call holds one message and one
+// window at a time, so it is enough to limit how many there are.
+func chargeLasting(ctx context.Context) context.Context {
+	c := callerOf(ctx).conn
+	if c == nil {
+		return ctx
+	}
+	c.callRate.Reserve()
+	ctx, end := context.WithCancel(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lasting = append(c.lasting, end)
+	if len(c.lasting) > maxLasting {
+		c.lasting[0]()
+		c.lasting = c.lasting[1:]
+	}
+	return ctx
 }
 
 // begin counts a call as open until ctx ends. It fails if the caller has too many open.

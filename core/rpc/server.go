@@ -41,6 +41,7 @@ type Server struct {
 	endpoint *Endpoint
 	tables   []Access
 	streams  map[string]func(*Stream) error // by full method name
+	lasting  map[string]bool                // the methods whose caller sends a stream of messages
 
 	running context.Context
 	stop    context.CancelFunc
@@ -48,7 +49,7 @@ type Server struct {
 
 // Server returns a server that admits only the calls that one of the tables allows.
 func (e *Endpoint) Server(tables ...Access) *Server {
-	srv := &Server{endpoint: e, tables: append(slices.Clip(tables), healthAccess), streams: map[string]func(*Stream) error{}}
+	srv := &Server{endpoint: e, tables: append(slices.Clip(tables), healthAccess), streams: map[string]func(*Stream) error{}, lasting: map[string]bool{}}
 	srv.running, srv.stop = context.WithCancel(context.Background())
 	config := e.TLS("")
 	for _, table := range tables {
@@ -81,6 +82,9 @@ func (e *Endpoint) Server(tables ...Access) *Server {
 // chooses.
 func (srv *Server) begin(ctx context.Context, call *tap.Info) (context.Context, error) {
 	ctx, err := srv.admit(ctx, callerOf(ctx).State, call.FullMethodName)
+	if err == nil && Caller(ctx).Role == wire.Replica && srv.lasting[call.FullMethodName] {
+		return chargeLasting(ctx), nil
+	}
 	err = charge(ctx, err)
 	if err != nil {
 		ctx = context.WithValue(ctx, refusalKey{}, err)
@@ -132,6 +136,7 @@ func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 			}
 			return s.Handler(impl, chargedStream{stream})
 		}
+		srv.lasting["/"+service.ServiceName+"/"+s.StreamName] = s.ClientStreams
 		if s.ClientStreams && s.ServerStreams {
 			srv.streams["/"+service.ServiceName+"/"+s.StreamName] = func(stream *Stream) error { return s.Handler(impl, stream) }
 		}
@@ -151,8 +156,8 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	switch handle := srv.streams[method]; {
 	case err != nil:
 		stream.end(err)
-	case info.conn != nil && Caller(ctx).Role != wire.Tap:
-		stream.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps may use a stream"))
+	case info.conn != nil && Caller(ctx).Role != wire.Tap && Caller(ctx).Role != wire.Replica:
+		stream.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps and replicas may use a stream"))
 	case handle == nil:
 		stream.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))
 	default:
