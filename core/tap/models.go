@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/core/openai"
 	"github.com/tapseal/tapseal/core/wire"
@@ -36,6 +37,57 @@ func provedTerms(a *wire.Accord, seal *wire.Seal, known *wire.Accord, published 
 	return a.At(sealed + 1)
 }
 
+// A tap that is paused or cut off does not see an epoch begin. These limits keep it from serving by terms that have ended.
+const (
+	// changeLag is for how long a tap serves a model that an amendment changes, after it last saw that the change had not begun.
+	// It allows for two checks of the seals.
+	changeLag = 5 * sealCheckInterval / 2
+	// longestRound is more than two checks of the seals can take. After a longer time, the tap's process has been paused.
+	longestRound = 6 * sealCheckInterval
+)
+
+// A sighting says that at a time, the given epoch was the last that had been sealed.
+type sighting struct {
+	sealed uint64
+	at     time.Time
+}
+
+// sightings is what the checks of the seals have seen of the epochs' pace.
+type sightings struct {
+	tried            time.Time // when the latest check that has ended began
+	latest, previous sighting  // the last sighting of each of the last two epochs
+}
+
+// with returns the sightings after a check that began at s.at. seen is false if it got no answer.
+func (all sightings) with(s sighting, seen bool) sightings {
+	all.tried = s.at
+	if seen && s.sealed != all.latest.sealed {
+		all.previous = all.latest
+	}
+	if seen {
+		all.latest = s
+	}
+	return all
+}
+
+// vouchFor reports whether a model may be served now by the proved terms. changes is the epoch from which an amendment
+// replaces or withdraws it, or 0.
+func (all *sightings) vouchFor(a *wire.Accord, changes uint64, now time.Time) bool {
+	if all == nil {
+		return true // There are no proved terms yet.
+	} else if now.Sub(all.tried) > longestRound {
+		return false // It may have missed a whole amendment.
+	}
+	before := func(s sighting) bool {
+		if s.sealed+2 > changes {
+			return false
+		}
+		age := now.Sub(s.at)
+		return age <= changeLag || uint64(age/a.At(s.sealed+2).Policy.Epoch.Duration) < changes-s.sealed-2 // the whole epochs between
+	}
+	return changes == 0 || before(all.latest) || before(all.previous)
+}
+
 // A catalogue says which models may be served. It is immutable.
 type catalogue struct {
 	accord, proved *wire.Accord
@@ -44,6 +96,7 @@ type catalogue struct {
 	terms    *wire.Accord // the proved terms, or else the latest
 	declared []*wire.Model
 	admitted map[string]*wire.Model // those of the declared ones that may be served
+	changes  map[string]uint64      // the epoch from which an amendment replaces or withdraws a model, if one does
 	err      error                  // why the tap is not ready, if its models are the reason
 }
 
@@ -77,7 +130,7 @@ func (t *tap) models() *catalogue {
 // ready as long as it admits any model. Otherwise, one model that the checkers cannot replay would make a load balancer
 // stop sending the tap requests for the others.
 func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *catalogue {
-	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}}
+	c := &catalogue{accord: a, proved: proved, attestations: attestations, terms: cmp.Or(proved, a), admitted: map[string]*wire.Model{}, changes: map[string]uint64{}}
 	var known wire.Attestations
 	if attestations != nil {
 		known = *attestations
@@ -86,6 +139,11 @@ func newCatalogue(a, proved *wire.Accord, attestations *wire.Attestations) *cata
 	for i := range c.terms.Models {
 		m, profile := c.terms.Model(c.terms.Models[i].Name)
 		c.declared = append(c.declared, m)
+		for terms := a; terms != nil && terms.Version() != c.terms.Version(); terms = terms.Previous() {
+			if terms.Previous() != nil && !terms.Declares(m.Name, profile) {
+				c.changes[m.Name] = terms.LastAmendment().From
+			}
+		}
 		err := known.CheckServable(c.terms, m.Name)
 		for terms := range a.Since(0) {
 			if proved == nil && !terms.Declares(m.Name, profile) {

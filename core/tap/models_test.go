@@ -3,6 +3,7 @@ package tap
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -80,5 +81,33 @@ func TestATapWithoutASealDoesNotCallAModelUnknownThatMayStillBeInForce(t *testin
 	}
 	if !declares(nil) || !declares(a.At(999)) || declares(a.At(1000)) {
 		t.Errorf("declared with no seal: %t; before the withdrawal: %t; after it: %t", declares(nil), declares(a.At(999)), declares(a.At(1000)))
+	}
+}
+
+func TestATapServesAModelOnlyWhileItKnowsThatNoChangeHasBegun(t *testing.T) {
+	a, start := new(wire.Accord), time.Now()
+	a.Policy.Epoch.Duration = time.Minute
+	// A check each second has seen epoch 7 sealed for the last half minute.
+	var all sightings
+	for second := -60; second <= 0; second++ {
+		all = all.with(sighting{uint64(7 + second/30), start.Add(time.Duration(second) * time.Second)}, true)
+	}
+	for name, c := range map[string]struct {
+		changes       uint64
+		paused, blind time.Duration // for how long it has made no check, and for how long before that its checks got no answer
+		serves        bool
+	}{
+		"no change, and no answers":           {0, 0, time.Hour, true},
+		"a pause that could hide any change":  {0, time.Minute, 0, false},
+		"the open epoch has half a minute":    {9, 0, 20 * time.Second, true},
+		"the open epoch may have ended":       {9, 0, 31 * time.Second, false},
+		"a short pause as the epoch ends":     {9, 4 * time.Second, 28 * time.Second, false},
+		"a whole epoch lies between":          {10, 0, 59 * time.Second, true},
+		"the change is sealed, not published": {8, 0, 0, false},
+	} {
+		seen := all.with(sighting{at: start.Add(c.blind)}, false)
+		if got := seen.vouchFor(a, c.changes, start.Add(c.blind+c.paused)); got != c.serves {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

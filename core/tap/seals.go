@@ -29,6 +29,7 @@ type sealCheck struct {
 
 	next uint64     // the next epoch to check
 	last *wire.Seal // the latest that was checked, or nil
+	seen sightings
 }
 
 // A releasedLane is one of this process's lanes. The tap keeps at most one "promise" about it: that the records which it
@@ -80,6 +81,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		cancel()
 		t.lastSeal.Store(t.seals.last)
 		t.terms.Store(provedTerms(t.self.Accord(), t.seals.last, t.terms.Load(), published, inTouch))
+		t.sightings.Store(new(t.seals.seen))
 		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
 		if unsealed != nil {
 			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(wire.Marshal(unsealed.seal)))
@@ -110,7 +112,10 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 			l.seen, l.served = committed, l.served+sealCheckInterval
 		}
 	}
-	if status, err := source.Status(ctx); err == nil {
+	began := time.Now()
+	status, err := source.Status(ctx)
+	c.seen = c.seen.with(sighting{status.Sealed, began}, err == nil)
+	if err == nil {
 		if c.next == 0 {
 			c.next = max(status.Published, 1)
 		}

@@ -77,6 +77,7 @@ type tap struct {
 
 	attestations atomic.Pointer[wire.Attestations] // nil until the ledger has answered
 	lastSeal     atomic.Pointer[wire.Seal]         // the latest that checkSeals has verified, or nil
+	sightings    atomic.Pointer[sightings]         // nil until the first check of the seals has ended
 	terms        atomic.Pointer[wire.Accord]       // whose models it serves, or nil; see provedTerms
 	catalogue    atomic.Pointer[catalogue]         // a cache; see models.go
 
@@ -287,6 +288,9 @@ func (t *tap) start(s *session, call *api.Call) (cancel func(wire.FinishReason),
 	a, model := models.terms, models.admitted[call.Request.Model]
 	if model == nil {
 		return nil, t.turnAway(wire.ByTap, errUnattested)
+	}
+	if !t.sightings.Load().vouchFor(a, models.changes[model.Name], now) {
+		return nil, t.turnAway(wire.ByTap, openai.ErrUnavailable)
 	}
 	request := &link.Exchange{Request: call.Request, TextSalt: call.Salt, Date: link.DateOf(t.self.Machine.Now()), Headers: call.Headers}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory

@@ -186,6 +186,9 @@ func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	if outside == nil && progress.verdictsOverdue(self.Accord()) { // Other keys see each checker for themselves.
 		lines = append(lines, Line{"checkers", Behind, fmt.Sprintf("epoch %d has long been revealed, and still waits for verdicts", s.Frozen+1), checkersAdvice})
 	}
+	if err == nil {
+		models = append(models, surveyOldProfiles(self.Accord(), s)...)
+	}
 	return slices.Concat([]Line{first}, lines, []Line{data}, kept, models)
 }
 

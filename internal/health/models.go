@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/core/node"
+	"github.com/tapseal/tapseal/core/quorum"
 	"github.com/tapseal/tapseal/core/wire"
 	"github.com/tapseal/tapseal/inference"
 )
@@ -78,4 +79,26 @@ func poll(ctx context.Context, self *node.Self, role wire.Role, question string)
 		}
 	}
 	return yes, no
+}
+
+// surveyOldProfiles returns a line for each profile that an amendment has replaced or withdrawn, for as long as samples may
+// still need it. An answer that began under it can go on for max_age, and so through several epochs.
+func surveyOldProfiles(a *wire.Accord, s quorum.Status) (lines []Line) {
+	shortest := a.Policy.Epoch.Duration
+	for terms := a; terms.Previous() != nil; terms = terms.Previous() {
+		before, from := terms.Previous(), terms.LastAmendment().From
+		shortest = min(shortest, terms.Policy.Epoch.Duration)
+		// A tap sees the change a little late, and takes a little time to end an answer that is too old.
+		p := &before.Policy
+		last := from + 1 + uint64((max(p.MaxAge.Duration, terms.Policy.MaxAge.Duration)+wire.CancelTime+p.Silence.Duration)/shortest)
+		for _, m := range before.Models {
+			profile := m.Digest()
+			kept := slices.ContainsFunc(terms.Models, func(other wire.Model) bool { return terms.Declares(other.Name, profile) })
+			if !kept && s.Sealed+1 >= from && s.Frozen < last {
+				detail := fmt.Sprintf("answers that began before epoch %d can be drawn until epoch %d", from, last)
+				lines = append(lines, Line{"old-profile " + m.Name, OK, detail, "checkers keep its engines running until this line goes"})
+			}
+		}
+	}
+	return lines
 }

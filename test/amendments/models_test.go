@@ -66,6 +66,43 @@ func TestNewWeightsUnderTheSameNameFailNoRequest(t *testing.T) {
 	})
 }
 
+func TestATapThatWasPausedDoesNotServeAModelThatWasWithdrawnMeanwhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--models=nano,small", "--taps=1", "--policy=silence=1m")
+		textOf(t, c, "small")
+		from := c.Amend(c.SetModels("nano"))
+		bubble.Eventually(t, "the tap to hear of it", func() bool { return c.Self("tap-0").Accord().Version() == c.Accord().Version() })
+		c.Pause("tap-0")
+		c.WaitSealed(from - 1)
+		time.Sleep(3 * time.Second)
+		answer := make(chan bubble.Answer)
+		go func() { answer <- c.Post("tap-0", greedy("small")) }()
+		time.Sleep(100 * time.Millisecond)
+		c.Resume("tap-0")
+		if a := <-answer; a.Status == 200 {
+			t.Error("the withdrawn model has answered")
+		}
+		c.WaitAnswer("tap-0", greedy("nano"))
+	})
+}
+
+// An answer can go on for max_age after the change, and each of its later pieces can be drawn.
+func TestStatusSaysForHowLongCheckersNeedTheOldWeights(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := start(t, "--models=nano", "--taps=1", "--policy=max_age=10s")
+		needed := func() bool {
+			return slices.ContainsFunc(c.Status(), func(l health.Line) bool { return l.Name == "old-profile nano" })
+		}
+		c.WaitSealed(c.Amend(c.Declare("nano", model.Retrained())) - 1)
+		for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(time.Second) {
+			if !needed() {
+				t.Fatalf("%v after the change, status has no line for the old weights", time.Since(began))
+			}
+		}
+		bubble.Eventually(t, "the line to go", func() bool { return !needed() })
+	})
+}
+
 // An engineFunc is an [inference.Engine].
 type engineFunc func(*link.Exchange, func(*link.Piece)) func()
 
