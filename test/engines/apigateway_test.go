@@ -1,7 +1,9 @@
 package engines
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -126,13 +128,25 @@ func TestTheGuidesAPIGatewayDoesKeysLimitsAndBilling(t *testing.T) {
 		status int
 		code   string
 	}{
-		{"none", 401, "invalid_api_key"},
+		{"nobody.none", 401, "invalid_api_key"},
 		{strings.Replace(alice, "alice", "mallory", 1), 401, "invalid_api_key"},
 		{issueKey(t, "carol", "pro", -time.Hour), 402, "payment_required"},
 		{issueKey(t, "dave", "free", time.Hour), 403, "permission_denied"},
 	} {
 		answer, _ := postWithKey(t, link, refused.key, question(0, true))
 		wantError(t, answer, refused.status, refused.code)
+	}
+
+	// nginx keeps a tab before a header's value, and a tap does not. Go's client would trim it.
+	conn, err := net.Dial("tcp", strings.TrimPrefix(link, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	body := question(0, false)
+	fmt.Fprintf(conn, "POST /v1/chat/completions HTTP/1.1\r\nHost: x\r\nAuthorization:\tBearer %s\r\nContent-Length: %d\r\n\r\n%s", issueKey(t, "erin", "pro", time.Hour), len(body), body)
+	if line, _ := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(line, " 401 ") {
+		t.Errorf("a request whose customer the meter cannot read gets %q", line)
 	}
 
 	var answers []harness.Answer
